@@ -16,6 +16,7 @@ So these are observations, and not figures. Each row has the changes above it to
 So our first guess, the reads on the loop, was only what kept a collapse going. What began it was compactions. A node of 1.5 GiB had 36 MiB for the changes of five replicas,
 so a flush held a few megabytes. Sixteen of those are merged into a level of up to 256 MiB, and runs' keys are random, so all of that is rewritten. Level 0 reached its greatest depth, and apply stopped.
 
-The new room is a share of the memory beyond 512 MiB. A node of that size was already at 450.
+The new room is a share of the first GiB beyond 512 MiB. A node of that size was already at 450.
+At first the share went on growing, to 352 MiB in all for a default node. That broke the bound of `TestWritesThatAreSpreadOverManyPartitionsKeepToOneBudget`, with 1,028 MiB, and it now has 168.
 
 Not tried: a smaller first level, two compactions at once in a store, and runs' values in blob files again.

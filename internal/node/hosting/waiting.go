@@ -20,7 +20,7 @@ const (
 	nodeUnflushedBytes = 320 << 20
 	// Each of the two also has a share of the spare memory. Every compaction rewrites about as much however small the flushes
 	// that it merges, so with small ones a large state's compactions fall behind. See journal/design/cold-at-full-size.md.
-	spareChangedBytes, spareUnflushedBytes = 256 << 20, 384 << 20
+	spareChangedBytes, spareUnflushedBytes = 72 << 20, 112 << 20
 	// nodeLogBytes is for the newest entries of the logs.
 	nodeLogBytes = 64 << 20
 )

@@ -13,10 +13,12 @@ import (
 type Memory int64
 
 const (
-	// StandardMemory is the memory for which budgets are stated. Together they are under two thirds of it.
+	// StandardMemory is the memory for which budgets are stated. Together they are about half of it.
 	StandardMemory Memory = 4 << 30
 	// MinMemory still leaves each budget room for the largest command.
 	MinMemory Memory = 512 << 20
+	// spareMemory is for ScaleSpare.
+	spareMemory Memory = 1 << 30
 	// maxMemory keeps Scale from overflowing.
 	maxMemory Memory = 1 << 50
 )
@@ -42,12 +44,12 @@ func (m Memory) Scale(bytes int) int {
 	return int(Memory(bytes) * (max(m, MinMemory) >> 20) / (StandardMemory >> 20))
 }
 
-// ScaleSpare is Scale for a share of only the memory beyond MinMemory, since a node that small has none to spare.
+// ScaleSpare is for a budget that a node of MinMemory cannot spare. One with spareMemory more has all of it.
 func (m Memory) ScaleSpare(bytes int) int {
 	if m == 0 {
 		return bytes
 	}
-	return int(Memory(bytes) * (max(m-MinMemory, 0) >> 20) / ((StandardMemory - MinMemory) >> 20))
+	return int(Memory(bytes) * min(max(m-MinMemory, 0), spareMemory) / spareMemory)
 }
 
 // Set reads a flag's value, such as 2GiB, or 2Gi as Kubernetes writes it.

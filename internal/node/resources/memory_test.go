@@ -17,7 +17,7 @@ func TestBudgetsAreSharesOfTheMemory(t *testing.T) {
 func TestTheSmallestNodeHasNothingToSpare(t *testing.T) {
 	t.Parallel()
 	const budget = 7 << 25
-	for memory, want := range map[Memory]int{0: budget, StandardMemory: budget, MinMemory / 4: 0, MinMemory: 0, 1 << 30: budget / 7} {
+	for memory, want := range map[Memory]int{0: budget, StandardMemory: budget, MinMemory / 4: 0, MinMemory: 0, 1 << 30: budget / 2} {
 		if got := memory.ScaleSpare(budget); got != want {
 			t.Errorf("with %d bytes the budget is %d, want %d", memory, got, want)
 		}
