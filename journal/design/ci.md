@@ -26,3 +26,9 @@ The stages were not timed with each change alone. CI is now bound by CPU, most o
   The race detector now runs alone, fewer packages run at once, and the mutants' builds wait for the tests.
 - With the new engine's traces, the mutant `vouch-begins-no-era` broke no check early. Its nodes exchanged Raft messages without end, and after seven minutes of CPU it had not reached the simulator's deadline.
   Those scenarios now also fail at a million messages. Sound seeds need up to 203,000. At three million, that mutant took four minutes, and was the last to end.
+
+## The tests run by themselves again
+
+With Python and the shared log, the tests alone fill 32 cores. Beside the seeds, their own simulations stood in the same queue for 14 to 17 minutes, against a limit of 30,
+and the mutants could begin only afterward. So the seeds, the mutants and the linters now follow the tests together. All stages need about 40,000 s of CPU on a full machine,
+so no order of them reaches 12 minutes. That would take fewer seeds.
