@@ -330,3 +330,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-crowd-on-a-busy-key-elsewhere](a-crowd-on-a-busy-key-elsewhere.md) | A crowd on a busy key elsewhere hardly moved on a slow cluster |
 | [put-off-flush-after-a-move](put-off-flush-after-a-move.md) | A change of members may wait two minutes for its flush |
 | [an-old-manifest-hides-the-end](an-old-manifest-hides-the-end.md) | An old manifest hides the end of a log |
+| [typescript-lost-leases-on-starved-cores](typescript-lost-leases-on-starved-cores.md) | TypeScript lost the leases of blocking code on starved cores |

@@ -17,7 +17,7 @@ A bound of six tries was refused as looser.
 **Not mended.** With several suites and builds on the same four cores, and a load of over 200 on the machine, more failed: connecting within 10 s, TypeScript's leases of 2 s in `blockAfter`, and Python's prefetch tests, which need three
 reads in a row within 50 ms of their claims. Those limits are the product's own. The cold start of TypeScript's renewing thread was a wrong guess: its first renewal takes 50 ms of CPU, and later ones 12.
 
-Of two whole runs on four cores after these changes, one passed. In the other, `blockAfter` lost 4 of its 16 jobs, while all of the first tests were starting, and its node logged no slow entry. The cause is not known.
-A guess, untested: the node drops the silent main link during the block, and the thread stops renewing when the block ends, so the event loop has as little as 1.3 s to dial anew and be heard.
+Of two whole runs on four cores after these changes, one passed. In the other, `blockAfter` lost 4 of its 16 jobs, while all of the first tests were starting, and its node logged no slow entry. The cause was not known.
+It was [found later](typescript-lost-leases-on-starved-cores.md), and the cold start was part of it after all.
 
 **Beside it.** `TestThePythonGuidesProgram` compared all output under `-X dev`, where asyncio tells of any callback that takes 100 ms. That one kind of line is now left out.

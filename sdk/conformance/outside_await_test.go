@@ -75,6 +75,38 @@ func blockAfter(t *testing.T, promise string, env ...string) {
 	}
 }
 
+// The process loses its links in a block, and its event loop gets no new one for a whole lease. Its thread has sockets of its own.
+func TestTypeScriptKeepsItsLeaseWhileItDialsAnewAfterABlock(t *testing.T) {
+	said := inTypeScript(t, cluster.Options{Nodes: 1, Partitions: 1}).run("node", "--input-type=module", "--eval", `
+		import { Socket } from "node:net";
+		import { setTimeout } from "node:timers/promises";
+		import { connect, queue } from "keelson";
+		const [dial, sockets, leaseMs] = [Socket.prototype.connect, [], 10_000];
+		let cutUntil = 0;
+		Socket.prototype.connect = function (...target) {
+			sockets.push(this);
+			if (performance.now() >= cutUntil) return dial.apply(this, target);
+			setImmediate(() => this.destroy(new Error("not yet")));
+			return this;
+		};
+		const [client, jobs] = [await connect(), queue("jobs")];
+		await jobs.push(client, 0, { maxAttempts: 1 });
+		await new Promise((blocked) => jobs.consume(client, () => {
+			Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, leaseMs / 2);
+			cutUntil = performance.now() + leaseMs;
+			for (const socket of sockets) socket.destroy();
+			blocked();
+		}, { leaseMs }));
+		let info;
+		do await setTimeout(100), (info = await jobs.describe(client));
+		while (info.leased > 0);
+		console.log("dead letters:", info.dead);
+		process.exit();`)
+	if !strings.Contains(said, "dead letters: 0\n") {
+		t.Errorf("the handler succeeded, but: %s", said)
+	}
+}
+
 // blockingPrelude has work that blocks 16 handlers back to back for 8 s in all, none of which ends or calls the SDK meanwhile.
 const blockingPrelude = `
 	import { setTimeout } from "node:timers/promises";

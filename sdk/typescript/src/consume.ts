@@ -100,9 +100,16 @@ async function work<T>(
   const extended = new Bell();
   let confirmed = lease.since;
   const leaseEnd = () => lease.since + leaseMs;
+  let hasBegun = false;
+  // A job whose handler has yet to begin loses nothing by waiting for a late answer, and then begins only on the strength of that.
+  const extensionEnd = () => {
+    if (hasBegun || leaseClock() < leaseEnd()) return leaseEnd();
+    confirmed = -Infinity;
+    return leaseEnd() + leaseMs;
+  };
   const hold = async () => {
     for (let sent = leaseClock(); !holding.signal.aborted; sent = leaseClock()) {
-      await until(leaseEnd, holding.signal, (signal) => source.extend(client, job, leaseMs, { signal }));
+      await until(extensionEnd, holding.signal, (signal) => source.extend(client, job, leaseMs, { signal }));
       lease.granted(sent);
       confirmed = leaseClock();
       if (!holding.signal.aborted) lease.renewer.keep();
@@ -122,6 +129,7 @@ async function work<T>(
     return giveBack(client, job, stop);
   }
 
+  hasBegun = true;
   let report = (signal: AbortSignal) => source.ack(client, job, { signal });
   try {
     await runHandler(leaseMs, () => consumer.handle(source.decode(job), { signal: handling.signal }));
@@ -136,8 +144,9 @@ async function work<T>(
   }
   letGo();
   // The report leaves only when the event loop turns, so the job may need its lease for a while yet.
+  // It is tried for as long as that lease may live, which is longer than it is sure to.
   const ended = leaseClock();
-  const reportEnd = () => Math.max(ended, lease.since) + leaseMs;
+  const reportEnd = () => Math.max(ended, lease.answered) + leaseMs;
   try {
     await afterGrace(stop, (grace) => until(reportEnd, grace, report));
   } catch (error) {

@@ -40,6 +40,8 @@ export interface Credentials {
   ca?: () => Promise<Buffer>;
   /** The file that those come from. */
   caFile?: string;
+  /** Gives a socket to use in place of the network. */
+  standIn?: () => Socket;
 }
 
 /** How far a node's clock may be ahead of the client's before its word on a token is doubted. */
@@ -121,7 +123,7 @@ export class Link {
   /** Resolves once the node has greeted. A KeelsonError or a BadToken means that trying again will not help. */
   static open(addr: string, credentials: Credentials, signal: AbortSignal): Promise<Link> {
     return within(DIAL_TIMEOUT_MS, signal, async (limit) => {
-      const socket = await openSocket(addr, credentials);
+      const socket = credentials.standIn?.() ?? (await openSocket(addr, credentials));
       const forget = onAbort(limit, () => socket.destroy(new Error("no answer came in time")));
       try {
         await once(socket, credentials.ca ? "secureConnect" : "connect");

@@ -43,6 +43,8 @@ export interface Reach {
   credentials: Credentials;
   zone: string;
   oneConnection: boolean;
+  /** Nothing but renewals is sent, so they need no link of their own. A move to one would only discard their answers. */
+  onlyRenews?: boolean;
 }
 
 /** What the links serve. */
@@ -129,7 +131,7 @@ export class Links {
   }
 
   needLeaseLink(): void {
-    this.#leaseLinkNeededMs = this.#nowMs + IDLE_LINK_MS;
+    if (!this.reach.onlyRenews) this.#leaseLinkNeededMs = this.#nowMs + IDLE_LINK_MS;
   }
 
   noteSuccess(link: Link): void {

@@ -7,13 +7,17 @@ import { LayoutSchema } from "../gen/api/cluster_pb.js";
 import { fromBinary } from "../protobuf.js";
 import { Connection } from "./connection.js";
 import { Driver } from "./driver.js";
+import type { Credentials } from "./link.js";
 import { Loop, processClock, type Destination, type Grant, type Order, type Update } from "./loop-state.js";
 import type { ThreadData } from "./renewer.js";
+import { openStandIn, STAND_IN } from "./stand-in.js";
 
 /** A turn counts as long once it has taken this share of a lease. */
 const LONG_TURN_SHARE = 0.1;
 /** A turn that has taken so many leases more than its code may block is taken for an endless one, such as a loop of microtasks. */
 const MAX_TURN_LEASES = 20;
+/** Bounds each half of the rehearsal, for which those who want leases wait. */
+const REHEARSAL_MS = 3000;
 
 interface Lease {
   id: number;
@@ -21,7 +25,11 @@ interface Lease {
   /** When this thread last sent a renewal, and when it sent the last that was granted. */
   sentMs: number;
   grantedMs: number;
+  /** When a long turn was last seen to keep the event loop from renewing it. */
+  heldUpMs: number;
 }
+
+const NEVER = { sentMs: -Infinity, grantedMs: -Infinity, heldUpMs: -Infinity };
 
 const { port, loop, sending, originMs } = workerData as ThreadData;
 const destinations = new Map<number, Destination>();
@@ -33,7 +41,7 @@ let nextLook: { atMs: number; timer: NodeJS.Timeout } | undefined;
 function apply(update: Update): void {
   for (const [id, destination] of update.destinations) destinations.set(id, destination);
   for (const [id, order] of update.orders) {
-    if (order) leases.set(id, { id, sentMs: -Infinity, grantedMs: -Infinity, ...leases.get(id), order });
+    if (order) leases.set(id, { id, ...NEVER, ...leases.get(id), order });
     else leases.delete(id);
     if (order) lookInTimeFor(order);
   }
@@ -54,15 +62,18 @@ function look(): void {
   if (dueAt(now).length > 0) void renewDue(now);
 }
 
-/** Gives the leases that the event loop is kept from renewing, unless it hangs. */
+/** Gives the leases that the event loop is kept from renewing, or was less than a lease ago, unless it hangs. */
 function dueAt(now: number): Lease[] {
   const [beganMs, mayBlockMs] = [loop[Loop.TURN_BEGAN_MS]!, loop[Loop.MAY_BLOCK_MS]!];
-  if (beganMs === 0 || now - progressedMs > mayBlockMs) return [];
-  return [...leases.values()].filter(({ order: { leaseMs }, sentMs, grantedMs }) => {
-    const isLong = now - beganMs >= LONG_TURN_SHARE * leaseMs;
-    const isEndless = now - beganMs > MAX_TURN_LEASES * leaseMs + mayBlockMs;
+  if (beganMs !== 0 && now - progressedMs > mayBlockMs) return [];
+  const turnMs = beganMs === 0 ? 0 : now - beganMs;
+  return [...leases.values()].filter((lease) => {
+    const [{ leaseMs }, { sentMs, grantedMs }] = [lease.order, lease];
+    const isEndless = turnMs > MAX_TURN_LEASES * leaseMs + mayBlockMs;
     const isOver = now >= Math.max(beganMs, grantedMs) + leaseMs;
-    return isLong && !isEndless && !isOver && now >= sentMs + leaseMs / 3;
+    if (isEndless || isOver) return false;
+    if (turnMs >= LONG_TURN_SHARE * leaseMs) lease.heldUpMs = now;
+    return now < lease.heldUpMs + leaseMs && now >= sentMs + leaseMs / 3;
   });
 }
 
@@ -78,8 +89,10 @@ async function renewDue(now: number): Promise<void> {
   port.postMessage(undefined);
 }
 
-async function renewAt({ addrs, token, caFile, namespace, layout }: Destination, due: Lease[], sentMs: number): Promise<void> {
-  const reach = { addrs, credentials: { token, ca: caFile ? () => readFile(caFile) : undefined }, zone: "", oneConnection: true };
+async function renewAt(destination: Destination, due: Lease[], sentMs: number, standIn?: Credentials["standIn"]): Promise<void> {
+  const { addrs, token, caFile, namespace, layout } = destination;
+  const credentials = { token, ca: caFile ? () => readFile(caFile) : undefined, standIn };
+  const reach = { addrs, credentials, zone: "", oneConnection: true, onlyRenews: true };
   const longestMs = due.reduce((most, { order }) => Math.max(most, order.leaseMs), 0);
   const [ours, leadMs] = [fromBinary(LayoutSchema, layout), loop[Loop.CLOCK_LEAD_MS]!];
   const connection = await within(longestMs, undefined, (limit) => Connection.open(reach, limit, ours)).catch(ignore);
@@ -88,7 +101,7 @@ async function renewAt({ addrs, token, caFile, namespace, layout }: Destination,
   const renew = async (lease: Lease) => {
     await within(sentMs + lease.order.leaseMs - clock(), undefined, (limit) => send(driver, lease.order, limit));
     lease.grantedMs = Math.max(lease.grantedMs, sentMs);
-    port.postMessage({ id: lease.id, sentMs, answeredMs: clock(), leadMs } satisfies Grant);
+    if (!standIn) port.postMessage({ id: lease.id, sentMs, answeredMs: clock(), leadMs } satisfies Grant);
   };
   await Promise.allSettled(due.map(renew)); // A failure is left for the holder's own renewals to find.
   connection.close();
@@ -101,5 +114,17 @@ async function send(driver: Driver, { effect, slot, slotEnd = 0 }: Order, signal
   }
 }
 
-port.postMessage(undefined);
+/** Code takes several times as long when it first runs. On starved cores, a first renewal would spend half of a lease on that. */
+function rehearse(): Promise<void> {
+  const leaseMs = BigInt(REHEARSAL_MS);
+  const effects: Order["effect"][] = [
+    { case: "extend", value: { lease: "1:1@route", leaseMs } },
+    { case: "renew", value: { lease: 1n, leaseMs } },
+    { case: "syncGroup", value: { group: "group", holding: [{ stream: "stream" }], leaseMs } },
+  ];
+  const due = effects.map((effect) => ({ id: 0, ...NEVER, order: { effect, destination: 0, leaseMs: REHEARSAL_MS } }));
+  return renewAt(STAND_IN, due, clock(), openStandIn);
+}
+
+void rehearse().then(() => port.postMessage(undefined));
 port.on("message", apply);

@@ -4,6 +4,8 @@
 // how to renew each lease, and does so on a connection of its own while a turn is long for a good reason: callbacks keep beginning,
 // or the one that blocks is a step, a handler or a codec which is within its time. A process that is frozen stops the thread too,
 // and one that hangs in any other code gets no renewals from it.
+//
+// The thread goes on for one lease after a long turn. The node has dropped the silent links by then, so the event loop must dial anew.
 
 import { createHook } from "node:async_hooks";
 import { promiseHooks } from "node:v8";
