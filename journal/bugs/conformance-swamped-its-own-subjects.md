@@ -21,3 +21,8 @@ Of two whole runs on four cores after these changes, one passed. In the other, `
 It was [found later](typescript-lost-leases-on-starved-cores.md), and the cold start was part of it after all.
 
 **Beside it.** `TestThePythonGuidesProgram` compared all output under `-X dev`, where asyncio tells of any callback that takes 100 ms. That one kind of line is now left out.
+
+**The lossy stories.** On starved cores `changing-code` gave up waiting in Go and in TypeScript, and other lossy stories took up to 386 s. The proxy is to lose the first reply to each command, and does so by cutting the link. But it counted only
+the first of the replies that arrived together, so the others were lost again and again, and each command cost a dial of its own. Workers add renewals by the clock, so slow dials can fall behind for good. It now counts every reply that it drops.
+Each command still loses its first reply, but there are fewer cuts in all. With 400 ms added to each dial, 3 of 6 plays had not ended after 130 s, at the line where Go's had failed; now all 6 end in 46 to 63 s. With 200 ms, 33 to 38 s became 23 to 27 s.
+The stuck run was still blocked with the old code's panic. That the new worker's claims were merely crowded out was not traced.

@@ -93,19 +93,26 @@ func (p *proxy) forwardCalls(client, node *transport.Conn, commands *sync.Map) {
 
 func (p *proxy) forwardAnswers(node, client *transport.Conn, commands *sync.Map) {
 	for messages, err := node.Receive(); err == nil; messages, err = node.Receive() {
+		cut := false
 		for _, message := range messages {
 			answer := new(api.Answer)
 			if answer.UnmarshalVT(message) != nil {
 				return
 			}
 			if cmd, ok := commands.Load(answer.Tag); ok && p.lose(cmd.(*api.Command)) {
-				p.thin.cut()
-				return
+				cut = true
+			}
+			if cut { // The answers that came with a lost one are lost too, and lose hears of them.
+				continue
 			}
 			for _, n := range answer.Layout.GetNodes() {
 				n.Addr = p.addr
 			}
 			_ = client.Send(answer) // the other direction notices a break
+		}
+		if cut {
+			p.thin.cut()
+			return
 		}
 	}
 }
