@@ -61,3 +61,5 @@ Another reader compared these with `2d1c23e6`, and R with its three patches, by 
 - Most tests of package `replica` found their group in format 5, so they test what they did, and not the newest format. We ran all once in format 8.
   Only the tests of a raise failed, and `TestDamagedStateIsNeverOffered`, whose rule format 8 replaces with that of `TestADamagedFileIsNeverSent`.
 - `TestARestartOfAPythonWorkersNodeIsNoCrashForItsRuns`, which is new, passes if one restart in four keeps its lease.
+
+A reader who did not write the change to the lossy proxy accepts it. Every command still loses its first reply, and no limit has changed. A reply that was dropped behind another now counts as that first loss.
