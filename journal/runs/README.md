@@ -17,3 +17,4 @@
 | [six-machines](six-machines.md) | Six machines |
 | [following-the-manual](following-the-manual.md) | Following the manual as a newcomer |
 | [workloads-at-format-8](workloads-at-format-8.md) | The long workloads at format 8 |
+| [bookings-at-format-9](bookings-at-format-9.md) | Bookings at format 9 |
