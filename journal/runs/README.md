@@ -18,3 +18,4 @@
 | [following-the-manual](following-the-manual.md) | Following the manual as a newcomer |
 | [workloads-at-format-8](workloads-at-format-8.md) | The long workloads at format 8 |
 | [bookings-at-format-9](bookings-at-format-9.md) | Bookings at format 9 |
+| [verification-of-format-9](verification-of-format-9.md) | The last check of format 9 |

@@ -70,6 +70,6 @@ The other five held on `30f5e005`, each at its one repeat after the change below
 | 180022 | TypeScript workers could not start. | We rebuilt the SDK under them. | None. |
 
 No job checked the rows 1b, 6m and 12c of `verify`. R had real power cuts, and the trap with a node's log. Whether nodes read ahead was not measured, since the cold round drew TLS.
-For format 9, R needs that number in `sharedlog.go` and `upgrade.go`. Only two short rounds have run with it.
+For format 9, R needs that number in `sharedlog.go` and `upgrade.go`. The patch now has it, and [the next check](verification-of-format-9.md) ran with it.
 
 `tools/upgrade-under-load` upgraded six nodes of `3eb67e4f` under that release's benchmark, with 300 bookings a second and 6,000 in flight. The audit passed.
