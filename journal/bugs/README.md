@@ -331,3 +331,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [put-off-flush-after-a-move](put-off-flush-after-a-move.md) | A change of members may wait two minutes for its flush |
 | [an-old-manifest-hides-the-end](an-old-manifest-hides-the-end.md) | An old manifest hides the end of a log |
 | [typescript-lost-leases-on-starved-cores](typescript-lost-leases-on-starved-cores.md) | TypeScript lost the leases of blocking code on starved cores |
+| [tags-are-not-the-order-on-a-link](tags-are-not-the-order-on-a-link.md) | Commands in a moving line were sent again |

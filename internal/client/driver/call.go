@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -57,6 +58,18 @@ type call struct {
 	ended chan answer
 	lane  *lane
 	watch scope.Watch
+	// place orders the lane's attempts as their links send them, which is not always the order of their tags.
+	place atomic.Uint64
+}
+
+// queuedCall is a call as its connection sees it. That encodes messages one at a time, in the order in which it sends them.
+type queuedCall call
+
+func (c *queuedCall) SizeVT() int { return c.wire.SizeVT() }
+
+func (c *queuedCall) MarshalToSizedBufferVT(into []byte) (int, error) {
+	c.place.Store(c.lane.queued.Add(1))
+	return c.wire.MarshalToSizedBufferVT(into)
 }
 
 // answer is how an attempt ended.
@@ -258,7 +271,7 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 		l := d.choosePath(lane, c)
 		lane.beginAttempt(c, l)
 		nudge(d.attempted)
-		err := l.conn.SendWait(ctx, &c.wire)
+		err := l.conn.SendWait(ctx, (*queuedCall)(c))
 		if err == nil {
 			return nil
 		}

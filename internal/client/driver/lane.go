@@ -45,7 +45,8 @@ type lane struct {
 	keysHeard      atomic.Pointer[keysHeard] // nil until a claim has brought keys
 	trouble        streak
 	leader         leaderHint
-	stranded       atomic.Bool // a link has been retired since the last success
+	stranded       atomic.Bool   // a link has been retired since the last success
+	queued         atomic.Uint64 // the last call.place
 
 	mu       sync.Mutex
 	sweeps   int64 // the lane's clock
@@ -53,7 +54,7 @@ type lane struct {
 	prompt   int                  // answers since the last sweep, other than to long waits
 	pending  map[uint64]*call     // by tag
 	sessions map[string]*sessions // by namespace
-	// served is the oldest attempt that the log has answered since the last sweep, and servedOn its link.
+	// served is the place of the oldest attempt that the log has answered since the last sweep, and servedOn its link.
 	served   uint64
 	servedOn *link
 }
@@ -90,6 +91,7 @@ func (l *lane) beginAttempt(c *call, on *link) {
 	c.wire.Tag = l.attempts<<laneBits | uint64(l.partition)
 	c.link, c.lane = on, l
 	c.swept = false
+	c.place.Store(math.MaxUint64)
 	c.sweepsLeft = int64((c.wait + c.patience) / sweepEvery)
 	l.pending[c.wire.Tag] = c
 }
@@ -102,8 +104,8 @@ func (l *lane) endAttempt(tag uint64, a answer) {
 	if c != nil && a.leader != 0 && (c.wait == 0 || !c.swept) {
 		l.prompt++
 	}
-	if c != nil && a.index != 0 && c.wait == 0 && (l.servedOn == nil || tag < l.served) {
-		l.served, l.servedOn = tag, c.link
+	if c != nil && a.index != 0 && c.wait == 0 && (l.servedOn == nil || c.place.Load() < l.served) {
+		l.served, l.servedOn = c.place.Load(), c.link
 	}
 	l.mu.Unlock()
 	if c != nil {
@@ -144,7 +146,7 @@ func (l *lane) sweep(sweeps int64) (prompt int, urgent bool) {
 		c.link.excused = c.link.excused || c.excusesLink
 		c.link.awaited = c.link.awaited || c.wait == 0 && !c.wire.Stale
 		// An attempt behind one that has just been served stands in a line that moves. A copy would only lengthen that.
-		inLine := c.link == servedOn && c.wire.Tag > served
+		inLine := c.link == servedOn && c.place.Load() > served
 		if c.swept && !c.link.arriving && !inLine {
 			c.sweepsLeft -= sweeps
 		}
