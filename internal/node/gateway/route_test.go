@@ -169,11 +169,15 @@ type crowd struct {
 func newCrowd(t *testing.T) *crowd {
 	c := &crowd{t: t, lobby: lobby.New(t.Context(), 384<<20, func(int) {}), links: make(chan *transport.Conn, 1)}
 	layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
-	c.Gateway = New(9, layout, func(context.Context, uint32, Target) (Link, error) {
+	c.Gateway = New(9, layout, func(ctx context.Context, _ uint32, _ Target) (Link, error) {
 		near, far := transport.Pipe()
 		t.Cleanup(func() { far.Close() })
-		c.links <- far
-		return Remote(near), nil
+		select {
+		case c.links <- far:
+			return Remote(near), nil
+		case <-ctx.Done(): // The gateway dials again when the clean-up has closed its link.
+			return nil, ctx.Err()
+		}
 	})
 	t.Cleanup(c.Close)
 	return c
