@@ -50,3 +50,44 @@ In the warm-up of `failover.json` the p99 was 29.7 ms, and 30.1 ms for the slowe
 | | a follower is wiped | 38 | 38 | 55 | 45 | 13 |
 | `zone-loss.json` | a zone is paused | 898 | 391 | 409 | 342 | 16.5 |
 | | a zone is killed | 220 | 96 | 335 | 268 | 31, which was after the last booking |
+
+## Second machine
+
+**`cold.json` failed its audit.** The other audits passed. There was no time for `zones.json`, for `hot.json` on the old release, or for a third quiet run of its sprint in zones.
+
+| workload | commit | healthy | steps a second | p50, ms | p99, ms | longest gap, ms | nodes, µs | workers, µs | a node's memory, MB | stolen, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `peak.json` | bad6b6be | no | 81,175 | 12.5 | 26.5 | 59 | 135 | 100 | 1,118 | 0.0 |
+| | 3eb67e4f | no | 66,948 | 13,631 | 64,750 | 2,583 | 198 | 114 | 1,108 | 19.1 |
+| `cold.json --nodes 3 --partitions 5` | bad6b6be | audit failed | | | | | | | | under 0.1 |
+| `storm.json` | bad6b6be | no | 39,115 | 31.0 | 24,379 | 22,308 | 202 | 100 | 945 | 12.4 |
+| `failover.json` | 3eb67e4f | no | 81,188 | 36.4 | 167 | 1,095 | 161 | 112 | 1,000 | 0.3 |
+| `sprint.json` | bad6b6be | yes | 79,822 | 12.4 | 26.0 | 31 | 109 | 99 | 415 | 0.1 |
+| `sprint.json`, zones | bad6b6be | no | 79,815 | 20.1 | 33.5 | 28 | 123 | 98 | 419 | 0.1 |
+
+**`peak.json`** had 2.09 million bookings in flight. It missed health only by its slowest kind of step, whose p99 was 28.2 ms against 25. A node held at most 1,933 MB of disk, and 1,155 bytes were stored for a booking.
+
+**`cold.json`** ended by itself after 858 s. The audit counted 1,053,255 cases against "each job became exactly one booking". The three that it named were unfinished, with no leg reserved.
+That fits a backlog that never drained, as [at format 8](workloads-at-format-8.md), but this run does not show that the bookings were only late.
+The result had no phases, on which our script for printing it failed, so we have none of its seconds and do not know when it fell behind. We have no profile.
+
+**`storm.json`** lost 2.4% of the machine in the phase before its outage, and 20.7% from then on. The nodes caught up 9 s after they were started, and none of the 39 s that were left was healthy.
+The first wave is slower than the 7.2 and 8.4 s that older code took on a Xeon. We do not know whether the stolen time fell within it, and the old release did not run beside it.
+
+| wave | due at, s | drained after, s | longest gap, ms | p99 meanwhile, ms | unhealthy seconds |
+|---|---|---|---|---|---|
+| 507,495 timers | 60 | 20.9 | 1,778 | 60 | 20 of 21 |
+| 500,000 leases | 120, in the outage | 64.8 | 676 | 23,593 | all |
+| 610,672 timers | 120, in the outage | 63.0 | 676 | 23,593 | all |
+| 430,961 timers | 180 | 21.6 | 676 | no bookings arrived | all |
+
+**`failover.json` on the old release** had no healthy second after its first fault either.
+
+| fault | gap, ms | p99 in the outage, ms | gap at the return, ms | p99 after the return, ms | caught up after, s |
+|---|---|---|---|---|---|
+| a leader is killed | 146 | 98 | 120 | 128 | 16.1 |
+| a leader is paused | 1,095 | 1,130 | 170 | 152 | 5.6 |
+| a leader is cut off | 736 | 618 | 166 | 91 | 5.2 |
+| a worker is killed | 692 | 122 | 86 | 95 | |
+| all leaders lose power | 186 | 119 | 645 | 204 | 17.6 |
+| a follower is wiped | 82 | 87 | 258 | 137 | 39.2 |
