@@ -32,3 +32,8 @@ The stages were not timed with each change alone. CI is now bound by CPU, most o
 With Python and the shared log, the tests alone fill 32 cores. Beside the seeds, their own simulations stood in the same queue for 14 to 17 minutes, against a limit of 30,
 and the mutants could begin only afterward. So the seeds, the mutants and the linters now follow the tests together. All stages need about 40,000 s of CPU on a full machine,
 so no order of them reaches 12 minutes. That would take fewer seeds.
+
+## Looking for flaky tests
+
+A test that fails one time in three had passed CI three times. So we repeated each of about 1,400 tests for a few seconds, some 98,000 runs in all, with those of the Go client under the race detector too.
+That found one more: the dialer of the gateway's `newCrowd` ignored its context, and hung the clean-up in about one run of fifty. Slow tests got few repeats, and `make stress` was not run.

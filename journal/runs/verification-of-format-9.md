@@ -96,3 +96,7 @@ The restarts took from second 66 to 116, with 1.0 to 1.6 million bookings in fli
 That is when all 15 replicas drop their older logs, here on one disk. We did not show that this was the cause.
 
 In the last 120 s, with up to 2.1 million in flight, it carried 81,154 steps a second at a p99 of 147 ms. The benchmark counted none of those seconds as healthy. There was no run without an upgrade to compare with.
+
+## Simulator seeds that were never used
+
+The aim was 3,000, and 1,011 ran, of which nearly half were tight. None failed. Only 288 of them were of the final core, from 900000, 900100 (tight) and 900200 on. Another 143 were of format 9 before its last fixes.
