@@ -19,4 +19,7 @@ so a flush held a few megabytes. Sixteen of those are merged into a level of up 
 The new room is a share of the first GiB beyond 512 MiB. A node of that size was already at 450.
 At first the share went on growing, to 352 MiB in all for a default node. That broke the bound of `TestWritesThatAreSpreadOverManyPartitionsKeepToOneBudget`, with 1,028 MiB, and it now has 168.
 
+**It was not enough.** With all of these, the full size [failed its audit](../runs/bookings-at-format-9.md), with a million bookings unfinished. We have no seconds or profile of that run.
+`zone-loss.json` did keep its rate afterward, where it had collapsed. That one run had the larger share of 352 MiB, as did the run with 100 partitions.
+
 Not tried: a smaller first level, two compactions at once in a store, and runs' values in blob files again.
