@@ -91,3 +91,13 @@ The first wave is slower than the 7.2 and 8.4 s that older code took on a Xeon. 
 | a worker is killed | 692 | 122 | 86 | 95 | |
 | all leaders lose power | 186 | 119 | 645 | 204 | 17.6 |
 | a follower is wiped | 82 | 87 | 258 | 137 | 39.2 |
+
+## Third machine: two shortened files
+
+Each ran once, with 9af7f862 as the new side, and passed its audit.
+
+`storm.json` was cut to its first 90 s, without faults or held leases. Its wave of 507,495 timers drained in 22.8 s on the old release, and in 21.0 s on the new. The p99 to reserve meanwhile was 1,892 and 59 ms.
+They lost 6.5 and 3.9% of the machine to its host, and were not repeated. So the slow wave is not shown to be a regression.
+
+`cold.json` was cut to three million sleepers and 20 s of load, without faults. It did 54,791 steps a second, its p99 rose steadily to 13 s, and it had drained by second 36. It lost 0.25% to its host.
+So falling behind lost nothing there. That says nothing of the full file's split and wiped disk.
