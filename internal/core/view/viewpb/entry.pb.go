@@ -70,7 +70,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -737,6 +737,9 @@ type Head struct {
 	UnmeasuredAfter uint64 `protobuf:"varint,170,opt,name=unmeasured_after,json=unmeasuredAfter,proto3" json:"unmeasured_after,omitempty"`
 	// When the partition was raised to format 9, or 1 if it has had no older one.
 	NamedOriginsAfterMs int64 `protobuf:"varint,205,opt,name=named_origins_after_ms,json=namedOriginsAfterMs,proto3" json:"named_origins_after_ms,omitempty"`
+	// Those that may still cover something, oldest first.
+	FormerKeyRetentions []*FormerRetention `protobuf:"bytes,210,rep,name=former_key_retentions,json=formerKeyRetentions,proto3" json:"former_key_retentions,omitempty"`
+	FormerRunRetentions []*FormerRetention `protobuf:"bytes,211,rep,name=former_run_retentions,json=formerRunRetentions,proto3" json:"former_run_retentions,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1051,6 +1054,74 @@ func (x *Head) GetNamedOriginsAfterMs() int64 {
 	return 0
 }
 
+func (x *Head) GetFormerKeyRetentions() []*FormerRetention {
+	if x != nil {
+		return x.FormerKeyRetentions
+	}
+	return nil
+}
+
+func (x *Head) GetFormerRunRetentions() []*FormerRetention {
+	if x != nil {
+		return x.FormerRunRetentions
+	}
+	return nil
+}
+
+// FormerRetention has been lowered, and still holds for what is older than that change.
+type FormerRetention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On the aging clock.
+	LoweredAtMs   int64 `protobuf:"varint,1,opt,name=lowered_at_ms,json=loweredAtMs,proto3" json:"lowered_at_ms,omitempty"`
+	RetentionMs   int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerRetention) Reset() {
+	*x = FormerRetention{}
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerRetention) ProtoMessage() {}
+
+func (x *FormerRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerRetention.ProtoReflect.Descriptor instead.
+func (*FormerRetention) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FormerRetention) GetLoweredAtMs() int64 {
+	if x != nil {
+		return x.LoweredAtMs
+	}
+	return 0
+}
+
+func (x *FormerRetention) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
 // Tail is the last entries before a recovery or a vouch. A later leader, whose entries were lost, may have replaced them.
 type Tail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1065,7 +1136,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1148,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1161,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tail) GetEpoch() uint64 {
@@ -1126,7 +1197,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1209,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1222,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vouch) GetSlot() uint32 {
@@ -1189,7 +1260,7 @@ type LateFlow struct {
 
 func (x *LateFlow) Reset() {
 	*x = LateFlow{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1272,7 @@ func (x *LateFlow) String() string {
 func (*LateFlow) ProtoMessage() {}
 
 func (x *LateFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1285,7 @@ func (x *LateFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateFlow.ProtoReflect.Descriptor instead.
 func (*LateFlow) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LateFlow) GetFlow() uint64 {
@@ -1254,7 +1325,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1337,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1350,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -1321,7 +1392,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1404,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1417,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Agreement) GetSteadyMs() int64 {
@@ -1375,7 +1446,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1458,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1471,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -1444,7 +1515,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1527,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1540,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -1511,7 +1582,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1594,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1607,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -1608,7 +1679,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1691,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1704,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -1749,7 +1820,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\x9c\f\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xc4\r\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1802,9 +1873,14 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05tails\x18\x97\x01 \x03(\v2\x12.keelson.view.TailR\x05tails\x120\n" +
 	"\x11routeless_keys_ms\x18\xbe\x01 \x01(\x03H\x01R\x0froutelessKeysMs\x88\x01\x01\x12*\n" +
 	"\x10unmeasured_after\x18\xaa\x01 \x01(\x04R\x0funmeasuredAfter\x124\n" +
-	"\x16named_origins_after_ms\x18\xcd\x01 \x01(\x03R\x13namedOriginsAfterMsB\x17\n" +
+	"\x16named_origins_after_ms\x18\xcd\x01 \x01(\x03R\x13namedOriginsAfterMs\x12R\n" +
+	"\x15former_key_retentions\x18\xd2\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerKeyRetentions\x12R\n" +
+	"\x15former_run_retentions\x18\xd3\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerRunRetentionsB\x17\n" +
 	"\x15_retention_held_at_msB\x14\n" +
-	"\x12_routeless_keys_ms\"I\n" +
+	"\x12_routeless_keys_ms\"X\n" +
+	"\x0fFormerRetention\x12\"\n" +
+	"\rlowered_at_ms\x18\x01 \x01(\x03R\vloweredAtMs\x12!\n" +
+	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"I\n" +
 	"\x04Tail\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
@@ -1879,7 +1955,7 @@ func file_internal_core_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_core_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_core_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
@@ -1890,16 +1966,17 @@ var file_internal_core_view_viewpb_entry_proto_goTypes = []any{
 	(*Config)(nil),            // 6: keelson.view.Config
 	(*SplitPoint)(nil),        // 7: keelson.view.SplitPoint
 	(*Head)(nil),              // 8: keelson.view.Head
-	(*Tail)(nil),              // 9: keelson.view.Tail
-	(*Vouch)(nil),             // 10: keelson.view.Vouch
-	(*LateFlow)(nil),          // 11: keelson.view.LateFlow
-	(*Doubt)(nil),             // 12: keelson.view.Doubt
-	(*Agreement)(nil),         // 13: keelson.view.Agreement
-	(*Session)(nil),           // 14: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 15: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 16: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 17: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 18: keelson.v1.Settings
+	(*FormerRetention)(nil),   // 9: keelson.view.FormerRetention
+	(*Tail)(nil),              // 10: keelson.view.Tail
+	(*Vouch)(nil),             // 11: keelson.view.Vouch
+	(*LateFlow)(nil),          // 12: keelson.view.LateFlow
+	(*Doubt)(nil),             // 13: keelson.view.Doubt
+	(*Agreement)(nil),         // 14: keelson.view.Agreement
+	(*Session)(nil),           // 15: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 16: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 17: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 18: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 19: keelson.v1.Settings
 }
 var file_internal_core_view_viewpb_entry_proto_depIdxs = []int32{
 	6,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
@@ -1907,22 +1984,24 @@ var file_internal_core_view_viewpb_entry_proto_depIdxs = []int32{
 	4,  // 2: keelson.view.Entry.deductions:type_name -> keelson.view.Deductions
 	3,  // 3: keelson.view.Deductions.of:type_name -> keelson.view.Recount
 	5,  // 4: keelson.view.Deductions.counts:type_name -> keelson.view.Deduction
-	18, // 5: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	19, // 5: keelson.view.Config.settings:type_name -> keelson.v1.Settings
 	2,  // 6: keelson.view.Config.ceded:type_name -> keelson.view.Split
 	7,  // 7: keelson.view.Config.splits:type_name -> keelson.view.SplitPoint
-	13, // 8: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
+	14, // 8: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
 	3,  // 9: keelson.view.Head.recount:type_name -> keelson.view.Recount
-	11, // 10: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
-	10, // 11: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
-	9,  // 12: keelson.view.Head.tails:type_name -> keelson.view.Tail
-	0,  // 13: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	16, // 14: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	7,  // 15: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 10: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	11, // 11: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
+	10, // 12: keelson.view.Head.tails:type_name -> keelson.view.Tail
+	9,  // 13: keelson.view.Head.former_key_retentions:type_name -> keelson.view.FormerRetention
+	9,  // 14: keelson.view.Head.former_run_retentions:type_name -> keelson.view.FormerRetention
+	0,  // 15: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	17, // 16: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	7,  // 17: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_viewpb_entry_proto_init() }
@@ -1937,7 +2016,7 @@ func file_internal_core_view_viewpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_viewpb_entry_proto_rawDesc), len(file_internal_core_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
