@@ -1,9 +1,11 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 
 	"keelson.dev/keelson/internal/storage/durable"
 )
@@ -58,6 +60,9 @@ func (d *disk) load(segments []segment) error {
 	d.oldestKept = d.layout.oldestFile()
 	lastWrite, err := d.replay()
 	if err != nil {
+		return err
+	}
+	if err := d.checkEnd(&d.layout, segments); err != nil {
 		return err
 	}
 	if err := d.verify(); err != nil {
@@ -130,6 +135,32 @@ func (d *disk) replay() (lastWrite []byte, err error) {
 		return nil, damaged("write %d is unreadable, yet write %d followed it", l.Writes+1, newest)
 	}
 	return lastWrite, nil
+}
+
+// checkEnd makes sure that a log does not go on where its manifest does not lead, as it would after an old copy of that.
+// Writes enter a segment at its start, so the first header shows whether it may have later ones.
+// The segment that followed was free by the last Write that has been found, so those with entries need no look.
+func (f folder) checkEnd(l *layout, segments []segment) error {
+	for _, s := range segments {
+		if s.File == l.Spare.File || slices.ContainsFunc(l.spans, func(sp span) bool { return sp.File == s.File }) {
+			continue
+		}
+		name := segmentName(s.File)
+		buf, err := f.readFile(name, 0, blockSize)
+		if err != nil {
+			return err
+		}
+		if h, ok := decodeHeader(buf, l.Salt); ok && h.Write <= l.Writes || bytes.HasPrefix(zeros, buf) {
+			continue
+		}
+		if buf, err = f.readFile(name, 0, toEnd); err != nil {
+			return err
+		}
+		if next, _ := l.nextWrite(buf); next != nil || newestWrite(buf, l.Salt) > l.Writes+1 {
+			return damaged("its manifest leads only to write %d, and %s has later ones", l.Writes, name)
+		}
+	}
+	return nil
 }
 
 // applyWrites applies the Writes at the start of buf. It returns the bytes of the last, and those after it.

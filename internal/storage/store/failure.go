@@ -33,7 +33,7 @@ func IsDamage(err error) bool {
 
 // markDamage marks the damage that pebble.Open does not call corruption.
 func markDamage(err error) error {
-	if errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "size mismatch") {
+	if errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, pebble.ErrDBDoesNotExist) || strings.Contains(err.Error(), "size mismatch") {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err

@@ -43,6 +43,14 @@ type lateSyncs struct {
 	// manifestWrites counts the writes to the manifest that have begun, and manifestSynced those that a sync has followed.
 	// While they differ, its last record may be incomplete.
 	manifestWrites, manifestSynced atomic.Uint64
+	// manifestEnd is as of the last sync.
+	manifestEnd atomic.Pointer[fileEnd]
+}
+
+// fileEnd is how much has been written to a file.
+type fileEnd struct {
+	name  string
+	bytes int64
 }
 
 type cloneFolder struct {
@@ -110,7 +118,7 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	quiet := quietFile{f, fs.guard}
 	if manifest && !inCheckpoint { // Pebble would point to it before its name is durable
-		return manifestFile{quiet, fs.late}, quiet.hide(durable.SyncDir(fs.FS, fs.PathDir(name)))
+		return manifestFile{quiet, fs.late, &fileEnd{name: fs.PathBase(name)}}, quiet.hide(durable.SyncDir(fs.FS, fs.PathDir(name)))
 	}
 	return quiet, nil
 }
@@ -176,17 +184,23 @@ func (f tablesFolder) Sync() error {
 type manifestFile struct {
 	quietFile
 	late *lateSyncs
+	end  *fileEnd
 }
 
 func (f manifestFile) Write(p []byte) (int, error) {
 	_ = f.hide(f.late.Sync()) // After a failure, the guard keeps this write from the disk.
 	f.late.manifestWrites.Add(1)
+	f.end.bytes += int64(len(p))
 	return f.quietFile.Write(p)
 }
 
 func (f manifestFile) Sync() error {
 	defer f.late.manifestSynced.Store(f.late.manifestWrites.Load())
-	return f.quietFile.Sync()
+	err := f.quietFile.Sync()
+	if f.end.bytes > 0 && f.guard.err() == nil { // A marker is empty.
+		f.late.manifestEnd.Store(new(*f.end))
+	}
+	return err
 }
 
 // quietFile tells its errors to the guard alone. Pebble goes on as if all were well, but nothing more

@@ -72,7 +72,7 @@ func (d *disk) liveFiles() map[string]bool {
 
 // verifyManifest can fail by mistake if the manifest is replaced meanwhile, so a failure must be confirmed.
 func (d *disk) verifyManifest(fs vfs.FS) error {
-	synced := d.late.manifestSynced.Load()
+	synced, end := d.late.manifestSynced.Load(), d.late.manifestEnd.Load()
 	name, err := atomicfs.ReadMarker(fs, d.dir, "manifest")
 	if err != nil {
 		return err
@@ -85,13 +85,19 @@ func (d *disk) verifyManifest(fs vfs.FS) error {
 		return err
 	}
 	defer f.Close()
+	var read int64
 	for records := pebblerecord.NewReader(io.NewSectionReader(f, 0, math.MaxInt64), 0); err == nil; {
 		var r io.Reader
 		if r, err = records.Next(); err == nil {
 			_, err = io.Copy(io.Discard, r)
 		}
+		if err == nil {
+			read = records.Offset()
+		}
 	}
-	switch {
+	switch ended := errors.Is(err, io.EOF) || errors.Is(err, pebblerecord.ErrUnexpectedEOF); {
+	case ended && end != nil && end.name == name && read < end.bytes:
+		return fmt.Errorf("%w: it has %d of the %d bytes that were synced", errShortManifest, read, end.bytes)
 	case errors.Is(err, io.EOF):
 		return nil
 	case errors.Is(err, pebblerecord.ErrUnexpectedEOF) && d.late.manifestWrites.Load() != synced:
