@@ -31,6 +31,8 @@ const (
 	clockKey  = "clock"
 	// troubleDelay is how long Follow leaves a directory that it cannot use alone.
 	troubleDelay = 5 * time.Second
+	// vouchLeap stays far below the leap of a recovery, which must pass any vouches that it gives up.
+	vouchLeap = api.VersionLeap / 50
 )
 
 // Follow calls found with the layout, and with each later one, until ctx ends. d must be trusted
@@ -187,18 +189,24 @@ func (w *Writer) Change(ctx context.Context, edit func(*api.Layout) *api.Error) 
 }
 
 // Branch writes a layout that differs from the newest only in that it begins a timeline. It makes one attempt.
-func (w *Writer) Branch(ctx context.Context) (*api.Layout, error) {
+//
+// A vouch may have given up layouts whose settings are in a partition's log. So the version then leaps past those, and every partition is told the settings anew.
+func (w *Writer) Branch(ctx context.Context, vouched bool) (*api.Layout, error) {
 	parent, keyVersion, err := w.readToWrite(ctx)
 	if err != nil {
 		return nil, err
 	}
 	layout := proto.CloneOf(parent)
+	if vouched {
+		layout.Version += vouchLeap
+		layout.Configured = layout.Version
+	}
 	return layout, w.write(ctx, layout, parent, keyVersion, true)
 }
 
 // write makes layout the child of parent, and puts it in the directory if the key still has that version.
 func (w *Writer) write(ctx context.Context, layout, parent *api.Layout, keyVersion uint64, branch bool) error {
-	layout.Version = parent.Version + 1
+	layout.Version = max(layout.Version, parent.Version+1)
 	if !proto.Equal(layout.Settings, parent.Settings) {
 		layout.Configured = layout.Version
 	}

@@ -29,8 +29,8 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	layout := proto.CloneOf(old)
 	layout.ClusterId, layout.Nodes, layout.LastNode, layout.Replicas = fresh.ClusterId, fresh.Nodes, fresh.LastNode, fresh.Replicas
 	layout.Timeline, layout.Ancestors, layout.Format = fresh.Timeline, nil, fresh.Format
-	// The higher version has each leader tell its views first thing.
-	layout.Version++
+	// The higher version has each leader tell its views first thing, even if those know of layouts that a vouch has given up.
+	layout.Version += api.VersionLeap
 	layout.Configured = layout.Version
 	layout.RestoredFrom, layout.BackedUpMs = wish.Manifest.Backup, wish.Manifest.TimeMs
 	for i, p := range layout.Partitions {

@@ -91,7 +91,10 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) {
 // a restart would mend neither a lost majority nor a slow disk.
 func (n *Node) serveLive(w http.ResponseWriter, r *http.Request) {
 	if m := n.member.Load(); m != nil {
-		m.NoteCall(r)
+		if !m.AnswerPing(w, r) {
+			http.Error(w, "this is another node", http.StatusMisdirectedRequest)
+			return
+		}
 		if m.Halted() != "" {
 			w.Header().Set(api.HaltedHeader, "true")
 		}

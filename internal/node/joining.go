@@ -92,6 +92,9 @@ func (n *Node) join(addr string) error {
 	if err := checkFormat(layout); err != nil {
 		return err
 	}
+	if !slices.Contains(n.cfg.Join, addr) && !n.maySeek(layout) {
+		return fmt.Errorf("that node takes this one for a part of cluster %s, which has none of the nodes in --join", layout.ClusterId)
+	}
 	if slices.Contains(n.cfg.Join, addr) {
 		// The directory knows better whether the address is still part of the cluster. But it may
 		// be waiting for this very node, so a place can be taken up without it.
@@ -106,6 +109,12 @@ func (n *Node) join(addr string) error {
 		return err
 	}
 	return n.takePlace(layout)
+}
+
+// maySeek tells whether a caller's cluster can be the one that --join names. Another may have had this address before.
+func (n *Node) maySeek(layout *api.Layout) bool {
+	seeds := slices.DeleteFunc(slices.Clone(n.cfg.Join), func(addr string) bool { return addr == n.Addr() })
+	return len(seeds) == 0 || slices.ContainsFunc(seeds, func(addr string) bool { return layout.NodeAt(addr) != nil })
 }
 
 // checkNotRemoved asks around before the node takes up a place on the word of one peer, whose layout may be old.

@@ -41,6 +41,8 @@ type doubt struct {
 	promised position // if so, the last entry that it is known to have acknowledged
 	fenced   bool     // an operator has overridden the group without it (fence.go)
 	began    int64    // tick
+	// displaced says that the witness is of another folder, which may hold what this one lacks.
+	displaced bool
 
 	vouched   bool     // see Vouch
 	vouchedAt int64    // tick
@@ -83,7 +85,12 @@ func (r *Replica) mayElect(last position) bool {
 // anything that is needed, so the replica goes on with what it has heard. If
 // that is wrong, acknowledged writes may be lost. It begins a new era, and fences
 // the nodes that are silent (fence.go). An empty disk still waits.
+//
+// A lone voter that has gone on by itself takes the word too, since nothing has proven its disk, and its numbers must leap.
 func (r *Replica) Vouch() {
+	if r.doubt == nil && r.presumed && r.isLoneVoter() {
+		r.doubt = r.newDoubt("nothing has shown that this disk is up to date")
+	}
 	if d := r.doubt; d != nil {
 		r.logger.Warn("an operator vouched for this disk")
 		d.vouched, d.vouchedAt = true, r.ticks
@@ -121,7 +128,7 @@ func (r *Replica) settleDoubt() {
 	voteSpent := synced.Term > d.term || synced.Term == d.term && synced.Vote != raft.None
 	reachedFloor := !position{synced.LogTerm, synced.Index}.before(d.floor)
 	if voteSpent && reachedFloor {
-		r.doubt = nil
+		r.doubt, r.presumed = nil, !d.vouched && r.isLoneVoter()
 		r.noteSynced(synced)
 		r.logger.Info("the disk is proven up to date", "term", synced.Term, "index", synced.Index)
 		if !d.vouched {
@@ -281,6 +288,9 @@ const listenTicks = 2 * second
 func (r *Replica) loneVoterWaits() string {
 	if !r.isLoneVoter() {
 		return ""
+	}
+	if r.doubt.displaced {
+		return "waiting for that folder to be put back, or for `keelson cluster vouch`"
 	}
 	if hold := r.cfg.HoldLoneVoter; hold != nil {
 		if why := hold(r.cfg.Placement); why != "" {

@@ -17,6 +17,7 @@ type report struct {
 	mustApply uint64
 	firstEnd  uint64 // the last index of its log at that first answer
 	heardAt   int64  // tick; once there is a claim, only reports that have saved it move this
+	unplaced  bool   // its process was not known to be the one at its node's address
 }
 
 func (r *Replica) startRound() {
@@ -171,7 +172,7 @@ func (r *Replica) receiveReport(from NodeID, m *replicapb.Report) {
 	if r.hasSavedClaim(m) {
 		last.heardAt = r.ticks
 	}
-	d.reports[from] = report{m, last.mustApply, last.firstEnd, last.heardAt}
+	d.reports[from] = report{m, last.mustApply, last.firstEnd, last.heardAt, r.cfg.MayBeReplaced != nil && m.Life != strayLife && r.cfg.MayBeReplaced(from)}
 	if m.Life != last.GetLife() {
 		// That node's last process may have committed something after the others reported.
 		r.startRound()
@@ -214,6 +215,11 @@ func (r *Replica) awaited() []NodeID {
 func (r *Replica) unheard() []NodeID {
 	return slices.DeleteFunc(r.roll(), func(node NodeID) bool {
 		report := r.doubt.reports[node]
-		return node == r.cfg.Node || report.GetRound() == r.doubt.round && report.Applied >= report.mustApply
+		return node == r.cfg.Node || report.GetRound() == r.doubt.round && report.Applied >= report.mustApply && !r.mayHaveSuccessor(report)
 	})
+}
+
+// mayHaveSuccessor is true of a report that would show its node's writes to be lost, while another process may be that node and have them.
+func (r *Replica) mayHaveSuccessor(report report) bool {
+	return report.unplaced && (report.Lost || r.isRemoved(report.Member))
 }

@@ -75,6 +75,9 @@ func (r *Replica) checkWitness() {
 	promised := position{seen.LogTerm, seen.Index}
 	keptVote := have.Term > seen.Term || have.Term == seen.Term && (seen.Vote == raft.None || seen.Vote == have.Vote)
 	switch {
+	case seen.Disk != have.Disk && seen.Disk != 0:
+		r.doubt = r.newDoubt("another folder of this replica has run on this machine since")
+		r.doubt.displaced = true
 	case seen.Disk != have.Disk:
 		r.doubt = r.newDoubt("nothing shows that this disk is up to date")
 	case !keptVote || !r.holds(promised):

@@ -49,7 +49,10 @@ func ReachedMs(layout *api.Layout, partition uint32, h *api.Holding) int64 {
 func (statuses Statuses) MayLeap(layout *api.Layout, partitions []uint32) map[uint32][]uint32 {
 	byNode := map[uint32][]uint32{}
 	for _, id := range partitions {
-		if !slices.ContainsFunc(layout.Nodes, func(n *api.Node) bool { return statuses.Replica(n.Id, id).GetRole() == "unproven" }) {
+		if !slices.ContainsFunc(layout.Nodes, func(n *api.Node) bool {
+			r := statuses.Replica(n.Id, id)
+			return r.GetRole() == "unproven" || len(r.GetHolding().GetVoters()) == 1 // A lone voter may have gone on unproven.
+		}) {
 			continue
 		}
 		for _, n := range layout.Nodes {

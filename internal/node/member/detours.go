@@ -25,6 +25,8 @@ const (
 	maxTunnels = 1024
 	// helpersOfEach is how many neighbors of each end are tried in one search for a detour.
 	helpersOfEach = 3
+	// namesProcessSince is the first format in which every node names its process.
+	namesProcessSince = 10
 )
 
 // client reaches a node by one way. Whatever address it is then given must be that node's.
@@ -47,24 +49,52 @@ func (m *Member) client(node uint32, way detour.Way) peers.Client {
 
 // ping is the detour table's Ping.
 func (m *Member) ping(ctx context.Context, node uint32, way detour.Way) error {
-	return pingWith(ctx, m.client(node, way).HTTP(0), m.Layout().Addr(node), nil)
+	_, err := m.pingWith(ctx, m.client(node, way).HTTP(0), node, nil)
+	return err
 }
 
-// pingWith asks a question that a node answers without the help of any replica.
-func pingWith(ctx context.Context, client *http.Client, addr string, header http.Header) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, trust.URL(addr)+"/livez", nil)
+// whoIsAt names the process that answers at a node's address.
+func (m *Member) whoIsAt(ctx context.Context, node uint32) (process string, _ error) {
+	return m.pingWith(ctx, m.cfg.Peers.HTTP(0), node, nil)
+}
+
+// pingWith asks a question that a node answers without the help of any replica. Another server's answer is an error.
+// The process has no name if it runs the build of format 9.
+func (m *Member) pingWith(ctx context.Context, client *http.Client, node uint32, header http.Header) (process string, _ error) {
+	layout := m.Layout()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, trust.URL(layout.Addr(node))+"/livez", nil)
 	if err != nil {
-		return err
+		return "", err
 	}
 	maps.Copy(request.Header, header)
+	request.Header.Set(clusterHeader, layout.ClusterId)
+	request.Header.Set(toHeader, fmt.Sprint(node))
 	response, err := client.Do(request)
 	if err != nil {
-		return err
+		return "", err
 	}
-	return response.Body.Close()
+	defer response.Body.Close()
+	process = response.Header.Get(processHeader)
+	if response.StatusCode != http.StatusOK || process == "" && layout.Format >= namesProcessSince {
+		return "", fmt.Errorf("what answers at %s is not node %d of this cluster", layout.Addr(node), node)
+	}
+	return process, nil
 }
 
-// helpers draws nodes that share a group with either end. A node that has lost even those cannot lead, and is not worth reaching.
+// AnswerPing is given each request for /livez. It reports false if that is a ping for another node.
+func (m *Member) AnswerPing(w http.ResponseWriter, r *http.Request) bool {
+	cluster := r.Header.Get(clusterHeader)
+	if cluster != "" && (cluster != m.Layout().ClusterId || parseID(r.Header.Get(toHeader)) != m.ID) {
+		return false
+	}
+	if cluster != "" {
+		w.Header().Set(processHeader, m.process)
+	}
+	m.noteCall(r)
+	return true
+}
+
+// helpers draws nodes that share a group with either end. If those are few, as with one replica, it adds any others.
 func (m *Member) helpers(node uint32) (helpers []uint32) {
 	layout, detours := m.Layout(), m.detours.Detours()
 	draw := func(ids []uint32) {
@@ -84,6 +114,13 @@ func (m *Member) helpers(node uint32) (helpers []uint32) {
 		draw(neighbors)
 	}
 	draw(slices.Collect(maps.Values(detours))) // One that helps with another node may well help with this one.
+	if len(helpers) < helpersOfEach {
+		var others []uint32
+		for _, n := range layout.Nodes {
+			others = append(others, n.Id)
+		}
+		draw(others)
+	}
 	return helpers
 }
 

@@ -60,7 +60,7 @@ func (m measured) shortestPing(ctx context.Context, node uint32) (shortest time.
 	defer client.CloseIdleConnections()
 	for i := 0; i < pingsPerRoundTrip && (i == 0 || shortest > promptPing); i++ {
 		var err error
-		took := timeAwake(func() { err = pingWith(ctx, client, m.Layout().Addr(node), nil) })
+		took := timeAwake(func() { _, err = m.pingWith(ctx, client, node, nil) })
 		switch {
 		case err != nil && i < 2: // The first may have spent its time on the handshake.
 			return 0

@@ -36,6 +36,8 @@ const (
 	toHeader       = "Keelson-To"
 	layoutHeader   = "Keelson-Layout"
 	timelineHeader = "Keelson-Timeline"
+	// processHeader is also in the answer to a ping.
+	processHeader = "Keelson-Process"
 )
 
 var (
@@ -61,6 +63,7 @@ func (m *Member) greeting(layout *api.Layout, node uint32) http.Header {
 		toHeader:       {fmt.Sprint(node)},
 		layoutHeader:   {fmt.Sprint(layout.Version)},
 		timelineHeader: {fmt.Sprint(layout.Timeline)},
+		processHeader:  {m.process},
 		secretHeader:   {m.reach.secrets.toTell(node)},
 	}
 }
@@ -139,22 +142,36 @@ func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusForbidden)
 		return
 	}
+	from, purpose := parseID(r.Header.Get(fromHeader)), r.PathValue("purpose")
+	dialer, ok := m.processes.admit(from, r.Header.Get(processHeader), purpose == nodeLink || purpose == peerLink)
+	if !ok {
+		http.Error(w, fmt.Sprintf("another process has taken the place of node %d, and answers at its address", from), http.StatusForbidden)
+		return
+	}
+	m.reach.secrets.hear(from, r.Header.Get(secretHeader))
 	hosted := m.Replicas.Get(parseID(r.PathValue("partition")))
-	answered := false
+	answered, upgrade := false, transport.Accept
+	if purpose == nodeLink {
+		upgrade = transport.AcceptAsEqual
+	}
 	accept := func() (*transport.Conn, error) {
 		answered = true
-		return transport.Accept(w, r)
+		conn, err := upgrade(w, r)
+		if err == nil {
+			m.processes.own(from, dialer, conn)
+		}
+		return conn, err
 	}
 	var err error
-	switch purpose := r.PathValue("purpose"); {
+	switch {
 	case purpose == nodeLink:
-		if conn, err := transport.AcceptAsEqual(w, r); err == nil {
-			m.mesh.Serve(parseID(r.Header.Get(fromHeader)), conn)
+		if conn, err := accept(); err == nil {
+			m.mesh.Serve(from, conn)
 		}
 	case hosted == nil:
 		err = errNoReplica
 	case purpose == peerLink:
-		err = hosted.ServePeer(parseID(r.Header.Get(fromHeader)), accept)
+		err = hosted.ServePeer(from, accept)
 	default:
 		err = m.link(r.Context(), hosted, gateway.Target{Follower: purpose == followerLink}, func() (gateway.ReplicaEnd, error) {
 			if versionOf(r.Header) < m.Layout().Revoked { // judged only now, since the link may have waited
@@ -190,7 +207,6 @@ func (m *Member) greet(ctx context.Context, dialer http.Header) error {
 	case m.hasDiverged(addr, timeline, version) || !m.sharesHistory(ctx, timeline, version):
 		return fmt.Errorf("the layout of node %d is not known to be of the same history as that of node %d", from, m.ID)
 	}
-	m.reach.secrets.hear(from, dialer.Get(secretHeader))
 	return nil
 }
 

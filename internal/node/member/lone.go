@@ -40,6 +40,8 @@ type loneVoters struct {
 	vouched atomic.Bool
 	// current is set once the directory has answered, or if the cluster was founded in this process.
 	current atomic.Bool
+	// vouching counts the vouches that are being passed on. No partition may go on before its own has reached it.
+	vouching atomic.Int32
 }
 
 func signal(to chan<- struct{}) {
@@ -64,6 +66,9 @@ func (m *Member) holdLoneVoter(partition uint32, known *replica.Placement) strin
 		case len(layout.Nodes) == 1 && layout.Removals() > 0:
 			return "the cluster has had other nodes, and may have again; waiting for one of them to call, or for `keelson cluster vouch`"
 		}
+	}
+	if l.vouching.Load() > 0 && partition != directory.ID {
+		return "waiting for a vouch that is under way"
 	}
 	// The layout is read last, since it may have changed with the answer that ended the wait.
 	if known.GetVersion() < m.Layout().Partition(partition).GetPlaced() {
@@ -146,7 +151,7 @@ func (m *Member) branchAfterVouch(ctx context.Context) {
 }
 
 func (m *Member) branch(ctx context.Context) error {
-	layout, err := m.writer.Branch(ctx)
+	layout, err := m.writer.Branch(ctx, m.mustBranch.Load())
 	if err != nil {
 		return err
 	}

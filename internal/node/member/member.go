@@ -6,6 +6,7 @@
 //	lone.go        holding back lone voters until the layout is known to be current
 //	tails.go       holding back rebooted replicas until the homes of unconfirmed steps have answered
 //	links.go       connections to and from other nodes' replicas
+//	processes.go   refusing a process whose place another has taken
 //	detours.go     tunnels through a third node, where a link is cut
 //	fitness.go     measuring links, so that replicas can compare themselves
 //	reach.go       asking for the lead of a node that takes no new connections
@@ -19,6 +20,7 @@ package member
 
 import (
 	"context"
+	"crypto/rand"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,6 +89,10 @@ type Member struct {
 	mustBranch atomic.Bool
 	disk       diskProbe
 
+	// process tells this one from any other that runs as the same node.
+	process   string
+	processes processes
+
 	mesh    *mesh.Mesh
 	reach   reach
 	detours *detour.Table
@@ -120,6 +126,10 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 		vouches:  make(chan struct{}, 1),
 		lone:     loneVoters{directoryWaits: make(chan struct{}, 1), anyWaits: make(chan struct{}, 1)},
 	}
+	m.process = rand.Text()
+	m.processes = processes{life: life, whoIsAt: m.whoIsAt, byNode: map[uint32]map[string]*process{}, cutOff: func(node uint32) {
+		cfg.Logger.Warn("a process runs as a node whose address leads to another, so it is refused: stop it", "peer", node)
+	}}
 	m.disk.wanted = make(chan struct{}, 1)
 	m.layout.Store(identity.Layout)
 	m.savedVersion.Store(identity.Layout.Version)
@@ -142,6 +152,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, Mesh: m.mesh, DialPeer: m.dialPeer, Started: m.controlFrom,
 		HoldLoneVoter: m.holdLoneVoter, HoldTail: m.holdTail, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, AskHosts: m.askHosts, Network: measured{m},
+		MayBeReplaced: m.processes.mayBeReplaced,
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})
@@ -184,6 +195,7 @@ func (m *Member) Close() {
 	m.Replicas.Close()
 	m.mesh.Close()
 	m.detours.Wait()
+	m.processes.wait()
 }
 
 // connect makes a client of the node's own gateway.

@@ -43,8 +43,8 @@ type reach struct {
 	shut []uint32
 }
 
-// NoteCall is given each request for /livez. A leader checks this node's certificate, so its call shows that the node can be reached.
-func (m *Member) NoteCall(r *http.Request) {
+// noteCall takes a ping. A leader checks this node's certificate, so its call shows that the node can be reached.
+func (m *Member) noteCall(r *http.Request) {
 	node := parseID(r.Header.Get(leaderHeader))
 	if !m.reach.secrets.proves(node, r.Header.Values(secretHeader)) {
 		return
@@ -110,7 +110,8 @@ func (m *Member) callFollowers(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, reachTime)
 			defer cancel()
 			header := http.Header{leaderHeader: {fmt.Sprint(m.ID)}, secretHeader: m.reach.secrets.sharedWith(node)}
-			return pingWith(ctx, client.HTTP(0), m.Layout().Addr(node), header)
+			_, err := m.pingWith(ctx, client.HTTP(0), node, header)
+			return err
 		})
 	}
 }

@@ -16,7 +16,7 @@ func TestOnlyACallWithTheSecretOfALinkIsBelieved(t *testing.T) {
 		m := &Member{ID: 2}
 		believes := func(secrets ...string) bool {
 			m.reach.callers = nil
-			m.NoteCall(&http.Request{Header: http.Header{leaderHeader: {"1"}, secretHeader: secrets}})
+			m.noteCall(&http.Request{Header: http.Header{leaderHeader: {"1"}, secretHeader: secrets}})
 			return len(m.reach.callers) > 0
 		}
 		m.reach.secrets.hear(1, "")

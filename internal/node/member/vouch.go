@@ -67,6 +67,8 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32, salvage bool, ope
 			m.tails.salvage(end)
 		}
 	}
+	m.lone.vouching.Add(1)
+	defer m.lone.vouching.Add(-1)
 	var failed error
 	for _, id := range allowed {
 		failed = errors.Join(failed, m.VouchUnchecked(ctx, id))

@@ -110,6 +110,8 @@ type Config struct {
 	AskHosts func(context.Context, *api.Partition) []*api.ReplicaStatus
 	// HoldsNothing is that of replica.Config.
 	HoldsNothing func(node uint32) bool
+	// MayBeReplaced is that of replica.Config.
+	MayBeReplaced func(node uint32) bool
 }
 
 // Set is the replicas that a node runs. They come and go with the layout:
@@ -285,6 +287,7 @@ func (s *Set) configure(partition uint32) replica.Config {
 		HoldLoneVoter: func(known *replica.Placement) string { return s.cfg.HoldLoneVoter(partition, known) },
 		HoldTail:      func(tail replica.Tail) string { return s.cfg.HoldTail(partition, tail) },
 		HoldsNothing:  s.cfg.HoldsNothing,
+		MayBeReplaced: s.cfg.MayBeReplaced,
 	}
 	if file := s.openWitness(partition); file != nil {
 		cfg.Witness = file

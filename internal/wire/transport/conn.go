@@ -104,6 +104,13 @@ func (c *Conn) Close() error {
 	return nil
 }
 
+// Ended tells whether the connection has failed or been closed.
+func (c *Conn) Ended() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err != nil
+}
+
 // fail ends sending, and keeps the first reason. The caller holds mu.
 func (c *Conn) fail(err error) {
 	if c.err == nil {
