@@ -51,6 +51,8 @@ type clock struct {
 	// applies its predecessor's last entry only after the election.
 	newest  position
 	arrived int64
+	// recalled is the arrival that an earlier process has noted, or 0. Its monotonic clock may have had another origin.
+	recalled int64
 
 	// All of these are offsets from the leader's monotonic clock.
 	offset  stamp
@@ -97,6 +99,9 @@ func (c *clock) takeOver(mono time.Duration, term uint64) {
 	now := mono.Microseconds()
 	c.age(now)
 	passed := now - c.seen - mostDrift(now-c.seen)
+	if c.recalled != 0 && c.seen == c.recalled { // No more can have passed than a majority's clocks allow.
+		passed = min(passed, max(now+c.reached-min(c.last.time, c.last.ceiling), 0))
+	}
 	if format.VouchedBetween(c.term, term) {
 		// Numbers are about to leap by log time. If that was ahead, the vouch has waited for the clocks to pass it, and it must not run on meanwhile.
 		passed = min(passed, max(now+c.reached-c.last.time, 0))

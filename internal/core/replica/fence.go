@@ -69,7 +69,8 @@ func (r *Replica) judge(member uint64, past *replicapb.Past) *replicapb.Verdict 
 	}
 	below, diverged := standingOf(r.roster.known, member).GetFencedBelow(), r.contradicts(past)
 	if diverged || past.LastTerm < below && below <= r.applied.term {
-		return &replicapb.Verdict{Member: member, Past: past, Diverged: diverged}
+		unknown := past.Committed.GetIndex()+1 < r.firstIndex() // Such a member must keep its folder too.
+		return &replicapb.Verdict{Member: member, Past: past, Diverged: diverged || unknown}
 	}
 	return nil
 }
@@ -104,7 +105,7 @@ func (r *Replica) checkPast(from NodeID, w *replicapb.Raft) bool {
 }
 
 // obeyVerdict leaves out one from a group that a recovery has replaced, and one that the member has outgrown.
-func (r *Replica) obeyVerdict(m *replicapb.Report) {
+func (r *Replica) obeyVerdict(m *replicapb.Report, judges *replicapb.Lineage) {
 	v := m.Verdict
 	if v == nil || r.log == nil || v.Member != r.home.member ||
 		m.Members.GetRecoveries() < max(r.newestTable.GetRecoveries(), r.cfg.Placement.GetRecoveries()) {
@@ -116,7 +117,18 @@ func (r *Replica) obeyVerdict(m *replicapb.Report) {
 		r.Fail(errGivenUp)
 	default:
 		r.fence("this member was silent when an operator vouched for its peers")
+		if r.endsBeforeVouch(judges) && past.LastTerm == past.Committed.GetTerm() {
+			r.cleared = r.home
+		}
 	}
+}
+
+// endsBeforeVouch is true if a lineage's next era begins after this log's end. A leader judges only what the member knows to be
+// committed, and later entries may have been acknowledged as well.
+func (r *Replica) endsBeforeVouch(l *replicapb.Lineage) bool {
+	last := r.last()
+	i := slices.IndexFunc(l.GetStarts(), func(start *replicapb.Position) bool { return eraOf(start.Term) > eraOf(last.term) })
+	return i >= 0 && l.Before <= eraOf(last.term) && last.index < l.Starts[i].Index
 }
 
 // compareTables puts the older first. Versions alone do not tell, since a vouch may have given up some.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +13,6 @@ import (
 
 	"keelson.dev/keelson/internal/storage/durable"
 	"keelson.dev/keelson/internal/storage/raftlog"
-	"keelson.dev/keelson/internal/storage/store"
 )
 
 // A replica's folder. Each step that must be atomic is one rename.
@@ -20,12 +20,13 @@ import (
 //	member-ID-DISK/log/      the Raft log, whose newest writes may be in the node's
 //	member-ID-DISK/state-N/  the store, which began at index N; the highest N is in use
 //	damaged-member-ID-DISK/  set aside until the replica is whole again, as are lower IDs
-//	diverged-member-ID-DISK/ has a history that is not its group's; only an operator deletes it
+//	diverged-member-ID-DISK/ may have writes that its group lacks; only an operator deletes it
 //	roster                   the members' incarnations, and who is fenced
 //	incoming/                a snapshot on its way here, or what came of the last
 //	scratch/                 snapshots for others, copies for backups, and drafts; emptied at each start
 const (
 	homeFormat     = "member-%016x-%016x"
+	asideFormat    = homeFormat + "-%08x"
 	statePrefix    = "state-"
 	stateFormat    = statePrefix + "%020d"
 	damagedPrefix  = "damaged-"
@@ -102,39 +103,47 @@ func (f folder) prepare() (homes []home, damaged []string, err error) {
 	if err := errors.Join(err, syncs.Sync()); err != nil {
 		return nil, nil, err
 	}
+	return f.members()
+}
+
+// members lists the members' folders, oldest first. It leaves out any name that a replica does not make, such as an operator's copy.
+func (f folder) members() (homes []home, damaged []string, err error) {
 	names, err := f.fs.List(f.dir)
 	slices.Sort(names)
 	for _, name := range names {
 		var h home
 		if _, err := fmt.Sscanf(name, homeFormat, &h.member, &h.disk); err == nil && name == h.name() {
 			homes = append(homes, h)
-		} else if strings.HasPrefix(name, damagedPrefix) {
+		} else if _, ok := parseDamaged(name); ok {
 			damaged = append(damaged, name)
 		}
 	}
 	return homes, damaged, err
 }
 
-// openState opens the newest store in a member's folder, and deletes those that it replaced.
-func (f folder) openState(h home, opts store.Options) (*store.Store, string, error) {
+func parseDamaged(name string) (h home, ok bool) {
+	var mark uint32
+	_, err := fmt.Sscanf(name, damagedPrefix+asideFormat, &h.member, &h.disk, &mark)
+	return h, err == nil && name == fmt.Sprintf(damagedPrefix+asideFormat, h.member, h.disk, mark)
+}
+
+// states lists the stores in a member's folder, oldest first. There is at least one.
+func (f folder) states(h home) (dirs []string, _ error) {
 	names, listErr := f.fs.List(f.path(h.name()))
 	syncErr := durable.SyncDir(f.fs, f.path(h.name())) // as in prepare
 	if err := cmp.Or(listErr, syncErr); err != nil {
-		return nil, "", err
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, statePrefix) })
-	if len(names) == 0 {
-		return nil, "", fmt.Errorf("%w: %s has no state", errDamaged, f.path(h.name()))
+		return nil, err
 	}
 	slices.Sort(names)
-	for _, name := range names[:len(names)-1] {
-		if err := f.fs.RemoveAll(f.path(h.name(), name)); err != nil {
-			return nil, "", err
+	for _, name := range names {
+		if index, err := strconv.ParseUint(strings.TrimPrefix(name, statePrefix), 10, 64); err == nil && name == stateName(index) {
+			dirs = append(dirs, f.stateDir(h, index))
 		}
 	}
-	dir := f.path(h.name(), names[len(names)-1])
-	s, err := store.Open(f.fs, dir, opts)
-	return s, dir, err
+	if len(dirs) == 0 {
+		return nil, fmt.Errorf("%w: %s has no state", errDamaged, f.path(h.name()))
+	}
+	return dirs, nil
 }
 
 func (r *Replica) removeLater(dir string) {

@@ -85,7 +85,7 @@ func (r *Replica) receiveFromRival(from NodeID, m *replicapb.Message) {
 		r.logger.Warn("a peer has another history, from another vouch; it counts as silent until the side that has a leader has the other rebuilt", "peer", from)
 	}
 	if m.Report != nil {
-		r.obeyVerdict(m.Report)
+		r.obeyVerdict(m.Report, m.Lineage)
 	} else if call := m.RollCall; call != nil {
 		r.Barrier(func(err error) {
 			if err == nil {

@@ -61,7 +61,9 @@ func (r *Replica) openDisk() error {
 		return err
 	}
 	r.leftover = damaged
-	if len(homes) == 0 {
+	if len(homes) == 0 && len(damaged) > 0 && !r.hasPeers() {
+		return errors.Join(errIrreplaceable, r.takeBack())
+	} else if len(homes) == 0 {
 		return r.openEmpty()
 	}
 	for _, h := range homes[:len(homes)-1] {
@@ -116,13 +118,24 @@ func (r *Replica) openNewborn(n *Newborn) error {
 
 func (r *Replica) openHome() (err error) {
 	defer func() { err = cmp.Or(store.Recovered(recover()), err) }()
-	if r.store, r.stateDir, err = r.folder().openState(r.home, r.cfg.Store); err != nil {
+	states, err := r.folder().states(r.home)
+	if err != nil {
+		return err
+	}
+	r.stateDir = states[len(states)-1]
+	if r.store, err = store.Open(r.cfg.FS, r.stateDir, r.cfg.Store); err != nil {
 		return err
 	}
 	if r.log, err = r.cfg.openLog(r.home); err != nil {
 		return err
 	}
-	return r.startFromFiles()
+	if err := r.startFromFiles(); err != nil {
+		return err
+	}
+	for _, replaced := range states[:len(states)-1] {
+		r.removeLater(replaced)
+	}
+	return nil
 }
 
 func (r *Replica) startFromFiles() (err error) {
@@ -207,17 +220,7 @@ func (r *Replica) votesAlone() bool {
 func (r *Replica) setAside(prefix string) error {
 	f, name := r.folder(), r.home.name()
 	// The same folder can be damaged twice, if a backup brings it back.
-	return durable.Rename(f.fs, f.path(name), f.path(fmt.Sprintf("%s%s-%08x", prefix, name, r.rand.Uint32())))
-}
-
-// removeLeftovers deletes what was set aside, once this replica is a voter with all the data.
-func (r *Replica) removeLeftovers() {
-	if len(r.leftover) > 0 && r.Serving() {
-		for _, name := range r.leftover {
-			r.removeLater(r.folder().path(name))
-		}
-		r.leftover = nil
-	}
+	return durable.Rename(f.fs, f.path(name), f.path(fmt.Sprintf(prefix+asideFormat, r.home.member, r.home.disk, r.rand.Uint32())))
 }
 
 // Close releases the files without flushing. Every Host.Go work must have
@@ -233,6 +236,8 @@ func (r *Replica) Close() error {
 	switch {
 	case errors.Is(r.err, errStrayed), errors.Is(r.err, errGivenUp):
 		return r.setAside(divergedPrefix)
+	case errors.Is(r.err, errIrreplaceable):
+		return r.takeBack()
 	case damaged && r.log != nil && r.hasPeers() && !r.votesAlone():
 		return r.setAside(damagedPrefix)
 	}

@@ -48,7 +48,7 @@ func (r *Replica) reportForStrays() {
 		last := r.doubt.reports[node]
 		answers := last.Report != nil && last.Life != strayLife && r.ticks-last.heardAt < second
 		if node != r.cfg.Node && !answers && r.cfg.HoldsNothing(node) {
-			r.receiveReport(node, &replicapb.Report{Round: r.doubt.round, Life: strayLife, Lost: true, Anew: true, Roster: r.roster.known})
+			r.receiveReport(node, &replicapb.Report{Round: r.doubt.round, Life: strayLife, Lost: true, Anew: true, Roster: r.roster.known}, nil)
 		}
 	}
 }
@@ -155,10 +155,10 @@ func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
 	r.send(to, &replicapb.Message{Report: report})
 }
 
-func (r *Replica) receiveReport(from NodeID, m *replicapb.Report) {
+func (r *Replica) receiveReport(from NodeID, m *replicapb.Report, lineage *replicapb.Lineage) {
 	r.hearOf(m.Members)
 	r.hearStandings(m.Roster...)
-	r.obeyVerdict(m)
+	r.obeyVerdict(m, lineage)
 	r.rivals = slices.DeleteFunc(r.rivals, func(node NodeID) bool { return node == from })
 	d := r.doubt
 	// A replica that has yet to hear of a refusal must not leave doubt, or it could help a fenced one to lead.

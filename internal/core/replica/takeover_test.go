@@ -19,3 +19,18 @@ func TestLogTimeIsNotAheadOfTheClocksAfterAVouchHasWaitedForThem(t *testing.T) {
 		t.Errorf("numbers would leap to %v beyond the time", time.Duration(got-now)*time.Microsecond)
 	}
 }
+
+func TestARestartWithALaterMonotonicClockDoesNotMoveLogTime(t *testing.T) {
+	const seen, restarted = time.Minute, 30 * 24 * time.Hour
+	then := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+	now, last := then+time.Second.Microseconds(), position{term: 1, index: 1}
+	c := clock{
+		newest: last, arrived: seen.Microseconds(), recalled: seen.Microseconds(),
+		reached: now - restarted.Microseconds(), agedTo: restarted.Microseconds(),
+	}
+	c.observe(last, stamp{time: then, ceiling: then}, restarted)
+	c.takeOver(restarted, 2)
+	if got := c.stamp(now, restarted.Microseconds()); got.time != now || got.steady != now-then {
+		t.Errorf("a second after %d, the stamp is %+v", then, got)
+	}
+}

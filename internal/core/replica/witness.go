@@ -54,6 +54,7 @@ func (r *Replica) noteAhead(entry position) {
 func (r *Replica) recallArrival() {
 	if m := r.cfg.Witness.Load(); m.Disk == r.home.disk && m.SeenAt <= r.host.Mono().Microseconds() {
 		r.clock.newest, r.clock.arrived = position{m.SeenTerm, m.SeenIndex}, m.SeenAt
+		r.clock.recalled = m.SeenAt
 	}
 }
 

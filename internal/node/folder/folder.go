@@ -9,6 +9,7 @@
 //	damaged-log    the last such log in which damage was found
 //	partition-N    a replica, whose contents are package replica's business
 //	deleted-N      a replica that is being deleted
+//	diverged-...   a replica or a member that may have writes which its group lacks; only an operator deletes it
 //	restoring-ID   the copies of a backup that is being restored (staging.go)
 package folder
 
@@ -28,16 +29,17 @@ import (
 )
 
 const (
-	lockFile      = "lock"
-	probeFile     = "probe"
-	identityFile  = "identity"
-	logDir        = "log"
-	reservePrefix = "reserve-"
-	clusterPrefix = "cluster-"
-	replicaPrefix = "partition-"
-	trashPrefix   = "deleted-"
-	keptPrefix    = "diverged-partition-"
-	stagingPrefix = "restoring-"
+	lockFile       = "lock"
+	probeFile      = "probe"
+	identityFile   = "identity"
+	logDir         = "log"
+	reservePrefix  = "reserve-"
+	clusterPrefix  = "cluster-"
+	replicaPrefix  = "partition-"
+	trashPrefix    = "deleted-"
+	keptPrefix     = "diverged-partition-"
+	divergedPrefix = "diverged-"
+	stagingPrefix  = "restoring-"
 )
 
 // Folder keeps nothing in memory.
@@ -72,12 +74,17 @@ func (f Folder) LogDir() string { return f.path(logDir) }
 func (f Folder) Replicas() (partitions []uint32, err error) {
 	names, err := f.FS.List(f.Dir)
 	for _, name := range names {
-		digits, isReplica := strings.CutPrefix(name, replicaPrefix)
-		if id, err := strconv.ParseUint(digits, 10, 32); isReplica && err == nil {
-			partitions = append(partitions, uint32(id))
+		if id, ok := numbered(name, replicaPrefix); ok {
+			partitions = append(partitions, id)
 		}
 	}
 	return partitions, err
+}
+
+// numbered takes only the very names that a node makes.
+func numbered(name, prefix string) (partition uint32, ok bool) {
+	id, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 32)
+	return uint32(id), err == nil && name == fmt.Sprint(prefix, id)
 }
 
 // HasReplicas tells whether any partition has a folder.
@@ -87,7 +94,18 @@ func (f Folder) HasReplicas() (bool, error) {
 }
 
 // Trash takes a replica's folder away in one durable step, so that no half of one is ever opened.
+// What the replica has kept for an operator is moved out of it first.
 func (f Folder) Trash(partition uint32) error {
+	dir := f.ReplicaDir(partition)
+	names, err := f.FS.List(dir)
+	for _, name := range names {
+		if rest, kept := strings.CutPrefix(name, divergedPrefix); kept && err == nil {
+			err = durable.Rename(f.FS, f.FS.PathJoin(dir, name), f.path(fmt.Sprint(divergedPrefix, partition, "-", rest)))
+		}
+	}
+	if err != nil {
+		return err
+	}
 	if err := f.FS.Rename(f.ReplicaDir(partition), f.path(fmt.Sprint(trashPrefix, partition))); err != nil {
 		return err
 	}
@@ -116,7 +134,7 @@ func (f Folder) FirstSetAside() (string, error) {
 func (f Folder) EmptyTrash() error {
 	names, err := f.FS.List(f.Dir)
 	for _, name := range names {
-		if strings.HasPrefix(name, trashPrefix) {
+		if _, ok := numbered(name, trashPrefix); ok {
 			// The process may have been killed between the rename and its sync.
 			if err := syncUpward(f.FS, f.Dir); err != nil {
 				return err

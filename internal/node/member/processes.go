@@ -69,12 +69,7 @@ func (all *processes) admit(node uint32, name string, wait bool) (_ *process, ok
 		known[name] = new(process)
 	}
 	dialer := known[name]
-	for _, p := range known {
-		if p == dialer || !dialer.replaced && p.hasLinks() {
-			p.again = p.again || p != dialer
-			all.callBack(node, p)
-		}
-	}
+	all.callBack(node, dialer)
 	if called := dialer.called; wait && called != nil {
 		all.mu.Unlock()
 		<-called.Done()
@@ -114,6 +109,12 @@ func (all *processes) judge(node uint32, p *process, atAddress string, answered 
 	if p.replaced && p.hasLinks() {
 		all.cutOff(node)
 		p.cut()
+	}
+	for _, other := range all.byNode[node] { // This answer may be older than theirs, so each gets its own call.
+		if p.placed && other != p && other.hasLinks() {
+			other.again = true
+			all.callBack(node, other)
+		}
 	}
 }
 

@@ -143,13 +143,10 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 	if _, err := s.cfg.Layouts.FetchLayout(asking); err != nil {
 		return fmt.Errorf("ask the directory whether the replicas of partitions %v may go: %w", strays, err)
 	}
-	folder, groups := s.cfg.Folder, map[uint32]leftGroup{}
-	for _, id := range strays {
-		if s.recalled[id] || replica.VouchedSince(folder.FS, folder.ReplicaDir(id), 0) {
-			groups[id] = s.askGroup(ctx, id)
-		}
+	groups := peers.Survey(strays, func(id uint32) leftGroup { return s.askGroup(ctx, id) })
+	for i, id := range strays {
 		// Clients and newcomers call only the layout's hosts, so one of those must lead.
-		if hosted, g := s.Get(id), groups[id]; hosted != nil && g.needsStray && g.term == 0 {
+		if hosted, g := s.Get(id), groups[i]; hosted != nil && g.needsStray && g.term == 0 {
 			_ = hosted.HandOverTo(ctx, g.furthest) // Mostly it does not lead. Otherwise this is tried again.
 		}
 	}
@@ -158,20 +155,20 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 		if err := s.cfg.Layouts.SaveLayoutToMakeRoom(); err != nil {
 			return fmt.Errorf("save the layout before deleting replicas: %w", err)
 		}
-		for _, id := range strays {
+		for i, id := range strays {
 			// A node that was removed keeps what it has, which may be the last copy of something.
 			if ctx.Err() == nil && s.cfg.Layouts.Halted() == "" && s.unwanted(s.cfg.Layouts.Layout(), id) {
-				err = errors.Join(err, s.dismissOrRecall(id, groups[id]))
+				err = errors.Join(err, s.dismissOrRecall(id, groups[i]))
 			}
 		}
 		return err
 	})
 }
 
-// leftGroup is what a partition's hosts say, for a stray that knows of a vouch.
+// leftGroup is what a partition's hosts say about a stray.
 type leftGroup struct {
-	// term is that of its leader, or 0.
-	term uint64
+	// term is that of its leader, or 0, and applied is how far that has come.
+	term, applied uint64
 	// needsStray says that the history which the vouch began has yet to leave this node.
 	needsStray bool
 	// furthest is the host with that history's newest table of members.
@@ -191,12 +188,15 @@ func (s *Set) askGroup(ctx context.Context, id uint32) (g leftGroup) {
 	g.allAnswered = len(reports) == len(p.Hosts())
 	var newest *api.ReplicaStatus
 	for _, r := range reports {
-		if r.Leads() {
-			g.term = max(g.term, r.Term)
+		if r.Leads() && r.Term > g.term {
+			g.term, g.applied = r.Term, r.AppliedIndex
 		}
 		if r.Holding != nil && (newest == nil || placement.CompareTables(r.Holding, newest.Holding) > 0) {
 			newest = r
 		}
+	}
+	if !s.recalled[id] && !missesVouch(0) {
+		return g
 	}
 	table := newest.GetHolding()
 	if table == nil || table.TableRecoveries != p.Recoveries || missesVouch(table.TableEra<<format.EraBits) || g.term != 0 && missesVouch(g.term) {
@@ -213,7 +213,7 @@ func (s *Set) dismissOrRecall(id uint32, g leftGroup) error {
 	if !g.needsStray && (g.term != 0 || !s.recalled[id]) {
 		delete(s.recalled, id)
 		s.stop(id)
-		return s.dismiss(id, g.term)
+		return s.dismiss(id, replica.Served{Term: g.term, Index: g.applied})
 	}
 	if g.allAnswered {
 		s.recalled[id] = true
@@ -222,17 +222,32 @@ func (s *Set) dismissOrRecall(id uint32, g leftGroup) error {
 	return fmt.Errorf("a vouch has given up a move of partition %d, whose replica is kept until the group has moved again", id)
 }
 
-// dismiss takes a stray's folder away. term is that of its group's leader, or 0 if that is not known.
-func (s *Set) dismiss(id uint32, term uint64) error {
-	folder := s.cfg.Folder
-	switch {
-	case !replica.VouchedSince(folder.FS, folder.ReplicaDir(id), term):
-		return errors.Join(s.removeWitness(id), folder.Trash(id))
-	case term == 0:
-		return fmt.Errorf("the replica of partition %d has been vouched for, and is kept until its group has a leader", id)
+// dismiss takes a stray's folder away. group is zero if no leader is known.
+func (s *Set) dismiss(id uint32, group replica.Served) error {
+	closed := s.closed(id)
+	switch holds, err := replica.HasMembers(closed); {
+	case err != nil:
+		return err
+	case holds && group.Term == 0:
+		return fmt.Errorf("the replica of partition %d is kept until its group has a leader", id)
+	case !holds || !replica.VouchedSince(closed.FS, closed.Dir, group.Term):
+		return errors.Join(s.removeWitness(id), s.trash(id, group))
 	}
 	s.cfg.Logger.Error("the cluster has two histories: this replica was vouched for after its group had moved away, and is set aside", "partition", id)
 	return errors.Join(s.removeWitness(id), s.setAsideStray(id))
+}
+
+// trash deletes what a group is shown to hold of a replica that does not run, and keeps the rest. It needs a turn.
+func (s *Set) trash(id uint32, group replica.Served) error {
+	if err := replica.KeepUncovered(s.closed(id), group); err != nil {
+		return err
+	}
+	return s.cfg.Folder.Trash(id)
+}
+
+// closed is enough of a replica's configuration to work on its folder.
+func (s *Set) closed(id uint32) replica.Config {
+	return replica.Config{Group: id, FS: s.cfg.Folder.FS, Dir: s.cfg.Folder.ReplicaDir(id), SharedLog: s.log.Shared, Logger: s.cfg.Logger}
 }
 
 // FoundAlone puts an empty replica, which is all of its group, in the place of whatever the node has of a partition.
@@ -241,7 +256,7 @@ func (s *Set) FoundAlone(ctx context.Context, partition uint32) error {
 		s.stop(partition)
 		defer s.start(partition)
 		folder := s.cfg.Folder
-		if err := folder.Trash(partition); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.trash(partition, replica.Served{}); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return replica.Found(folder.FS, folder.ReplicaDir(partition), s.cfg.Node, []uint32{s.cfg.Node}, s.cfg.Layouts.Layout().Format)

@@ -44,7 +44,8 @@ func TestAStartThatFailedIsRepeatedThoughADeletionHasSucceeded(t *testing.T) {
 	if err := disk.FS.MkdirAll(disk.ReplicaDir(1), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	set := replicas.New(replicas.Config{Machine: replicas.Machine{Folder: disk, Logger: slog.New(slog.DiscardHandler)}, Node: 1, Layouts: layouts, Gateway: new(gateway.Gateway)})
+	set := replicas.New(replicas.Config{Machine: replicas.Machine{Folder: disk, Logger: slog.New(slog.DiscardHandler)}, Node: 1, Layouts: layouts, Gateway: new(gateway.Gateway),
+		AskHosts: func(context.Context, *api.Partition) []*api.ReplicaStatus { return nil }})
 	var keeping sync.WaitGroup
 	t.Cleanup(set.Close)
 	t.Cleanup(keeping.Wait)

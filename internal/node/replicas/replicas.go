@@ -119,7 +119,8 @@ type Config struct {
 //   - One runs while the layout lists the node among its partition's hosts, or while it has a folder
 //     and the layout does not know its partition.
 //   - A folder that the layout knows and does not want is a stray. It is deleted only once the
-//     directory itself has said so, since a node's own layout can be older than its folders.
+//     directory itself has said so, since a node's own layout can be older than its folders,
+//     and once its group has a leader. Members that have missed a vouch or a recovery are kept even then.
 //     If it knows of a vouch that its group does not, it is set aside instead, since it has what was written after that.
 //   - A stray runs again if a vouch has given up the move that took it away, until its group has made that move anew.
 //

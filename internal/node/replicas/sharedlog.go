@@ -67,9 +67,8 @@ func (s *Set) forgetDeleted(layout *api.Layout, folders []uint32) {
 
 // setAsideStray leaves a replica that is not running to an operator, with all that it has written. It needs a turn.
 func (s *Set) setAsideStray(id uint32) error {
-	folder := s.cfg.Folder
-	if err := replica.Detach(replica.Config{Group: id, FS: folder.FS, Dir: folder.ReplicaDir(id), SharedLog: s.log.Shared}); err != nil {
+	if err := replica.Detach(s.closed(id)); err != nil {
 		return err
 	}
-	return folder.SetAside(id, s.cfg.Layouts.Layout().Version)
+	return s.cfg.Folder.SetAside(id, s.cfg.Layouts.Layout().Version)
 }

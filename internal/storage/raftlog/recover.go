@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"keelson.dev/keelson/internal/storage/durable"
 )
 
@@ -216,4 +218,21 @@ func (d *disk) verify() error {
 		read += l.spans[i].size()
 	}
 	return nil
+}
+
+// KnownEnd is the last entry that a closed log's own files show, as far as they can be read. It changes nothing.
+func KnownEnd(fs vfs.FS, dir string) (term, index uint64) {
+	d := &disk{folder: folder{fs, dir}}
+	manifest, err := d.readFile(manifestName, 0, toEnd)
+	if err == nil {
+		d.layout, err = decodeLayout(manifest)
+	}
+	if err != nil {
+		return 0, 0
+	}
+	_, _ = d.replay() // It has applied all that came before the damage.
+	if spans := d.layout.spans; len(spans) > 0 {
+		return spans[len(spans)-1].Term, d.layout.Last
+	}
+	return d.layout.State.BaseTerm, d.layout.Last
 }

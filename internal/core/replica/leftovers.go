@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelson.dev/keelson/internal/storage/durable"
+	"keelson.dev/keelson/internal/storage/raftlog"
+)
+
+// A member's folder goes only once a serving group is shown to hold all that it has acknowledged. Raft shows that, unless
+// a vouch or a recovery lies between the two. Any other folder is kept for an operator, with the prefix of a diverged one.
+
+// Served is how far a group has come that has a leader.
+type Served struct{ Term, Index uint64 }
+
+// covers is true if no override separates the group from a log that ends there. A vouch begins an era, and a recovery leaps the index.
+func (s Served) covers(end position) bool {
+	return s.Term != 0 && eraOf(end.term) == eraOf(s.Term) && end.index/LeapSize == s.Index/LeapSize
+}
+
+// keepUnlessCovered judges one member's folder. One whose log cannot be read is covered only by a group that was never overridden.
+func (cfg *Config) keepUnlessCovered(name string, group Served) (kept bool, _ error) {
+	f := folder{cfg.FS, cfg.Dir}
+	term, index := raftlog.KnownEnd(f.fs, f.path(name, logName))
+	if group.covers(position{term, index}) {
+		return false, nil
+	}
+	aside := f.path(fmt.Sprintf("%s%s-%x", divergedPrefix, name, group.Index))
+	for _, err := f.fs.Stat(aside); err == nil; _, err = f.fs.Stat(aside) {
+		aside += "0" // The same folder has been put back.
+	}
+	if cfg.Logger != nil {
+		cfg.Logger.Warn("a folder may hold writes that a vouch or a recovery gave up, and is kept until you delete it", "partition", cfg.Group, "folder", aside)
+	}
+	return true, durable.Rename(f.fs, f.path(name), aside)
+}
+
+// removeLeftovers deals with the folders of earlier members, once this replica is a voter with all the data.
+func (r *Replica) removeLeftovers() {
+	if len(r.leftover) == 0 || !r.Serving() {
+		return
+	}
+	cfg, group := r.cfg, Served{r.applied.term, r.applied.index}
+	for _, name := range r.leftover {
+		cleared, path := name == r.cleared.name(), r.folder().path(name)
+		r.background(func() error {
+			if !cleared {
+				if kept, err := cfg.keepUnlessCovered(name, group); kept {
+					return err
+				}
+			}
+			return cfg.FS.RemoveAll(path)
+		}, func() {})
+	}
+	r.leftover = nil
+}
+
+// HasMembers tells whether a closed replica has a folder that KeepUncovered would judge.
+func HasMembers(cfg Config) (bool, error) {
+	homes, damaged, err := folder{cfg.FS, cfg.Dir}.members()
+	return len(homes)+len(damaged) > 0, err
+}
+
+// KeepUncovered comes before a closed replica is deleted. Whoever does that must spare what begins with "diverged-".
+func KeepUncovered(cfg Config, group Served) error {
+	f := folder{cfg.FS, cfg.Dir}
+	homes, names, err := f.members()
+	for i, h := range homes {
+		if term, index := raftlog.KnownEnd(f.fs, f.logDir(h)); i == len(homes)-1 && !group.covers(position{term, index}) {
+			err = Detach(cfg)
+		}
+		names = append(names, h.name())
+	}
+	for _, name := range names {
+		if err == nil {
+			_, err = cfg.keepUnlessCovered(name, group)
+		}
+	}
+	return err
+}
+
+// retryDamagedTicks separates the attempts to open a folder that no peer can replace.
+const retryDamagedTicks = 5 * second
+
+var errIrreplaceable = errors.New("no peer has a copy to rebuild this replica from, so the folder that was set aside as damaged is tried again")
+
+// checkReplaceable stops an empty replica if the folder that it has set aside is the only voter's. The fault may have passed.
+func (r *Replica) checkReplaceable() {
+	if r.log != nil || len(r.leftover) == 0 || r.ticks < retryDamagedTicks || r.incoming != nil || r.isSuperseded() {
+		return
+	}
+	h, _ := parseDamaged(slices.Max(r.leftover))
+	mayHaveCopy := func(node NodeID) bool {
+		report := r.doubt.reports[node]
+		return node != r.cfg.Node && (report.Report == nil || report.Member != 0 && !findMember(r.newestTable, report.Member).GetLearner())
+	}
+	if !r.isRemoved(h.member) && !slices.ContainsFunc(r.knownNodes(), mayHaveCopy) {
+		r.Fail(errIrreplaceable)
+	}
+}
+
+// takeBack undoes the setting aside of the newest damaged folder.
+func (r *Replica) takeBack() error {
+	f, name := r.folder(), slices.Max(r.leftover)
+	h, _ := parseDamaged(name)
+	return durable.Rename(f.fs, f.path(name), f.path(h.name()))
+}

@@ -1,0 +1,44 @@
+package node_test
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+func TestADrainSparesWhatAReplicaHasKeptForTheOperator(t *testing.T) {
+	c := operate(t, nodetest.Options{Nodes: 3})
+	c.AddNode()
+	c.check(os.Mkdir(filepath.Join(c.Dir(2), "partition-1", "diverged-member-1"), 0o700))
+	setDuty(t, c.Cluster, 0, 3, api.Duty_DUTY_DRAIN)
+	c.Await("the replica to be deleted", func() bool { return len(glob(c.Dir(2), "partition-1")) == 0 })
+	if kept := glob(c.Dir(2), "diverged-*"); len(kept) != 1 {
+		t.Fatalf("the node has kept %v", kept)
+	}
+}
+
+func TestAWipedNodeJoinsOnlyTheClusterThatItWasToldTo(t *testing.T) {
+	var seeds []string
+	lines := make(logLines, 1000)
+	c := operate(t, nodetest.Options{Nodes: 3, Configure: func(_ int, cfg *node.Config) {
+		if seeds != nil {
+			cfg.Join, cfg.Logger = seeds, slog.New(slog.NewTextHandler(lines, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		}
+	}})
+	unfounded, _ := start(t, node.Config{})
+	seeds = []string{unfounded.Addr()}
+	c.Stop(2)
+	c.check(os.RemoveAll(c.Dir(2)))
+	c.Restart(2)
+	for line := ""; !strings.Contains(line, "none of the nodes in --join"); line = <-lines {
+		if strings.Contains(line, "takes up its place") {
+			t.Fatal("it has joined the cluster that called it")
+		}
+	}
+}
