@@ -11,10 +11,10 @@ import (
 
 // Dropping returns a handle whose writes remove the given fields, which T no longer has. Name each as in the JSON,
 // with "." before an inner field and "[]" for the elements of a list: "frozen", "address.zip" or "legs[].toll".
-// A "*" stands for any one name, as in a map.
+// A "*" stands for any one name, as in a map. The name "" stands for whatever T lacks, as for a [CustomEncoding] that has become shorter.
 //
 // Any other field that T lacks survives a swap, and a put of a key that the transaction has read. If the field is in a type that
-// encodes itself, or in a list that was changed other than by appending, the write fails with [ErrInvalid] instead, which in a step blocks the run.
+// encodes itself, or in a part that the code may have moved or replaced, the write fails with [ErrInvalid] instead, which in a step blocks the run.
 func (k Keys[T]) Dropping(fields ...string) Keys[T] {
 	k.dropping = k.dropping.With(fields)
 	return k
@@ -67,7 +67,7 @@ func (k Keys[T]) keepUnknown(s sealer, old *api.KeyValue, written []byte) ([]byt
 	kept, lost, err := codec.KeepUnknown[T](stored, written, k.dropping)
 	if lost != "" {
 		return nil, invalidf("writing the key %q as a %v would erase %s: deploy code that has that field, "+
-			"or if it is no longer wanted, name it in Keys.Dropping", old.Key, reflect.TypeFor[T](), lost)
+			"or if it is no longer wanted, use Keys.Dropping(%q)", old.Key, reflect.TypeFor[T](), lost, codec.NameToDrop(lost))
 	}
 	return storable(kept, err)
 }

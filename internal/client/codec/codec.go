@@ -5,12 +5,15 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // customEncoding has the methods of keelson.CustomEncoding.
@@ -71,21 +74,32 @@ func encodeByType[T any](value T) ([]byte, error) {
 		if lost := lostField(reflect.ValueOf(&value).Elem(), false); lost != "" {
 			return nil, fmt.Errorf("a %T would be stored without %s", value, lost)
 		}
-		// JSON writes whatever an interface holds, but cannot always read that.
-		if err := decodeJSON(data, new(T)); err != nil {
-			return nil, fmt.Errorf("a %T could be stored, but never read back: %w", value, err)
-		}
 	}
-	if p.lone.marshaler {
-		if err := checkRoundTrip[T](data); err != nil {
-			return nil, fmt.Errorf("a %T has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %w", value, err)
-		}
-	} else if p.lone.unmarshaler { // It may tidy what it reads, so the value need not come back the same.
-		if err := decodeJSON(data, new(T)); err != nil {
-			return nil, fmt.Errorf("a %T has an UnmarshalJSON or UnmarshalText in it that needs its MarshalJSON or MarshalText: %w", value, err)
-		}
+	if err := checkComesBack(p, &value, data); err != nil {
+		return nil, fmt.Errorf("a %T %w", value, err)
 	}
 	return data, nil
+}
+
+// checkComesBack reads a value's JSON back, since JSON writes much that it cannot read. Its error follows the name of the type.
+func checkComesBack[T any](p *plan, value *T, data []byte) error {
+	if p.lone.marshaler {
+		if err := checkRoundTrip[T](data); err != nil {
+			return fmt.Errorf("has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %w", err)
+		}
+	} else if err := checkReadable[T](data); err != nil { // An unmarshaler may tidy what it reads, so the value need not come back the same.
+		if p.lone.unmarshaler && !p.lone.throughNil {
+			return fmt.Errorf("has an UnmarshalJSON or UnmarshalText in it that needs its MarshalJSON or MarshalText: %w", err)
+		}
+		return fmt.Errorf("could be stored, but never read back: %w", err)
+	}
+	if (p.parts.textKeys || p.parts.interfaces) && !jsontext.Value(data).IsValid() {
+		return errors.New("has two keys of a map that are written as the same text, so only one would come back")
+	}
+	if err := checkExactNumbers(value, data); err != nil {
+		return fmt.Errorf("would come back with another number: %w", err)
+	}
+	return nil
 }
 
 func isPointerToCustom[T any]() bool {
@@ -110,7 +124,7 @@ func encodeCustom(value customEncoding) ([]byte, error) {
 }
 
 func findCustom(t reflect.Type, seen map[reflect.Type]bool) reflect.Type {
-	if t == nil || seen[t] || reflect.PointerTo(t).Implements(reflect.TypeFor[json.Marshaler]()) {
+	if t == nil || seen[t] || writesOwnJSON(reflect.PointerTo(t)) {
 		return nil
 	}
 	seen[t] = true
@@ -188,7 +202,7 @@ func hidesAllFields(t reflect.Type) bool {
 	if t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
-	if t.Kind() != reflect.Struct || t.Size() == 0 || reflect.PointerTo(t).Implements(reflect.TypeFor[json.Marshaler]()) {
+	if t.Kind() != reflect.Struct || t.Size() == 0 || writesOwnJSON(reflect.PointerTo(t)) {
 		return false
 	}
 	return !slices.ContainsFunc(reflect.VisibleFields(t), reflect.StructField.IsExported)

@@ -2,7 +2,6 @@ package codec
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -102,8 +101,6 @@ var (
 		decode: func(data []byte, into any) error { return into.(customEncoding).DecodeKeelson(data) },
 	}
 )
-
-func readsOwnJSON(t reflect.Type) bool { return t.Implements(reflect.TypeFor[json.Unmarshaler]()) }
 
 // besideEmbedded lists the fields of t that would be lost if t had its form from a type that it embeds.
 func (f ownForm) besideEmbedded(t reflect.Type, outer ...reflect.Type) (beside []reflect.StructField) {

@@ -76,7 +76,7 @@ type textInTwoWays interface {
 func writeText(to *jsontext.Encoder, value textInTwoWays) error {
 	within, written := to.StackIndex(to.StackDepth())
 	isName := within == '{' && written%2 == 0
-	_, ownJSON := value.(json.Marshaler)
+	ownJSON := writesOwnJSON(reflect.TypeOf(value))
 	if at, odd := timeWithOddOffset(value, isName); odd {
 		value = at.UTC()
 	} else if ownJSON && !isName {
@@ -127,6 +127,9 @@ func DroppedPart[T any](data []byte, decoded T) string {
 	again, err := EncodeForRun(decoded)
 	if err != nil || bytes.Equal(data, again) {
 		return ""
+	}
+	if hidesFields(reflect.TypeFor[T]()) && hasShrunk(data, again) {
+		return "input"
 	}
 	return lostPart(reflect.TypeFor[T](), "input", data, again, FieldSet{})
 }
@@ -265,6 +268,17 @@ func movedElements(before, after []any) iter.Seq2[int, int] {
 	}
 }
 
+// countDistinct leaves out the elements that a set or a tidy list would: repeats, nulls and zeros.
+func countDistinct(elements []any) int {
+	distinct := map[string]bool{}
+	for _, element := range elements {
+		if element != nil && !reflect.ValueOf(element).IsZero() {
+			distinct[fmt.Sprintf("%#v", element)] = true
+		}
+	}
+	return len(distinct)
+}
+
 func missingPart(path string, before, after any, lost map[jsonPart]int) string {
 	isRarer := func(value any) bool { return lost[jsonPart{path, value}] > 0 || lost[jsonPart{path, nil}] > 0 }
 	switch before := before.(type) {
@@ -286,6 +300,9 @@ func missingPart(path string, before, after any, lost map[jsonPart]int) string {
 				return path
 			}
 			elements = make([]any, len(before)) // Another element has an array as long, which must then have these values.
+		}
+		if len(elements) < len(before) && len(elements) < countDistinct(before) { // A list that decodes itself has skipped one.
+			return path
 		}
 		for i := range min(len(before), len(elements)) {
 			if part := missingPart(path+"[]", before[i], elements[i], lost); part != "" {

@@ -95,7 +95,7 @@ func passesOverNull(t reflect.Type) bool {
 }
 
 func decodesItself(t reflect.Type) bool {
-	return reflect.PointerTo(t).Implements(reflect.TypeFor[json.Unmarshaler]())
+	return readsOwnJSON(reflect.PointerTo(t))
 }
 
 // memberOf returns the type into which JSON decodes an object's member of some name, or nil if JSON ignores that member.

@@ -3,12 +3,14 @@ package codec
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"math/big"
 	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
+
+	jsonv2 "github.com/go-json-experiment/json"
 )
 
 // JSON decodes a number into an interface as a float64, which cannot hold every whole number beyond 2^53.
@@ -22,21 +24,43 @@ func checkNumbers(t reflect.Type, data []byte) error {
 	if !planOf(t).mayLoseFields || !longNumber.Match(data) { // The first is true of every type with an interface in it.
 		return nil
 	}
+	return findRounded(t, data, isRounded)
+}
+
+// fineNumber matches every number that has more digits or a wider range than a float64 is sure to hold.
+var fineNumber = regexp.MustCompile(`[\d.]{16}|\d[eE]`)
+
+// withoutFloats writes each float as 0. That comes back as it was, whatever its digits look like.
+var withoutFloats = jsonv2.JoinOptions(jsonOptions, jsonv2.WithMarshalers(jsonv2.JoinMarshalers(
+	jsonv2.MarshalFunc(func(float64) ([]byte, error) { return []byte("0"), nil }),
+	jsonv2.MarshalFunc(func(float32) ([]byte, error) { return []byte("0"), nil }), ownMarshalers)))
+
+// checkExactNumbers is checkNumbers for a writer, who knows which numbers were no float64, and so must come back with their very digits.
+func checkExactNumbers[T any](value *T, data []byte) error {
+	if !planOf(reflect.TypeFor[T]()).parts.interfaces || !fineNumber.Match(data) {
+		return nil
+	}
+	others, err := marshalWith(withoutFloats, value)
+	if err != nil {
+		return err
+	}
+	return findRounded(reflect.TypeFor[T](), others, isInexact)
+}
+
+func findRounded(t reflect.Type, data []byte, isRounded func(string) bool) error {
 	exact, decoder := reflect.New(t), json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
 	// The data has been decoded once already. An error's field of the type error does not fit here, and is passed over.
-	if err := decoder.Decode(exact.Interface()); err != nil && !errors.As(err, new(*json.UnmarshalTypeError)) {
-		return err
-	}
-	if number := roundedNumber(exact); number != "" {
+	_ = decoder.Decode(exact.Interface())
+	if number := roundedNumber(exact, isRounded); number != "" {
 		return fmt.Errorf("%s would be rounded to a float64: decode it into an int64 or a json.Number in place of any", number)
 	}
 	return nil
 }
 
 // roundedNumber is a whole number in one of v's interfaces that a float64 cannot hold, or "".
-func roundedNumber(v reflect.Value) string {
-	if !v.IsValid() || !planOf(v.Type()).mayLoseFields || reflect.PointerTo(v.Type()).Implements(reflect.TypeFor[json.Unmarshaler]()) {
+func roundedNumber(v reflect.Value, isRounded func(string) bool) string {
+	if !v.IsValid() || !planOf(v.Type()).mayLoseFields || decodesItself(v.Type()) {
 		return ""
 	}
 	switch v.Kind() {
@@ -45,16 +69,16 @@ func roundedNumber(v reflect.Value) string {
 		if held.IsValid() && held.Type() == reflect.TypeFor[json.Number]() && isRounded(held.String()) {
 			return held.String()
 		}
-		return roundedNumber(held)
+		return roundedNumber(held, isRounded)
 	case reflect.Struct:
 		for _, field := range v.Fields() {
-			if number := roundedNumber(field); number != "" {
+			if number := roundedNumber(field, isRounded); number != "" {
 				return number
 			}
 		}
 	default: // It is a slice, an array or a map.
 		for _, element := range v.Seq2() {
-			if number := roundedNumber(element); number != "" {
+			if number := roundedNumber(element, isRounded); number != "" {
 				return number
 			}
 		}
@@ -69,4 +93,19 @@ func isRounded(number string) bool {
 	}
 	f, _ := strconv.ParseFloat(number, 64) // JSON has accepted it
 	return number != strconv.FormatFloat(f, 'f', 0, 64) && number != strconv.FormatFloat(f, 'f', -1, 64)
+}
+
+// isInexact is true of a whole number that no float64 equals, and of a fraction whose float64 is written as another.
+func isInexact(number string) bool {
+	f, _ := strconv.ParseFloat(number, 64) // JSON has accepted it
+	exact, ok := new(big.Rat).SetString(number)
+	if !ok {
+		return true
+	}
+	digits := -1
+	if exact.IsInt() {
+		digits = 0
+	}
+	back, ok := new(big.Rat).SetString(strconv.FormatFloat(f, 'f', digits, 64))
+	return !ok || exact.Cmp(back) != 0
 }

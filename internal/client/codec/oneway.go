@@ -28,13 +28,13 @@ func (l *loneMethods) search(t reflect.Type, seen map[reflect.Type]bool) {
 	}
 	seen[t] = true
 	pointer := reflect.PointerTo(t)
-	writesJSON := pointer.Implements(reflect.TypeFor[json.Marshaler]())
+	writesJSON := writesOwnJSON(pointer)
 	l.note(writesJSON, decodesItself(t))
 	if !writesJSON {
 		l.note(isTextMarshaler(pointer), isTextUnmarshaler(t))
 	}
 	l.throughNil = l.throughNil || inheritsThroughNil(t, func(p reflect.Type) bool {
-		return p.Implements(reflect.TypeFor[json.Unmarshaler]()) || p.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+		return readsOwnJSON(p) || p.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
 	})
 	switch kind := t.Kind(); {
 	case hasOwnJSON(pointer):
@@ -68,6 +68,16 @@ func explainNil(err *error) {
 	} else if cause != nil {
 		panic(cause)
 	}
+}
+
+// checkReadable fails unless a T can be read from data.
+func checkReadable[T any](data []byte) (err error) {
+	defer func() { // JSON cannot set an embedded pointer to an unexported struct, for one.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("reading it panics: %v", cause)
+		}
+	}()
+	return decodeJSON(data, new(T))
 }
 
 // checkRoundTrip fails unless the T that is read from data would be written as the same JSON.

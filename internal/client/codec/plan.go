@@ -15,6 +15,7 @@ type plan struct {
 	// embedsCustomPointer says that the type may have its customEncoding from a pointer, which a new value lacks.
 	embedsCustomPointer bool
 	lone                loneMethods
+	parts               census
 	// mayLoseFields says that a value has to be searched for data that JSON would leave out.
 	mayLoseFields bool
 	// shape is set for a plain type, whose values need no check.
@@ -56,6 +57,8 @@ func newPlan(t reflect.Type) *plan {
 		mayLoseFields: hasDroppedField(t, seen{}), shape: shapeOf(t), holdsTime: findTime(t, seen{}),
 	}
 	p.lone.search(t, seen{})
+	p.parts.places = map[reflect.Type]int{}
+	p.parts.count(t)
 	if p.holdsTime && t.Kind() == reflect.Struct {
 		for field := range t.Fields() {
 			if !isDropped(field) && findTime(field.Type, seen{}) {

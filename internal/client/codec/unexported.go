@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -175,6 +176,12 @@ func skippedJSON(t reflect.Type) string {
 	return ""
 }
 
-func hasOwnJSON(t reflect.Type) bool {
-	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())
+func hasOwnJSON(t reflect.Type) bool { return writesOwnJSON(t) || isTextMarshaler(t) }
+
+func writesOwnJSON(t reflect.Type) bool {
+	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[jsonv2.MarshalerTo]())
+}
+
+func readsOwnJSON(t reflect.Type) bool {
+	return t.Implements(reflect.TypeFor[json.Unmarshaler]()) || t.Implements(reflect.TypeFor[jsonv2.UnmarshalerFrom]())
 }

@@ -3,7 +3,6 @@ package codec
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -14,8 +13,8 @@ import (
 )
 
 // Decoding skips a field that the type does not have, so code that reads a key and writes it back would erase what newer
-// code has stored there. This file carries such fields over into the new value. It refuses the write where a field has no
-// certain place: in a list whose elements the code has changed or moved, and in a type that encodes itself.
+// code has stored there. This file carries such a field over into the new value where its place is certain: at the top, and in
+// a part that the code has left as it was. Any other part may have been moved or replaced, so the write is refused.
 
 // valueRoot begins the path of each field of a key's value.
 const valueRoot = "value"
@@ -23,7 +22,9 @@ const valueRoot = "value"
 // KeepUnknown gives written, with the fields of stored that a T lacks and that are not to be dropped. If one of those has no
 // certain place, it gives that one's path as lost. It is for a written value that [HasFields].
 func KeepUnknown[T any](stored, written []byte, dropping FieldSet) (kept []byte, lost string, _ error) {
-	if !hasParts(stored) || sameShape(stored, written) || !json.Valid(stored) {
+	t := reflect.TypeFor[T]()
+	c := carrier{dropping: dropping, parts: &planOf(t).parts}
+	if len(stored) == 0 || !c.parts.ownForm && (!hasParts(stored) || sameShape(stored, written)) {
 		return written, "", nil
 	}
 	decoded, err := Decode[T](stored)
@@ -31,18 +32,20 @@ func KeepUnknown[T any](stored, written []byte, dropping FieldSet) (kept []byte,
 		return written, "", nil //nolint:nilerr // It was not read as a T, so the write replaces it with a value of another kind.
 	}
 	read, err := Encode(decoded)
-	if err != nil || sameShape(stored, read) {
+	if err != nil || !c.parts.ownForm && sameShape(stored, read) {
 		return written, "", err
 	}
-	c := carrier{dropping: dropping}
-	kept = c.carry(reflect.TypeFor[T](), valueRoot, stored, read, written)
+	kept = c.carry(t, valueRoot, stored, read, written)
+	if c.carried == "" {
+		kept = written
+	}
 	return kept, c.lost, nil
 }
 
-// HasFields tells whether the stored form of a T is an object or a list, and not just bytes or text that look like one.
+// HasFields tells whether the stored form of a T may have fields, and is not just bytes or text that look so.
 func HasFields[T any](data []byte) bool {
 	t := reflect.TypeFor[T]()
-	return hasParts(data) && t != reflect.TypeFor[string]() && t != reflect.TypeFor[[]byte]()
+	return hidesFields(t) || hasParts(data) && t != reflect.TypeFor[string]() && t != reflect.TypeFor[[]byte]()
 }
 
 // hasParts tells whether data begins as an object or a list does in JSON.
@@ -87,35 +90,68 @@ func nextOfShape(data []byte) (token, rest []byte) {
 // A carrier takes the fields that a type lacks from a stored value into the one that replaces it.
 type carrier struct {
 	dropping FieldSet
+	parts    *census
 	// carried and lost are the paths of the first such field that has found a place, and of the first that has none.
 	carried, lost string
+	// movable is that of the first whose struct the code could also have put elsewhere in the value.
+	movable string
 }
 
 // carry adds to written what stored has and t lacks. read is what t alone has kept of stored, so it differs from written by the
-// code's changes. Both are nil for a part that was left out. What the code has removed takes its unknown fields along.
+// code's changes. Both are nil for a part that was left out. The caller is sure that all three are the same part.
 func (c *carrier) carry(t reflect.Type, path string, stored, read, written []byte) []byte {
-	isRemoved := t.Kind() != reflect.Struct && isNull(written) && !isNull(read)
-	if isRemoved || bytes.Equal(stored, read) || c.dropping.has(path) {
+	if bytes.Equal(stored, read) || c.dropping.has(path) {
 		return written
 	}
-	switch t, plain := plainType(t); {
+	isRemoved := t.Kind() != reflect.Struct && (isNull(written) && !isNull(read) || string(written) == "[]" && string(read) != "[]")
+	switch inner, plain := plainType(t); {
 	case !plain:
-		c.refuseUnknown(t, path, stored, read)
-	case t.Kind() == reflect.Struct, t.Kind() == reflect.Map:
-		return c.carryMembers(t, path, stored, read, written)
-	case t.Kind() == reflect.Slice, t.Kind() == reflect.Array:
-		return c.carryElements(t.Elem(), path+"[]", stored, read, written)
+		c.refuseUnknown(inner, path, stored, read)
+	case isRemoved: // It takes its unknown fields along, unless it may have gone to another place.
+		found := c.survey(t, path, stored, read)
+		c.lost = cmp.Or(c.lost, found.lost, found.movable)
+	case inner.Kind() == reflect.Struct, inner.Kind() == reflect.Map:
+		return c.carryMembers(inner, path, stored, read, written)
+	case inner.Kind() == reflect.Slice, inner.Kind() == reflect.Array:
+		return c.carryElements(inner.Elem(), path+"[]", stored, read, written)
 	}
 	return written
+}
+
+// survey finds the unknown fields of a part.
+func (c *carrier) survey(t reflect.Type, path string, stored, read []byte) carrier {
+	trial := carrier{dropping: c.dropping, parts: c.parts}
+	trial.carry(t, path, stored, read, read)
+	return trial
+}
+
+// carryIfUnchanged is carry for a part that is known only by its content.
+func (c *carrier) carryIfUnchanged(t reflect.Type, path string, stored, read, written []byte) []byte {
+	if bytes.Equal(read, written) {
+		return c.carry(t, path, stored, read, written)
+	}
+	found := c.survey(t, path, stored, read)
+	c.lost = cmp.Or(c.lost, found.lost, found.carried)
+	return written
+}
+
+// carryField is carry for a struct's field. An inner struct that is the only one of its type just groups some of the outer one's fields.
+func (c *carrier) carryField(t reflect.Type, path string, stored, read, written []byte) []byte {
+	if t.Kind() == reflect.Pointer && !isNull(written) || t.Kind() == reflect.Struct && c.parts.places[t] > 1 {
+		return c.carryIfUnchanged(t, path, stored, read, written)
+	}
+	return c.carry(t, path, stored, read, written)
 }
 
 // refuseUnknown is for a type that encodes itself. A struct may leave out a zero, but not one that it does not even declare.
 func (c *carrier) refuseUnknown(t reflect.Type, path string, stored, read []byte) {
 	if read == nil {
 		read = []byte("null")
+	} else if hidesFields(t) && hasShrunk(stored, read) {
+		c.lost = cmp.Or(c.lost, path)
 	}
-	trial := carrier{dropping: c.dropping}
-	if t.Kind() == reflect.Struct {
+	trial := carrier{dropping: c.dropping, parts: c.parts}
+	if t.Kind() == reflect.Struct && (hasParts(read) || isNull(read)) {
 		trial.carryMembers(t, path, stored, read, read)
 	}
 	c.lost = cmp.Or(c.lost, lostPart(t, path, stored, read, c.dropping), trial.carried)
@@ -124,6 +160,10 @@ func (c *carrier) refuseUnknown(t reflect.Type, path string, stored, read []byte
 func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, written []byte) []byte {
 	before, after := splitJSON(read, '{'), splitJSON(written, '{')
 	inBefore, inAfter := indexByName(before), indexByName(after)
+	hasNews := slices.ContainsFunc(after, func(member rawPart) bool {
+		i, found := inBefore[member.name]
+		return !found || !bytes.Equal(before[i].value, member.value)
+	})
 	for _, member := range splitJSON(stored, '{') {
 		inner, _ := memberOf(t, member.name)
 		name, at := writtenName(t, member.name), pathOf(path, member.name)
@@ -133,19 +173,26 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 		}
 		switch i, found := inAfter[name]; {
 		case inner == nil:
-			if !found && !c.dropping.has(at) {
-				if after = append(after, member); !isNull(member.value) {
-					c.carried = cmp.Or(c.carried, at)
+			if !found && !c.dropping.has(at) && !isNull(member.value) {
+				after, c.carried = append(after, member), cmp.Or(c.carried, at)
+				if c.parts.places[t] > 1 || c.parts.interfaces {
+					c.movable = cmp.Or(c.movable, at)
 				}
 			}
-		case found:
-			after[i].value = c.carry(inner, at, member.value, kept, after[i].value)
+		case t.Kind() == reflect.Struct && found:
+			after[i].value = c.carryField(inner, at, member.value, kept, after[i].value)
 		case t.Kind() == reflect.Struct: // It may only have been left out for being zero.
-			if member.value = c.carry(inner, at, member.value, kept, nil); member.value != nil {
+			if member.value = c.carryField(inner, at, member.value, kept, nil); member.value != nil {
 				after = append(after, member)
 			}
+		case found:
+			after[i].value = c.carryIfUnchanged(inner, at, member.value, kept, after[i].value)
 		case kept == nil: // The map spells this key in another way.
 			c.refuseUnknown(inner, at, member.value, nil)
+		case hasNews: // The entry may have got another key.
+			c.carryIfUnchanged(inner, at, member.value, kept, nil)
+		default:
+			c.carry(reflect.PointerTo(inner), at, member.value, kept, nil)
 		}
 	}
 	if len(after) == 0 {
@@ -157,20 +204,18 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 // carryElements can tell which element is which only if the code has at most appended to the list.
 func (c *carrier) carryElements(element reflect.Type, path string, stored, read, written []byte) []byte {
 	old, before, after := splitJSON(stored, '['), splitJSON(read, '['), splitJSON(written, '[')
+	isAppended := slices.EqualFunc(before, after[:min(len(before), len(after))], func(a, b rawPart) bool { return bytes.Equal(a.value, b.value) })
+	for i := range min(len(old), len(before)) {
+		if isAppended {
+			after[i].value = c.carry(element, path, old[i].value, before[i].value, before[i].value)
+		} else {
+			c.carryIfUnchanged(element, path, old[i].value, before[i].value, nil)
+		}
+	}
 	if len(after) == 0 {
 		return written
 	}
-	isAppended := slices.EqualFunc(before, after[:min(len(before), len(after))], func(a, b rawPart) bool { return bytes.Equal(a.value, b.value) })
-	trial := carrier{dropping: c.dropping}
-	for i := range min(len(old), len(before)) {
-		before[i].value = trial.carry(element, path, old[i].value, before[i].value, before[i].value)
-	}
-	if !isAppended {
-		c.lost = cmp.Or(c.lost, trial.lost, trial.carried)
-		return written
-	}
-	c.carried, c.lost = cmp.Or(c.carried, trial.carried), cmp.Or(c.lost, trial.lost)
-	return joinJSON('[', append(before, after[len(before):]...), ']')
+	return joinJSON('[', after, ']')
 }
 
 func isNull(data []byte) bool { return data == nil || string(data) == "null" }
@@ -236,6 +281,11 @@ func (dropping FieldSet) With(fields []string) FieldSet {
 		dropping.paths = regexp.MustCompile(pattern)
 	}
 	return dropping
+}
+
+// NameToDrop gives the name by which [FieldSet.With] knows the path of a lost field.
+func NameToDrop(path string) string {
+	return strings.ReplaceAll(strings.TrimPrefix(strings.TrimPrefix(path, valueRoot), "."), `\.`, ".")
 }
 
 func (dropping FieldSet) has(path string) bool {
