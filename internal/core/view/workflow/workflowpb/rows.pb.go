@@ -2222,7 +2222,9 @@ type Child struct {
 	// With needs_no_room: the run's compensations wait for the child.
 	Awaited bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The partition's counter when the end came, which orders it among signals and other ends. 0 if that was before format 9.
-	EndNumber     uint64 `protobuf:"varint,7,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	EndNumber uint64 `protobuf:"varint,7,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	// It was started to outlive the run. It is set from format 10 on.
+	Detached      bool `protobuf:"varint,8,opt,name=detached,proto3" json:"detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2304,6 +2306,13 @@ func (x *Child) GetEndNumber() uint64 {
 		return x.EndNumber
 	}
 	return 0
+}
+
+func (x *Child) GetDetached() bool {
+	if x != nil {
+		return x.Detached
+	}
+	return false
 }
 
 // Rooms are what runs need under limits on concurrency.
@@ -3812,7 +3821,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tupdate_id\x183 \x01(\tR\bupdateId\x12+\n" +
 	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
 	"\baging_ms\x18= \x01(\x03R\aagingMs\x12\"\n" +
-	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\xf1\x01\n" +
+	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\x8d\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
@@ -3821,7 +3830,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x05needs\x18\x05 \x01(\v2\x1c.keelson.view.workflow.RoomsR\x05needs\x12\x18\n" +
 	"\aawaited\x18\x06 \x01(\bR\aawaited\x12\x1d\n" +
 	"\n" +
-	"end_number\x18\a \x01(\x04R\tendNumber\"]\n" +
+	"end_number\x18\a \x01(\x04R\tendNumber\x12\x1a\n" +
+	"\bdetached\x18\b \x01(\bR\bdetached\"]\n" +
 	"\x05Rooms\x121\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x1b.keelson.view.workflow.RoomR\x05rooms\x12!\n" +
 	"\fonly_started\x18\x02 \x01(\bR\vonlyStarted\"4\n" +
