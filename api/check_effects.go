@@ -176,10 +176,8 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 		k.name("schedule", kind.Schedule.Name)
 		k.optionalName("cron expression", kind.Schedule.Cron)
 		// The parser of cron expressions would quietly cut the fraction off.
-		if interval, ok := strings.CutPrefix(kind.Schedule.Cron, "@every "); ok {
-			d, _ := time.ParseDuration(interval)
-			k.require(d%time.Second == 0, "the schedule's interval must be a whole number of seconds")
-		}
+		interval, _ := CronInterval(kind.Schedule.Cron)
+		k.require(interval%time.Second == 0, "the schedule's interval must be a whole number of seconds")
 		k.optionalName("workflow", kind.Schedule.Workflow)
 		k.require(kind.Schedule.Cron == "" || kind.Schedule.Workflow != "", "the schedule names no workflow")
 		k.value("input", kind.Schedule.Input)
@@ -192,6 +190,16 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 	default:
 		k.require(false, "an effect is empty, or of a kind that this node does not know")
 	}
+}
+
+// CronInterval reads a schedule's expression if that is "@every" with an interval.
+func CronInterval(expression string) (interval time.Duration, ok bool) {
+	words := strings.Fields(expression)
+	if len(words) != 2 || words[0] != "@every" {
+		return 0, false
+	}
+	interval, err := time.ParseDuration(words[1])
+	return interval, err == nil
 }
 
 func (k *checker) finish(f *Finish) {

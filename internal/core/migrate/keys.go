@@ -21,6 +21,7 @@ const (
 	jobLines        = 0x35
 	runs            = 0x40
 	children        = 0x43
+	schedules       = 0x48
 	visits          = 0x49
 	runLines        = 0x4C
 	gates           = 0x52

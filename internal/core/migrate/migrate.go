@@ -61,6 +61,7 @@ var rewrites = map[byte]func(m *migration, row key, value []byte){
 	runs:               edit((*migration).run),
 	pastRuns:           edit((*migration).run),
 	children:           (*migration).child,
+	schedules:          edit((*migration).schedule),
 	visits:             edit((*migration).visit),
 	gates:              edit((*migration).gate),
 	asks:               edit((*migration).ask),

@@ -80,6 +80,9 @@ func TestRowsOfTheFirstFormatBecomeThoseThatTheViewsRead(t *testing.T) {
 	returned := func(mark uint64) []byte {
 		return relayed(viewpb.RelayMessage_VIEW_LIMIT, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Returned{Returned: &viewpb.Permit{Recovered: mark}}})
 	}
+	every := func(interval string) rows {
+		return rows{rowOf(schedules, name("s")): encode(&workflowpb.Schedule{Schedule: &api.Schedule{Cron: "@every " + interval}})}
+	}
 	end := encode(&workflowpb.Arrival{TimeMs: 5, Result: []byte("result")})
 	terminated := &workflowpb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED}
 
@@ -99,6 +102,9 @@ func TestRowsOfTheFirstFormatBecomeThoseThatTheViewsRead(t *testing.T) {
 			rows{gate: encode(&viewpb.Gate{Out: 1, Recovered: 2}), message: returned(2)},
 			rows{gate: encode(&viewpb.Gate{Out: 1, Recovered: 2 << 20}), message: returned(2 << 20)},
 		},
+		"an interval of zero":  {every("0s"), every("1s")},
+		"a negative interval":  {every("-1h"), every("1s")},
+		"an ordinary interval": {every("1h"), every("1h")},
 		"a child's end": {
 			rows{child: protowire.AppendBytes([]byte{1 << 3, 6, 2<<3 | 2}, end)},
 			rows{child: encode(&workflowpb.Child{Ticket: 6, End: &workflowpb.Tape{Tail: end}})},

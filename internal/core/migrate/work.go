@@ -102,3 +102,10 @@ func markPermits(permits ...*viewpb.Permit) {
 		}
 	}
 }
+
+// schedule spells out what format 1 made of an interval of zero or less, which no later parser takes.
+func (*migration) schedule(_ key, row *workflowpb.Schedule) {
+	if interval, ok := api.CronInterval(row.Schedule.GetCron()); ok && interval <= 0 {
+		row.Schedule.Cron = "@every 1s"
+	}
+}

@@ -101,11 +101,11 @@ func (m *Machine) executeGuarded(tx *state.Tx, kind api.EntryItem_Kind, conditio
 
 func configure(tx *state.Tx, config *viewpb.Config) {
 	retention := tx.Settings().GetStreamRetentionMs()
-	runRetention := tx.Settings().GetRunRetentionMs()
+	keyRetention, runRetention := tx.Settings().GetIdempotencyRetentionMs(), tx.Settings().GetRunRetentionMs()
 	recovered := tx.Config().Recovered
 	tx.Enter("")
 	tx.Configure(config)
-	tx.NoteRunRetention(runRetention)
+	tx.NoteRetentions(keyRetention, runRetention)
 	if tx.Settings().GetStreamRetentionMs() != retention {
 		stream.DefaultChanged(tx, retention)
 	}

@@ -200,7 +200,7 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 }
 
 func (e *entry) keptUntil(tx *state.Tx) int64 {
-	return tx.KeptUntil(e.row.AgingMs, tx.Settings().IdempotencyRetentionMs)
+	return tx.KeptUntil(e.row.AgingMs, tx.KeyRetention(e.row.AgingMs))
 }
 
 // expect compares the key with a version and a value, either of which may be left out.

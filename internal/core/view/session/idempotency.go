@@ -54,7 +54,7 @@ func Want(tx *state.Tx, cmd *api.Command) {
 func ExpireKey(tx *state.Tx, key state.Key, _ int64) int {
 	var record viewpb.IdempotencyRecord
 	tx.Load(key, &record)
-	if until := tx.KeptUntil(record.AgingMs, tx.Settings().IdempotencyRetentionMs); until != 0 {
+	if until := tx.KeptUntil(record.AgingMs, tx.KeyRetention(record.AgingMs)); until != 0 {
 		tx.Reschedule(state.Chores, key, 0, until)
 	} else {
 		tx.Delete(key)
@@ -74,7 +74,7 @@ func idempotencyKey(tx *state.Tx, cmd *api.Command) state.Key {
 // hasRoutelessKeys tells whether records may be left whose routes are unknown. Each of those holds for its whole slot.
 func hasRoutelessKeys(tx *state.Tx) bool {
 	lastMs := tx.RoutelessKeysMs()
-	return lastMs != nil && tx.KeptUntil(*lastMs, tx.Settings().IdempotencyRetentionMs) != 0
+	return lastMs != nil && tx.KeptUntil(*lastMs, tx.KeyRetention(*lastMs)) != 0
 }
 
 func recordKey(tx *state.Tx, cmd *api.Command, route string) state.Key {

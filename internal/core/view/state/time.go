@@ -169,13 +169,6 @@ func (tx *Tx) KeptUntil(since, retentionMs int64) int64 {
 	return until
 }
 
-// NoteRunRetention follows a change of the settings.
-func (tx *Tx) NoteRunRetention(formerMs int64) {
-	if ms := tx.Settings().GetRunRetentionMs(); formerMs != 0 && ms > formerMs {
-		tx.head.EarlyRemovalsUntilMs = max(tx.head.EarlyRemovalsUntilMs, tx.Aged(ms))
-	}
-}
-
 // MayBeEarlyRemoval is false if a run's removal at this time was not scheduled under a shorter retention than the present one.
 func (tx *Tx) MayBeEarlyRemoval(at int64) bool { return at <= tx.head.EarlyRemovalsUntilMs }
 

@@ -143,13 +143,13 @@ func sendBulkOrder(tx *state.Tx, slot uint32, order *pb.BulkOrder) {
 }
 
 func (b *bulk) save() {
-	tx, first := b.tx, b.Slot == 0
+	tx := b.tx
 	tx.Reschedule(b.wasAgenda, b.key, b.ScheduledMs, 0)
 	switch {
-	case b.overEverywhere() && first:
-		b.ScheduledMs = tx.Aged(tx.Settings().RunRetentionMs)
 	case b.overEverywhere():
-		b.ScheduledMs = tx.Aged(tx.Settings().RunRetentionMs + bulkGraceMs)
+		if b.ScheduledMs = tx.Aged(tx.Settings().RunRetentionMs + b.graceMs()); tx.Mended() {
+			b.KeptSinceMs = tx.Aging()
+		}
 	case !b.over():
 		b.ScheduledMs = max(tx.Now+bulkPauseMs, b.NextUs/1000)
 	default:
@@ -159,14 +159,38 @@ func (b *bulk) save() {
 	tx.Save(b.key, &b.Bulk)
 }
 
+func (b *bulk) graceMs() int64 {
+	if b.Slot == 0 {
+		return 0
+	}
+	return bulkGraceMs
+}
+
+// expire removes a share whose chore has come, unless the retention has been raised.
+func (b *bulk) expire(at int64) {
+	tx := b.tx
+	if tx.Mended() && b.KeptSinceMs == 0 && tx.MayBeEarlyRemoval(at) { // Format 9 has not noted when the retention began.
+		b.KeptSinceMs = at
+	}
+	if b.KeptSinceMs != 0 {
+		b.ScheduledMs = tx.KeptUntil(b.KeptSinceMs, tx.RunRetention(b.KeptSinceMs)+b.graceMs())
+	}
+	if b.ScheduledMs != 0 {
+		tx.Reschedule(state.Chores, b.key, 0, b.ScheduledMs)
+		tx.Save(b.key, &b.Bulk)
+		return
+	}
+	tx.NoteForgottenBulk(b.Order.CreatedAtMs)
+	tx.Delete(b.key)
+}
+
 func bulkDue(tx *state.Tx, id string, at int64) (rows int) {
 	b := loadBulk(tx, id)
 	if b.ScheduledMs != at {
 		return 1
 	}
 	if b.ScheduledMs = 0; b.overEverywhere() {
-		tx.NoteForgottenBulk(b.Order.CreatedAtMs)
-		tx.Delete(b.key)
+		b.expire(at)
 		return 1
 	}
 	wasOver := b.over()

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
@@ -85,4 +86,47 @@ func TestARunIsKeptForARetentionThatWasCutAndThenRaised(t *testing.T) {
 	c.wantStatus(h.id(), completed)
 	c.pass(1)
 	c.wantNoRows()
+}
+
+func TestARaisedRetentionStillHoldsAfterItWasLoweredAgain(t *testing.T) {
+	c, _, h := story(t)
+	c.retain(retention)
+	h.finish("")
+	addOnce := func(key string) string {
+		c.ok(c.try(&api.Command{IdempotencyKey: key, Effects: effects(add(in(home, key)))}))
+		return c.value(in(home, key))
+	}
+	addOnce("early")
+	for ms := int64(20 * retention); ms >= retention; ms -= retention { // more lowerings than the head keeps apart
+		c.retain(ms)
+		c.pass(1)
+	}
+	addOnce("late")
+	c.pass(19 * retention)
+	c.wantStatus(h.id(), completed)
+	want(t, "the sum under the earlier key", addOnce("early"), "1")
+	want(t, "the sum under the later key", addOnce("late"), "2")
+	c.pass(retention)
+	want(t, "the sum after the longest retention", addOnce("early"), "2")
+	c.wantNoRows()
+}
+
+func TestABulkActionIsKeptForARaisedRetention(t *testing.T) {
+	for _, endedIn := range []uint32{format.Last, format.Newest} {
+		c := newCluster(t)
+		h := c.worker(home, longLease).begin("account")
+		credit := func() int {
+			c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Workflow: flow}, Action: api.Bulk_ACTION_SIGNAL, Signal: "credit"})
+			c.turns(5)
+			return len(c.describe(h.id()).UnreadSignals)
+		}
+		c.at.Format = endedIn
+		credit()
+		c.at.Format = format.Newest
+		c.retain(10 * retention)
+		c.pass(9 * retention)
+		want(t, "the signals after a repeat", credit(), 1)
+		c.pass(3 * retention)
+		want(t, "the signals after the retention", credit(), 2)
+	}
 }

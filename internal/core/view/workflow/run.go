@@ -324,7 +324,7 @@ func (r *run) keptUntil() int64 {
 	if r = r.standIn(); r.started() && !r.ended() {
 		return r.tx.Aged(lookAgainMs)
 	}
-	until := r.tx.KeptUntil(r.KeptSinceMs, r.tx.Settings().RunRetentionMs)
+	until := r.tx.KeptUntil(r.KeptSinceMs, r.tx.RunRetention(r.KeptSinceMs))
 	if until == 0 && r.membership() != nil {
 		return r.tx.Aged(lookAgainMs)
 	}

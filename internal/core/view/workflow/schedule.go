@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"keelson.dev/keelson/internal/core/view/cron"
 	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
@@ -23,17 +25,17 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 	key, old := scheduleKey(tx, s.Name), new(pb.Schedule)
 	tx.Load(key, old)
 	if s.Cron == "" {
-		tx.Reschedule(state.Deadlines, key, old.NextAtMs, 0)
+		tx.Reschedule(state.Deadlines, key, onAgendaAt(old), 0)
 		tx.Delete(key)
 		return nil
 	}
 	// A program that sets its schedules each time it starts must not put off, skip or move their runs.
-	if s.Cron == old.Schedule.GetCron() {
+	if s.Cron == old.Schedule.GetCron() && (!tx.Mended() || readsAsCrontab(tx, old)) {
 		old.Schedule = s
 		tx.Save(key, old)
 		return nil
 	}
-	row := &pb.Schedule{Schedule: s, Crontab: true, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging()}
+	row := &pb.Schedule{Schedule: s, Crontab: true, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging(), KeepsTimes: tx.Mended()}
 	var err error
 	if row.NextAtMs, err = nextTime(tx, row, tx.Now); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
@@ -41,9 +43,20 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 	if twin := twinOf(s.Name); old.Schedule == nil && twin != "" && tx.Load(scheduleKey(tx, twin), new(pb.Schedule)) {
 		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the schedules %q and %q would give their runs the same ids: choose another name", s.Name, twin)
 	}
-	tx.Reschedule(state.Deadlines, key, old.NextAtMs, row.NextAtMs)
+	tx.Reschedule(state.Deadlines, key, onAgendaAt(old), row.NextAtMs)
 	tx.Save(key, row)
 	return nil
+}
+
+// readsAsCrontab is false for a schedule of format 5 whose expression would have other times if it were set now.
+func readsAsCrontab(tx *state.Tx, row *pb.Schedule) bool {
+	if row.Crontab {
+		return true
+	}
+	tx.Spend(cronWork)
+	then, _ := cron.Format5.Parse(row.Schedule.Cron)
+	now, err := cron.Crontab.Parse(row.Schedule.Cron)
+	return err == nil && now == then
 }
 
 // twinOf is the other name whose runs would have the same ids, or empty. Both have one route, and so lie in one slot.
@@ -77,45 +90,76 @@ func nextTime(tx *state.Tx, row *pb.Schedule, afterMs int64) (int64, error) {
 	return next.UnixMilli(), nil
 }
 
-// maxMadeUp bounds the starts that one outage leads to. That is over four days of an hourly schedule.
-const maxMadeUp uint32 = 100
+// A schedule makes up for all the times that it has missed, and rests after each batch of them, so that other work gets its turns.
+// That is still a hundred times as fast as any schedule's own pace.
+const (
+	maxMadeUp    uint32 = 100
+	madeUpRestMs        = 1000
+)
+
+// onAgendaAt is 0 for a schedule that has no row.
+func onAgendaAt(row *pb.Schedule) int64 { return cmp.Or(row.RestsUntilMs, row.NextAtMs) }
 
 // scheduleDue counts the next time from this one, so the times in an outage come due in turn.
-func scheduleDue(tx *state.Tx, name string, at int64) {
+func scheduleDue(tx *state.Tx, name string, due int64) {
 	key, row := scheduleKey(tx, name), new(pb.Schedule)
-	if !tx.Load(key, row) || row.NextAtMs != at {
-		return
-	}
-	if row.UncertainUpToMs != 0 {
+	switch {
+	case !tx.Load(key, row) || onAgendaAt(row) != due:
+	case row.UncertainUpToMs != 0:
 		settleFirstTime(tx, key, row)
-		return
+	case !tx.Mended():
+		scheduleDueInFormat9(tx, key, row)
+	default:
+		startScheduled(tx, row, scheduleRepetition(tx, row))
+		advanceSchedule(tx, key, row)
 	}
-	s := row.Schedule
-	next, err := nextTime(tx, row, at)
-	if row.MadeUp++; err == nil && next <= tx.Now && row.MadeUp >= maxMadeUp {
-		reportSkipped(tx, s, next)
-		next, err = nextTime(tx, row, tx.Now)
-	}
-	if next > tx.Now {
-		row.MadeUp = 0
-	}
-	if err == nil {
-		row.NextAtMs = next
-		tx.Reschedule(state.Deadlines, key, 0, next)
-		tx.Save(key, row)
-	} else {
-		tx.Delete(key)
-	}
-	start := &api.Start{RunId: scheduledID(name, at), Workflow: s.Workflow, Input: s.Input}
-	sendStart(tx, start, scheduleOrigin(tx, row, at), &pb.Notice{Repetition: tx.RepetitionAt(at)})
 }
 
-// reportSkipped leaves one undelivered message for all of a schedule's times from one on, up to now.
-func reportSkipped(tx *state.Tx, s *api.Schedule, from int64) {
-	what := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED, Kind: "start", Target: scheduledID(s.Name, from), Workflow: s.Workflow}
-	queue.PushUndelivered(tx, api.Route(s.Name), what, s.Input, fmt.Sprintf(
-		"the schedule %q has made up for %d missed starts, which is the limit, and has skipped those from %s to %s: start any that you need yourself",
-		s.Name, maxMadeUp, scheduleTime(from), scheduleTime(tx.Now)))
+func startScheduled(tx *state.Tx, row *pb.Schedule, repetition *viewpb.Repetition) {
+	s := row.Schedule
+	start := &api.Start{RunId: scheduledID(s.Name, row.NextAtMs), Workflow: s.Workflow, Input: s.Input}
+	sendStart(tx, start, scheduleOrigin(tx, row, row.NextAtMs), &pb.Notice{Repetition: repetition})
+}
+
+func advanceSchedule(tx *state.Tx, key state.Key, row *pb.Schedule) {
+	next, err := nextTime(tx, row, row.NextAtMs)
+	if err != nil {
+		endSchedule(tx, key, row, err)
+		return
+	}
+	row.KeepsTimes = row.KeepsTimes || tx.RepetitionAt(row.NextAtMs) == nil
+	row.NextAtMs, row.RestsUntilMs = next, 0
+	if row.MadeUp++; next > tx.Now {
+		row.MadeUp = 0
+	} else if row.MadeUp%maxMadeUp == 0 {
+		row.RestsUntilMs = tx.Now + madeUpRestMs
+	}
+	tx.Reschedule(state.Deadlines, key, 0, onAgendaAt(row))
+	tx.Save(key, row)
+}
+
+// scheduleRepetition says what a lost history may have made of the schedule's next time. After an outage, older formats counted an
+// interval from the present: format 5 always, and format 9 after one batch. The same periods then had other runs, with other keys.
+func scheduleRepetition(tx *state.Tx, row *pb.Schedule) *viewpb.Repetition {
+	repetition := tx.RepetitionAt(row.NextAtMs)
+	if _, isInterval := api.CronInterval(row.Schedule.Cron); repetition != nil && isInterval && !row.KeepsTimes {
+		repetition.MayDiffer = row.MadeUp >= maxMadeUp || row.MadeUp > 0 && row.NextAtMs <= tx.RaisedAt()
+	}
+	return repetition
+}
+
+// endSchedule removes a schedule that has no next time, and leaves its input among the undelivered messages.
+func endSchedule(tx *state.Tx, key state.Key, row *pb.Schedule, why error) {
+	if tx.Delete(key); !tx.Mended() {
+		return
+	}
+	reportUnstarted(tx, row.Schedule, row.NextAtMs,
+		fmt.Sprintf("the schedule %q has been removed, since %q gives no further time: %v", row.Schedule.Name, row.Schedule.Cron, why))
+}
+
+func reportUnstarted(tx *state.Tx, s *api.Schedule, at int64, why string) {
+	what := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED, Kind: "start", Target: scheduledID(s.Name, at), Workflow: s.Workflow}
+	queue.PushUndelivered(tx, api.Route(s.Name), what, s.Input, why)
 }
 
 func scheduledID(name string, at int64) string {
@@ -139,7 +183,7 @@ func settleFirstTime(tx *state.Tx, key state.Key, row *pb.Schedule) {
 	case tx.Uncertain() && (err != nil || first > tx.Now):
 		row.NextAtMs = tx.Now + uncertainPauseMs
 	case err != nil:
-		tx.Delete(key)
+		endSchedule(tx, key, row, err)
 		return
 	default:
 		row.NextAtMs, row.UncertainUpToMs = first, 0

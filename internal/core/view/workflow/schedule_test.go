@@ -1,10 +1,12 @@
 package workflow_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/core/view5"
@@ -14,10 +16,10 @@ func (c *cluster) nextStart() int64 {
 	return c.ask(&api.ListSchedules{}).GetListSchedules().Schedules[0].NextAtMs - dawn
 }
 
-func TestAScheduleOfFormat5KeepsItsDaysUntilItsExpressionChanges(t *testing.T) {
+func TestAScheduleOfFormat5KeepsItsDaysUntilItIsSetAgain(t *testing.T) {
 	const hour = 60 * minute
 	c := newCluster(t)
-	s := &api.Schedule{Name: in(home, "report"), Cron: "*/90 14 */10 * 3", Workflow: flow}
+	s := &api.Schedule{Name: in(home, "report"), Cron: "0 14 */10 * 3", Workflow: flow}
 	_, data := c.prepare(&api.Command{Effects: effects(s)})
 	p, at := c.partitions[home], c.at
 	at.Format = view5.Format
@@ -28,28 +30,71 @@ func TestAScheduleOfFormat5KeepsItsDaysUntilItsExpressionChanges(t *testing.T) {
 	for _, days := range []int64{2, 7, 9} { // a Wednesday, the 11th, and a Wednesday
 		want(t, "the next start", c.nextStart(), days*day+14*hour)
 		c.pass(dawn + c.nextStart() - c.at.Now)
-		c.do(s)
 	}
-	s.Cron = "0 14 */10 * 3"
 	c.do(s)
 	want(t, "the first Wednesday that is a 31st", c.nextStart(), 86*day+14*hour)
 	s.Cron = "*/90 14 */10 * 3"
 	c.refused(c.tryEffect(s), api.Code_CODE_INVALID)
 }
 
-func TestAScheduleReportsTheStartsThatItDoesNotMakeUpFor(t *testing.T) {
+func TestAScheduleMakesUpForEveryMissedStartInBatches(t *testing.T) {
 	c := newCluster(t)
-	name := in(home, "report")
-	c.do(&api.Schedule{Name: name, Cron: "@every 1m", Workflow: flow, Input: []byte("input")})
-	letters := func() []*api.Job { return c.ask(&api.ListDead{Queue: api.UndeliveredQueue}).GetListDead().Jobs }
-	for reports, missed := range []int64{100, 500} {
-		c.pass(missed * minute)
+	s := &api.Schedule{Name: in(home, "report"), Cron: "@every 1m", Workflow: flow}
+	c.do(s)
+	c.pass(250 * minute)
+	w := c.worker(home, minute)
+	for _, batch := range []int{100, 100, 50, 0} {
 		c.settle()
-		want(t, "all runs so far", len(c.worker(home, minute).claim(1000)), 100*(reports+1))
-		want(t, "the reports", len(letters()), reports)
+		want(t, "the new runs", len(w.claim(1000)), batch)
+		c.do(s)
+		c.pass(second)
 	}
-	want(t, "the first that was skipped", letters()[0].Undelivered.Target, name+"@2027-01-04T03:21:00Z")
-	want(t, "it names the last", strings.Contains(letters()[0].LastError, "to 2027-01-04T10:00:00Z"), true)
-	want(t, "its input", string(letters()[0].Payload), "input")
-	want(t, "the next start", c.nextStart(), 601*minute)
+	c.wantUndelivered("")
+	want(t, "the next start", c.nextStart(), 251*minute)
+}
+
+func TestAScheduleCanBeRemovedBetweenTwoBatches(t *testing.T) {
+	c := newCluster(t)
+	c.do(&api.Schedule{Name: in(home, "report"), Cron: "@every 1m", Workflow: flow})
+	c.pass(250 * minute)
+	c.do(&api.Schedule{Name: in(home, "report")})
+	c.pass(minute)
+	c.settle()
+	want(t, "the runs", len(c.worker(home, minute).claim(1000)), 100)
+}
+
+func TestAnIntervalWithAFractionIsRefusedHoweverItIsSpaced(t *testing.T) {
+	for _, text := range []string{"@every 2.9s", "@every  2.9s", " @every 2.9s", "@every\t2.9s "} {
+		cmd := &api.Command{Namespace: "n", Effects: effects(&api.Schedule{Name: "s", Cron: text, Workflow: flow})}
+		cmd.Slot, cmd.Id = api.NameSlot("n", "s"), &api.RequestId{Session: make([]byte, api.SessionBytes), Number: 1, FirstSentMs: dawn}
+		if refusal := cmd.Check(); !strings.Contains(refusal.GetMessage(), "whole number of seconds") {
+			t.Errorf("%q: got %v", text, refusal)
+		}
+	}
+}
+
+// The lost history of an older format may have counted the interval from the end of an outage.
+func TestTheRunsThatAnIntervalMakesUpAfterALossAreHeldIfItsTimesMayHaveMoved(t *testing.T) {
+	for of, free := range map[uint32]int{format.Oldest: 1, format.Last: 100, format.Newest: 120} {
+		c := newCluster(t)
+		set := func() { c.do(&api.Schedule{Name: in(site, "rent"), Cron: "@every 1m", Workflow: flow}) }
+		if c.at.Format = of; of == format.Oldest {
+			c.beforeTheRaise(set)
+		} else {
+			set()
+		}
+		c.at.Format, c.at.Now, c.term = format.Newest, c.at.Now+120*minute, c.term+1
+		c.partitions[site].machine = view.New(c.partitions[site].store)
+		c.partitions[site].machine.Leap(1<<40, 0, c.at.Now)
+		c.pass(second)
+		c.pass(second)
+		c.settle()
+		paused, w := 0, c.worker(site, longLease)
+		for _, h := range w.claim(1000) {
+			if h.step("0", opening("charge")); c.describe(h.id()).HasKeyInDoubt() {
+				paused++
+			}
+		}
+		want(t, fmt.Sprint("the runs that are held after format ", of), paused, 120-free)
+	}
 }

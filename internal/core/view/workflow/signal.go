@@ -307,7 +307,7 @@ func (r *run) keepOldKey(tape *pb.Tape, sum []byte) {
 func expireOldKey(tx *state.Tx, row state.Key) {
 	var old pb.OldSignalKey
 	tx.Load(row, &old)
-	if old.ScheduledMs = tx.KeptUntil(old.SinceMs, tx.Settings().IdempotencyRetentionMs); old.ScheduledMs == 0 {
+	if old.ScheduledMs = tx.KeptUntil(old.SinceMs, tx.KeyRetention(old.SinceMs)); old.ScheduledMs == 0 {
 		tx.Delete(row)
 		return
 	}

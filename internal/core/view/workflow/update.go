@@ -134,7 +134,7 @@ func (u *update) keepUntil(at int64) {
 func expireUpdate(tx *state.Tx, row state.Key) {
 	u := &update{tx: tx, key: row}
 	tx.Load(row, &u.Update)
-	if until := tx.KeptUntil(u.SinceMs, tx.Settings().IdempotencyRetentionMs); until != 0 {
+	if until := tx.KeptUntil(u.SinceMs, tx.KeyRetention(u.SinceMs)); until != 0 {
 		u.keepUntil(until)
 	} else {
 		tx.Delete(row)
