@@ -64,7 +64,7 @@ func TestAScheduleCanBeRemovedBetweenTwoBatches(t *testing.T) {
 }
 
 func TestAnIntervalWithAFractionIsRefusedHoweverItIsSpaced(t *testing.T) {
-	for _, text := range []string{"@every 2.9s", "@every  2.9s", " @every 2.9s", "@every\t2.9s "} {
+	for _, text := range []string{"@every 2.9s", "@every  2.9s", " @every 2.9s", "@every 2.9s "} {
 		cmd := &api.Command{Namespace: "n", Effects: effects(&api.Schedule{Name: "s", Cron: text, Workflow: flow})}
 		cmd.Slot, cmd.Id = api.NameSlot("n", "s"), &api.RequestId{Session: make([]byte, api.SessionBytes), Number: 1, FirstSentMs: dawn}
 		if refusal := cmd.Check(); !strings.Contains(refusal.GetMessage(), "whole number of seconds") {

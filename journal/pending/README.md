@@ -1,0 +1,8 @@
+# Fixes that are not in the product yet
+
+These patches mend the Go worker (roots 2, 5 to 8 and 14) and the TypeScript SDK. Apply them in order with `git am -3`, and delete them.
+They were held back because tests fail with them:
+
+- The views no longer apply format 9 as its release did, so some change lacks its gate.
+- The fuzzer finds rows left in `lapsed-leases`.
+- `TestEachReasonToBeStuckHasItsSentence` failed, and many conformance cases. Patches 6 and 8 are meant to mend the latter.
