@@ -17,4 +17,4 @@ But a program sets its schedules at each start, and would then have moved them a
 The search goes 40 years ahead and not 5, since `0 0 29 2 */7` has no time between 2088 and 2128. A step as large as its field, such as `*/60`, is common and means what it says, so it stays.
 
 **Tests.** `FuzzFormat5NamesTheTimesThatItDid` compares the old dialect with the library. `FuzzACrontabLeavesOutNoDayAndAddsNone` and `TestTheTimesOfAnExpression` check the new one.
-`TestAScheduleOfFormat5KeepsItsDaysUntilItsExpressionChanges` has the frozen views write the row.
+`TestAScheduleOfFormat5KeepsItsDaysUntilItIsSetAgain` has the frozen views write the row.

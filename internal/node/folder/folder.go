@@ -134,7 +134,7 @@ func (f Folder) FirstSetAside() (string, error) {
 func (f Folder) EmptyTrash() error {
 	names, err := f.FS.List(f.Dir)
 	for _, name := range names {
-		if _, ok := numbered(name, trashPrefix); ok {
+		if _, ok := numbered(name, trashPrefix); ok || strings.HasPrefix(name, trashPrefix+stagingPrefix) {
 			// The process may have been killed between the rename and its sync.
 			if err := syncUpward(f.FS, f.Dir); err != nil {
 				return err

@@ -91,6 +91,7 @@ func TestARunIsKeptForARetentionThatWasCutAndThenRaised(t *testing.T) {
 func TestARaisedRetentionStillHoldsAfterItWasLoweredAgain(t *testing.T) {
 	c, _, h := story(t)
 	c.retain(retention)
+	c.pass(second)
 	h.finish("")
 	addOnce := func(key string) string {
 		c.ok(c.try(&api.Command{IdempotencyKey: key, Effects: effects(add(in(home, key)))}))
