@@ -1,0 +1,7 @@
+# LD13: a partition kept settings that a vouch had given up
+
+Found by an independent test. It knew a higher version of the layout than the directory did.
+
+**Fix.** The version leaps by 20,000 at a vouch, and by a million at a restore. A vouch that gives up an earlier vouch is not covered.
+
+**Test.** None yet, so this is not shown to be fixed.
