@@ -6,3 +6,5 @@ They were held back because tests fail with them:
 - The views no longer apply format 9 as its release did, so some change lacks its gate.
 - The fuzzer finds rows left in `lapsed-leases`.
 - `TestEachReasonToBeStuckHasItsSentence` failed, and many conformance cases. Patches 6 and 8 are meant to mend the latter.
+
+They need `0000-fields.diff`, its fields of commands in `format.Since`, and `make generate` first. `root-1-draft.diff` is unreviewed.

@@ -107,7 +107,7 @@ func TestARaisedRetentionStillHoldsAfterItWasLoweredAgain(t *testing.T) {
 	c.wantStatus(h.id(), completed)
 	want(t, "the sum under the earlier key", addOnce("early"), "1")
 	want(t, "the sum under the later key", addOnce("late"), "2")
-	c.pass(2 * retention)
+	c.pass(day + 2*retention) // The default of a day was lowered first, and stands for those after it.
 	want(t, "the sum after the longest retention", addOnce("early"), "2")
 	c.wantNoRows()
 }
