@@ -11,12 +11,8 @@ Independent tests showed each of these on real processes. Those with CT were see
 - BU7: Until the raise, `ShouldContinueAsNew` stays false in a loop that waits, so a program that follows the changelog has its runs fail
 - BU8: A child that is started again after a restore charges under a new key if its parent has continued as new one round sooner
 - BU9: After the raise, lists and counts by workflow or status leave out every run of a quiet partition
-- CO2: A frozen node that wakes after it was replaced cuts its successor off, so one more failure stops every partition
 - CO3: During a short outage, another cluster at a former node's address closes every client for good
-- CO4: A leader whose address leads to another server keeps its lead, so its partitions cannot be reached
-- CO5: A wiped node joins another cluster than its --join names, and clients then read that cluster's data
 - CO6: While the first of two name servers is down, no client can connect or reconnect
-- CO7: One node that restarts in another time namespace puts log time ahead for good, and unexpired data is deleted
 - DV1: Setting a limit on a queue with a backlog fails every run that pops from it in a step
 - DV2: Under a limit, a steady flow of jobs that nobody pops starves the consumer of another route without end
 - DV3: Under a limit, a pause of the consumers for five seconds hands all the room to jobs of the lowest priority
@@ -70,7 +66,6 @@ Independent tests showed each of these on real processes. Those with CT were see
 - LD12: A termination never reaches the grandchildren if the child has just failed and its last step's outcome is on its way
 - LD13: A partition keeps settings that a vouch has given up, deletes new records by them, and does not leap at a restore
 - LD14: A run that is paused over its keys hides that a step has already applied, so the release applies it twice
-- LD15: A member that returns after a vouch deletes the only copy of given-up writes, once the leader's log has been truncated
 - LD17: In Python, a text of 1,200 opening brackets cannot be a step's result, and blocks its run after the call was made
 - LD18: Code that cannot read one branch's recorded result still commits new steps in another branch
 - LD2: With a payload codec, a put through a step's outbox sends its `if_value` to the node in the clear
@@ -81,11 +76,8 @@ Independent tests showed each of these on real processes. Those with CT were see
 - LD8: In plain JavaScript, a misspelled `ifVersion` or `idempotencyKey` is dropped, and the write applies without it
 - LG3: A node whose disk is full cannot be drained if it has a partition's only replica, or if its peers are full too
 - LG4: A node with many partitions that keeps to its memory under load takes about twice as much at every start
-- LG7: A few seconds of read errors during a move make a partition's only voter set its sound folder aside for good
 - OP1: A drain puts two replicas of a partition into one zone if another node of its zone restarts meanwhile
-- OP2: A node that returns after a vouch deletes the only copy of the writes that the vouch gave up
 - OP3: With hundreds of partitions, `cluster status` and `cluster vouch --all` fail after a power cut
-- OP4: With one replica, a vouch for the directory lets partitions go on without a leap, so versions repeat and readers skip records
 - OP6: A node that is being drained says `/readyz` though its voters are gone, so a rolling restart stops their partitions
 - OP7: With one replica, the drain of a node with a full disk waits for ever
 - OP8: A leader that can open no connection keeps its lead, and runs with steps across partitions hang

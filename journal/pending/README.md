@@ -8,3 +8,4 @@ They were held back because tests fail with them:
 - `TestEachReasonToBeStuckHasItsSentence` failed, and many conformance cases. Patches 6 and 8 are meant to mend the latter.
 
 They need `0000-fields.diff`, its fields of commands in `format.Since`, and `make generate` first. `root-1-draft.diff` is unreviewed.
+`connectors.patch` (IF4 to IF7, IF9) and `storage-drafts.patch` (KN6, KN18, KN27, KN38, OP1, OP6) stand alone, and are only partly tested.
