@@ -179,3 +179,4 @@ Independent tests showed each of these on real processes. Those with CT were see
 - CT2: After a restore, open pages of the console show lost steps and records in place of the real ones
 - CT3: After a recovery, the console says that all partitions have every replica, though each has one copy
 - CT5: The console calls a repeat of "Discard all" safe, and it deletes a dead letter that nobody has seen
+- LD16: After a restore of a backup of format 5, an `@every` schedule charges past periods again under new keys, with no pause (partly fixed)
