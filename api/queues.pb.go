@@ -39,6 +39,8 @@ const (
 	Undelivered_REASON_FAILED Undelivered_Reason = 6
 	// A signal's run was terminated before it had recorded another step, but its worker may have begun a call for the signal.
 	Undelivered_REASON_IN_DOUBT Undelivered_Reason = 7
+	// A compensation has failed for good, so what it should have undone may still stand. The target is its run.
+	Undelivered_REASON_COMPENSATION_FAILED Undelivered_Reason = 8
 )
 
 // Enum value maps for Undelivered_Reason.
@@ -52,16 +54,18 @@ var (
 		5: "REASON_ID_TAKEN",
 		6: "REASON_FAILED",
 		7: "REASON_IN_DOUBT",
+		8: "REASON_COMPENSATION_FAILED",
 	}
 	Undelivered_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":   0,
-		"REASON_UNREAD":        1,
-		"REASON_RUN_ENDED":     2,
-		"REASON_NEVER_STARTED": 3,
-		"REASON_UNDECODABLE":   4,
-		"REASON_ID_TAKEN":      5,
-		"REASON_FAILED":        6,
-		"REASON_IN_DOUBT":      7,
+		"REASON_UNSPECIFIED":         0,
+		"REASON_UNREAD":              1,
+		"REASON_RUN_ENDED":           2,
+		"REASON_NEVER_STARTED":       3,
+		"REASON_UNDECODABLE":         4,
+		"REASON_ID_TAKEN":            5,
+		"REASON_FAILED":              6,
+		"REASON_IN_DOUBT":            7,
+		"REASON_COMPENSATION_FAILED": 8,
 	}
 )
 
@@ -1708,7 +1712,7 @@ const file_api_queues_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\v \x01(\tR\tlastError\x12'\n" +
 	"\x10lease_ends_at_ms\x18( \x01(\x03R\rleaseEndsAtMs\x129\n" +
-	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\x95\x03\n" +
+	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\xb5\x03\n" +
 	"\vUndelivered\x126\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1e.keelson.v1.Undelivered.ReasonR\x06reason\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -1717,7 +1721,7 @@ const file_api_queues_proto_rawDesc = "" +
 	"\n" +
 	"signal_key\x18\x05 \x01(\tR\tsignalKey\x12\x1a\n" +
 	"\bworkflow\x18\x06 \x01(\tR\bworkflow\x12\x14\n" +
-	"\x05queue\x18\a \x01(\tR\x05queue\"\xb8\x01\n" +
+	"\x05queue\x18\a \x01(\tR\x05queue\"\xd8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_UNREAD\x10\x01\x12\x14\n" +
@@ -1726,7 +1730,8 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x12REASON_UNDECODABLE\x10\x04\x12\x13\n" +
 	"\x0fREASON_ID_TAKEN\x10\x05\x12\x11\n" +
 	"\rREASON_FAILED\x10\x06\x12\x13\n" +
-	"\x0fREASON_IN_DOUBT\x10\a\"\xa0\x02\n" +
+	"\x0fREASON_IN_DOUBT\x10\a\x12\x1e\n" +
+	"\x1aREASON_COMPENSATION_FAILED\x10\b\"\xa0\x02\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +

@@ -1842,7 +1842,9 @@ type OpenStep struct {
 	// The step is a compensation.
 	Compensating bool `protobuf:"varint,110,opt,name=compensating,proto3" json:"compensating,omitempty"`
 	// As in its Wait.
-	Sources       []*Source `protobuf:"bytes,120,rep,name=sources,proto3" json:"sources,omitempty"`
+	Sources []*Source `protobuf:"bytes,120,rep,name=sources,proto3" json:"sources,omitempty"`
+	// From the Retry that has put a call off. Opening the call again clears it.
+	NotBegun      bool `protobuf:"varint,135,opt,name=not_begun,json=notBegun,proto3" json:"not_begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1966,6 +1968,13 @@ func (x *OpenStep) GetSources() []*Source {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *OpenStep) GetNotBegun() bool {
+	if x != nil {
+		return x.NotBegun
+	}
+	return false
 }
 
 type RunInfo struct {
@@ -2982,7 +2991,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05Entry\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xa5\x03\n" +
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xc3\x03\n" +
 	"\bOpenStep\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -2999,7 +3008,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\rR\aversion\x12\x1b\n" +
 	"\tchild_uid\x182 \x01(\tR\bchildUid\x12\"\n" +
 	"\fcompensating\x18n \x01(\bR\fcompensating\x12,\n" +
-	"\asources\x18x \x03(\v2\x12.keelson.v1.SourceR\asources\"\x8f\t\n" +
+	"\asources\x18x \x03(\v2\x12.keelson.v1.SourceR\asources\x12\x1c\n" +
+	"\tnot_begun\x18\x87\x01 \x01(\bR\bnotBegun\"\x8f\t\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +

@@ -292,7 +292,9 @@ type Claim struct {
 	// The worker is short of room for outside calls. Until a claim under this lease says otherwise, it is not preferred for its zone.
 	Busy bool `protobuf:"varint,20,opt,name=busy,proto3" json:"busy,omitempty"`
 	// The keys that the runs will probably read first. Only a claim that waits gets them.
-	Prefetch      []*Prefetch `protobuf:"bytes,30,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
+	Prefetch []*Prefetch `protobuf:"bytes,30,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
+	// The worker opens every call before its code starts. So however it loses a run, that is not left unsettled.
+	OpensCalls    bool `protobuf:"varint,12,opt,name=opens_calls,json=opensCalls,proto3" json:"opens_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *Claim) GetPrefetch() []*Prefetch {
 		return x.Prefetch
 	}
 	return nil
+}
+
+func (x *Claim) GetOpensCalls() bool {
+	if x != nil {
+		return x.OpensCalls
+	}
+	return false
 }
 
 // Prefetch names a key of each run's own route, which the leader then sends with the run: before, the run's route, and after.
@@ -686,7 +695,11 @@ type Activation struct {
 	// Those keys of Claim.prefetch that the leader could send. They are not stored, so a repeated claim has none.
 	Prefetched []*Prefetched `protobuf:"bytes,80,rep,name=prefetched,proto3" json:"prefetched,omitempty"`
 	// No earlier holder can have begun a call that is neither recorded nor open. It is left out while the history is empty.
-	Settled       bool `protobuf:"varint,110,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,110,opt,name=settled,proto3" json:"settled,omitempty"`
+	// A history that was lost, or the source of a fork, may have made any of the calls that the run has yet to make.
+	CallsInDoubt bool `protobuf:"varint,130,opt,name=calls_in_doubt,json=callsInDoubt,proto3" json:"calls_in_doubt,omitempty"`
+	// How many events the history had when such a doubt last ended. Calls may have been made for the jobs that those have popped.
+	EventsInDoubt uint32 `protobuf:"varint,131,opt,name=events_in_doubt,json=eventsInDoubt,proto3" json:"events_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +900,20 @@ func (x *Activation) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *Activation) GetCallsInDoubt() bool {
+	if x != nil {
+		return x.CallsInDoubt
+	}
+	return false
+}
+
+func (x *Activation) GetEventsInDoubt() uint32 {
+	if x != nil {
+		return x.EventsInDoubt
+	}
+	return 0
 }
 
 // ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
@@ -1139,7 +1166,9 @@ type Event struct {
 	// Only for a wait with sources: the one that came first. Unset if its timer or a cancel did.
 	Source *Source `protobuf:"bytes,55,opt,name=source,proto3" json:"source,omitempty"`
 	// Only for a wait that an update ended.
-	UpdateId      string `protobuf:"bytes,56,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	UpdateId string `protobuf:"bytes,56,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	// Only for a wait with sources, none of which came: its timer or a cancel has ended it.
+	NoSource      bool `protobuf:"varint,65,opt,name=no_source,json=noSource,proto3" json:"no_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1327,13 @@ func (x *Event) GetUpdateId() string {
 		return x.UpdateId
 	}
 	return ""
+}
+
+func (x *Event) GetNoSource() bool {
+	if x != nil {
+		return x.NoSource
+	}
+	return false
 }
 
 // EffectRecord says what one effect of a step did, without its payload.
@@ -1495,7 +1531,9 @@ type Retry struct {
 	AfterMs int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
 	// The worker only puts the step off, which does not count as an attempt. With an after_ms of 0 this records
 	// that the step has begun, and is answered with retry_now.
-	Postponed     bool `protobuf:"varint,3,opt,name=postponed,proto3" json:"postponed,omitempty"`
+	Postponed bool `protobuf:"varint,3,opt,name=postponed,proto3" json:"postponed,omitempty"`
+	// With postponed: the call's code has never begun, though it may have been opened. See OpenStep.not_begun.
+	NotBegun      bool `protobuf:"varint,4,opt,name=not_begun,json=notBegun,proto3" json:"not_begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1585,13 @@ func (x *Retry) GetAfterMs() int64 {
 func (x *Retry) GetPostponed() bool {
 	if x != nil {
 		return x.Postponed
+	}
+	return false
+}
+
+func (x *Retry) GetNotBegun() bool {
+	if x != nil {
+		return x.NotBegun
 	}
 	return false
 }
@@ -1902,8 +1947,10 @@ type Finish struct {
 	// With continue_as_new: the code has compensations, which the next generation could not do. If the run is canceled
 	// before that generation begins, it keeps its history and is ready again, so that the code can do them.
 	HasCompensations bool `protobuf:"varint,5,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With continue_as_new: the input has fields of the first input that the code lacks. Like that, it gets no input_version.
+	PassesOnFields bool `protobuf:"varint,6,opt,name=passes_on_fields,json=passesOnFields,proto3" json:"passes_on_fields,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Finish) Reset() {
@@ -1980,6 +2027,13 @@ func (x *Finish) GetContinueAsNew() []byte {
 func (x *Finish) GetHasCompensations() bool {
 	if x != nil {
 		return x.HasCompensations
+	}
+	return false
+}
+
+func (x *Finish) GetPassesOnFields() bool {
+	if x != nil {
+		return x.PassesOnFields
 	}
 	return false
 }
@@ -2276,13 +2330,15 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12!\n" +
 	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\x12\x17\n" +
-	"\aends_ms\x18\x05 \x01(\x03R\x06endsMs\"\x83\x02\n" +
+	"\aends_ms\x18\x05 \x01(\x03R\x06endsMs\"\xa4\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x122\n" +
 	"\asources\x18\x02 \x03(\v2\x18.keelson.v1.Claim.SourceR\asources\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04busy\x18\x14 \x01(\bR\x04busy\x120\n" +
-	"\bprefetch\x18\x1e \x03(\v2\x14.keelson.v1.PrefetchR\bprefetch\x1aT\n" +
+	"\bprefetch\x18\x1e \x03(\v2\x14.keelson.v1.PrefetchR\bprefetch\x12\x1f\n" +
+	"\vopens_calls\x18\f \x01(\bR\n" +
+	"opensCalls\x1aT\n" +
 	"\x06Source\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x18\n" +
@@ -2306,7 +2362,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\arenewal\x18\t \x01(\v2\x17.keelson.v1.RenewResultR\arenewal\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xab\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfb\a\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -2337,7 +2393,9 @@ const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"prefetched\x18P \x03(\v2\x16.keelson.v1.PrefetchedR\n" +
 	"prefetched\x12\x18\n" +
-	"\asettled\x18n \x01(\bR\asettledB\x10\n" +
+	"\asettled\x18n \x01(\bR\asettled\x12%\n" +
+	"\x0ecalls_in_doubt\x18\x82\x01 \x01(\bR\fcallsInDoubt\x12'\n" +
+	"\x0fevents_in_doubt\x18\x83\x01 \x01(\rR\reventsInDoubtB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_version\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +
@@ -2358,7 +2416,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +
 	"\x05stage\"<\n" +
 	"\x0fProbationResult\x12)\n" +
-	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xe7\x04\n" +
+	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\x84\x05\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -2381,7 +2439,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x06signal\x185 \x01(\tR\x06signal\x12!\n" +
 	"\fresult_apart\x186 \x01(\rR\vresultApart\x12*\n" +
 	"\x06source\x187 \x01(\v2\x12.keelson.v1.SourceR\x06source\x12\x1b\n" +
-	"\tupdate_id\x188 \x01(\tR\bupdateId\"\xb5\x01\n" +
+	"\tupdate_id\x188 \x01(\tR\bupdateId\x12\x1b\n" +
+	"\tno_source\x18A \x01(\bR\bnoSource\"\xb5\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2399,11 +2458,12 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tchild_uid\x182 \x01(\tR\bchildUid\x12,\n" +
 	"\asources\x18\x05 \x03(\v2\x12.keelson.v1.SourceR\asourcesB\v\n" +
 	"\t_until_msB\t\n" +
-	"\a_for_ms\"V\n" +
+	"\a_for_ms\"s\n" +
 	"\x05Retry\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1c\n" +
-	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\x8c\x03\n" +
+	"\tpostponed\x18\x03 \x01(\bR\tpostponed\x12\x1b\n" +
+	"\tnot_begun\x18\x04 \x01(\bR\bnotBegun\"\x8c\x03\n" +
 	"\vStepOutcome\x12'\n" +
 	"\x05event\x18\x01 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12\x1b\n" +
@@ -2432,13 +2492,14 @@ const file_api_workers_proto_rawDesc = "" +
 	"\thand_back\x18\x03 \x01(\bH\x00R\bhandBack\x12/\n" +
 	"\ablocked\x18\x04 \x01(\v2\x13.keelson.v1.FailureH\x00R\ablocked\x12\x18\n" +
 	"\asettled\x18F \x01(\bR\asettledB\b\n" +
-	"\x06reason\"\xdb\x01\n" +
+	"\x06reason\"\x85\x02\n" +
 	"\x06Finish\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureH\x00R\afailure\x12(\n" +
 	"\x0fcontinue_as_new\x18\x04 \x01(\fH\x00R\rcontinueAsNew\x12+\n" +
-	"\x11has_compensations\x18\x05 \x01(\bR\x10hasCompensationsB\t\n" +
+	"\x11has_compensations\x18\x05 \x01(\bR\x10hasCompensations\x12(\n" +
+	"\x10passes_on_fields\x18\x06 \x01(\bR\x0epassesOnFieldsB\t\n" +
 	"\aoutcome\"2\n" +
 	"\aHistory\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +

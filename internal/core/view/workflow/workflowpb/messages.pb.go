@@ -615,6 +615,9 @@ type Notice struct {
 	//	*Notice_Left
 	//	*Notice_MoreOrders
 	//	*Notice_Needs
+	//	*Notice_Lingers
+	//	*Notice_Adopt
+	//	*Notice_Adoption
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
 	// With those three, and with the start of a child that is not detached.
 	Membership *Membership `protobuf:"bytes,14,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -784,6 +787,33 @@ func (x *Notice) GetNeeds() *Rooms {
 	return nil
 }
 
+func (x *Notice) GetLingers() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Lingers); ok {
+			return x.Lingers
+		}
+	}
+	return false
+}
+
+func (x *Notice) GetAdopt() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Adopt); ok {
+			return x.Adopt
+		}
+	}
+	return 0
+}
+
+func (x *Notice) GetAdoption() *Adoption {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Adoption); ok {
+			return x.Adoption
+		}
+	}
+	return nil
+}
+
 func (x *Notice) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
@@ -889,6 +919,21 @@ type Notice_Needs struct {
 	Needs *Rooms `protobuf:"bytes,16,opt,name=needs,proto3,oneof"`
 }
 
+type Notice_Lingers struct {
+	// This goes to a scope: the member has ended, and stays for work that it has left behind.
+	Lingers bool `protobuf:"varint,17,opt,name=lingers,proto3,oneof"`
+}
+
+type Notice_Adopt struct {
+	// This goes to the follower, and asks it to make the run a member of its scope with this number, unless it is one.
+	Adopt uint64 `protobuf:"varint,18,opt,name=adopt,proto3,oneof"`
+}
+
+type Notice_Adoption struct {
+	// The answer to that.
+	Adoption *Adoption `protobuf:"bytes,19,opt,name=adoption,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -911,6 +956,67 @@ func (*Notice_MoreOrders) isNotice_Kind() {}
 
 func (*Notice_Needs) isNotice_Kind() {}
 
+func (*Notice_Lingers) isNotice_Kind() {}
+
+func (*Notice_Adopt) isNotice_Kind() {}
+
+func (*Notice_Adoption) isNotice_Kind() {}
+
+// Adoption answers a run that has asked for a place in a scope. The notice has the membership that the run has asked about.
+type Adoption struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if no run has the scope any more.
+	Membership *Membership `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The run that has it has stopped its children already.
+	TooLate       bool `protobuf:"varint,2,opt,name=too_late,json=tooLate,proto3" json:"too_late,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adoption) Reset() {
+	*x = Adoption{}
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adoption) ProtoMessage() {}
+
+func (x *Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
+func (*Adoption) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Adoption) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *Adoption) GetTooLate() bool {
+	if x != nil {
+		return x.TooLate
+	}
+	return false
+}
+
 // MoreOrders has a scope go on with the members that its last batch of orders has not reached.
 type MoreOrders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -928,7 +1034,7 @@ type MoreOrders struct {
 
 func (x *MoreOrders) Reset() {
 	*x = MoreOrders{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1046,7 @@ func (x *MoreOrders) String() string {
 func (*MoreOrders) ProtoMessage() {}
 
 func (x *MoreOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1059,7 @@ func (x *MoreOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoreOrders.ProtoReflect.Descriptor instead.
 func (*MoreOrders) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoreOrders) GetOrder() api.Failure_Kind {
@@ -1007,7 +1113,7 @@ type CycleSearch struct {
 
 func (x *CycleSearch) Reset() {
 	*x = CycleSearch{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1125,7 @@ func (x *CycleSearch) String() string {
 func (*CycleSearch) ProtoMessage() {}
 
 func (x *CycleSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1138,7 @@ func (x *CycleSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSearch.ProtoReflect.Descriptor instead.
 func (*CycleSearch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CycleSearch) GetHeight() uint64 {
@@ -1074,7 +1180,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1192,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1205,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetRunId() string {
@@ -1135,7 +1241,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1253,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1266,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetStep() *api.Step {
@@ -1264,7 +1370,7 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12%\n" +
-	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xff\x06\n" +
+	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xf2\a\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1279,7 +1385,10 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x04left\x18\r \x01(\bH\x00R\x04left\x12D\n" +
 	"\vmore_orders\x18\x0f \x01(\v2!.keelson.view.workflow.MoreOrdersH\x00R\n" +
 	"moreOrders\x124\n" +
-	"\x05needs\x18\x10 \x01(\v2\x1c.keelson.view.workflow.RoomsH\x00R\x05needs\x12A\n" +
+	"\x05needs\x18\x10 \x01(\v2\x1c.keelson.view.workflow.RoomsH\x00R\x05needs\x12\x1a\n" +
+	"\alingers\x18\x11 \x01(\bH\x00R\alingers\x12\x16\n" +
+	"\x05adopt\x18\x12 \x01(\x04H\x00R\x05adopt\x12=\n" +
+	"\badoption\x18\x13 \x01(\v2\x1f.keelson.view.workflow.AdoptionH\x00R\badoption\x12A\n" +
 	"\n" +
 	"membership\x18\x0e \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12\x10\n" +
@@ -1293,7 +1402,12 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetitionB\x06\n" +
-	"\x04kind\"\xbb\x01\n" +
+	"\x04kind\"h\n" +
+	"\bAdoption\x12A\n" +
+	"\n" +
+	"membership\x18\x01 \x01(\v2!.keelson.view.workflow.MembershipR\n" +
+	"membership\x12\x19\n" +
+	"\btoo_late\x18\x02 \x01(\bR\atooLate\"\xbb\x01\n" +
 	"\n" +
 	"MoreOrders\x12.\n" +
 	"\x05order\x18\x01 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x05order\x12\x12\n" +
@@ -1331,81 +1445,84 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP() []
 	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescData
 }
 
-var file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_core_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Message)(nil),           // 0: keelson.view.workflow.Message
 	(*Request)(nil),           // 1: keelson.view.workflow.Request
 	(*Outcome)(nil),           // 2: keelson.view.workflow.Outcome
 	(*Visit)(nil),             // 3: keelson.view.workflow.Visit
 	(*Notice)(nil),            // 4: keelson.view.workflow.Notice
-	(*MoreOrders)(nil),        // 5: keelson.view.workflow.MoreOrders
-	(*CycleSearch)(nil),       // 6: keelson.view.workflow.CycleSearch
-	(*Link)(nil),              // 7: keelson.view.workflow.Link
-	(*Probe)(nil),             // 8: keelson.view.workflow.Probe
-	(*api.Effect)(nil),        // 9: keelson.v1.Effect
-	(*viewpb.OrderPlace)(nil), // 10: keelson.view.OrderPlace
-	(*BulkOrder)(nil),         // 11: keelson.view.workflow.BulkOrder
-	(*api.Trace)(nil),         // 12: keelson.v1.Trace
-	(*viewpb.Repetition)(nil), // 13: keelson.view.Repetition
-	(*api.Step)(nil),          // 14: keelson.v1.Step
-	(*api.Condition)(nil),     // 15: keelson.v1.Condition
-	(*api.Event)(nil),         // 16: keelson.v1.Event
-	(*api.Error)(nil),         // 17: keelson.v1.Error
-	(*viewpb.Vouch)(nil),      // 18: keelson.view.Vouch
-	(*Follower)(nil),          // 19: keelson.view.workflow.Follower
-	(*api.Start)(nil),         // 20: keelson.v1.Start
-	(*api.Failure)(nil),       // 21: keelson.v1.Failure
-	(*Arrival)(nil),           // 22: keelson.view.workflow.Arrival
-	(*Rooms)(nil),             // 23: keelson.view.workflow.Rooms
-	(*Membership)(nil),        // 24: keelson.view.workflow.Membership
-	(*viewpb.Permit)(nil),     // 25: keelson.view.Permit
-	(api.Failure_Kind)(0),     // 26: keelson.v1.Failure.Kind
-	(*Winner)(nil),            // 27: keelson.view.workflow.Winner
+	(*Adoption)(nil),          // 5: keelson.view.workflow.Adoption
+	(*MoreOrders)(nil),        // 6: keelson.view.workflow.MoreOrders
+	(*CycleSearch)(nil),       // 7: keelson.view.workflow.CycleSearch
+	(*Link)(nil),              // 8: keelson.view.workflow.Link
+	(*Probe)(nil),             // 9: keelson.view.workflow.Probe
+	(*api.Effect)(nil),        // 10: keelson.v1.Effect
+	(*viewpb.OrderPlace)(nil), // 11: keelson.view.OrderPlace
+	(*BulkOrder)(nil),         // 12: keelson.view.workflow.BulkOrder
+	(*api.Trace)(nil),         // 13: keelson.v1.Trace
+	(*viewpb.Repetition)(nil), // 14: keelson.view.Repetition
+	(*api.Step)(nil),          // 15: keelson.v1.Step
+	(*api.Condition)(nil),     // 16: keelson.v1.Condition
+	(*api.Event)(nil),         // 17: keelson.v1.Event
+	(*api.Error)(nil),         // 18: keelson.v1.Error
+	(*viewpb.Vouch)(nil),      // 19: keelson.view.Vouch
+	(*Follower)(nil),          // 20: keelson.view.workflow.Follower
+	(*api.Start)(nil),         // 21: keelson.v1.Start
+	(*api.Failure)(nil),       // 22: keelson.v1.Failure
+	(*Arrival)(nil),           // 23: keelson.view.workflow.Arrival
+	(*Rooms)(nil),             // 24: keelson.view.workflow.Rooms
+	(*Membership)(nil),        // 25: keelson.view.workflow.Membership
+	(*viewpb.Permit)(nil),     // 26: keelson.view.Permit
+	(api.Failure_Kind)(0),     // 27: keelson.v1.Failure.Kind
+	(*Winner)(nil),            // 28: keelson.view.workflow.Winner
 }
 var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
 	2,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
-	9,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
+	10, // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
 	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
-	8,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
-	10, // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
-	11, // 6: keelson.view.workflow.Message.bulk:type_name -> keelson.view.workflow.BulkOrder
-	12, // 7: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	13, // 8: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
-	14, // 9: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	15, // 10: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	9,  // 11: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	14, // 12: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	16, // 13: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	17, // 14: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	18, // 15: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
-	14, // 16: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	13, // 17: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
-	19, // 18: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	20, // 19: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	21, // 20: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	22, // 21: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	6,  // 22: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	21, // 23: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
-	5,  // 24: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
-	23, // 25: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
-	24, // 26: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
-	25, // 27: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	10, // 28: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	13, // 29: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	26, // 30: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
-	27, // 31: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
-	7,  // 32: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	7,  // 33: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	19, // 34: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	14, // 35: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 36: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	18, // 37: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	9,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
+	11, // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
+	12, // 6: keelson.view.workflow.Message.bulk:type_name -> keelson.view.workflow.BulkOrder
+	13, // 7: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	14, // 8: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
+	15, // 9: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	16, // 10: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	10, // 11: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	15, // 12: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	17, // 13: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	18, // 14: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	19, // 15: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
+	15, // 16: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	14, // 17: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
+	20, // 18: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	21, // 19: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	22, // 20: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	23, // 21: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	7,  // 22: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	22, // 23: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
+	6,  // 24: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
+	24, // 25: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
+	5,  // 26: keelson.view.workflow.Notice.adoption:type_name -> keelson.view.workflow.Adoption
+	25, // 27: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
+	26, // 28: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	11, // 29: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	14, // 30: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	25, // 31: keelson.view.workflow.Adoption.membership:type_name -> keelson.view.workflow.Membership
+	27, // 32: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
+	28, // 33: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
+	8,  // 34: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	8,  // 35: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	20, // 36: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	15, // 37: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 38: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	19, // 39: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_messages_proto_init() }
@@ -1437,6 +1554,9 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Left)(nil),
 		(*Notice_MoreOrders)(nil),
 		(*Notice_Needs)(nil),
+		(*Notice_Lingers)(nil),
+		(*Notice_Adopt)(nil),
+		(*Notice_Adoption)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1444,7 +1564,7 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -865,9 +865,11 @@ type Winner struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Branch string                 `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
 	// The race lies within a compensation.
-	Compensating  bool `protobuf:"varint,2,opt,name=compensating,proto3" json:"compensating,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Compensating bool `protobuf:"varint,2,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	// An operator has let the losers' compensations and the join go ahead.
+	StoppedWaiting bool `protobuf:"varint,3,opt,name=stopped_waiting,json=stoppedWaiting,proto3" json:"stopped_waiting,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Winner) Reset() {
@@ -914,6 +916,66 @@ func (x *Winner) GetCompensating() bool {
 	return false
 }
 
+func (x *Winner) GetStoppedWaiting() bool {
+	if x != nil {
+		return x.StoppedWaiting
+	}
+	return false
+}
+
+// Grace is the end of a stretch of time.
+type Grace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UntilMs       int64                  `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Doubt         *viewpb.Doubt          `protobuf:"bytes,2,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grace) Reset() {
+	*x = Grace{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grace) ProtoMessage() {}
+
+func (x *Grace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grace.ProtoReflect.Descriptor instead.
+func (*Grace) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Grace) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Grace) GetDoubt() *viewpb.Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
 // Update is the place for an update's answer.
 type Update struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -932,7 +994,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1006,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1019,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Update) GetOutcome() *api.UpdateOutcome {
@@ -1022,7 +1084,7 @@ type RefusedPlace struct {
 
 func (x *RefusedPlace) Reset() {
 	*x = RefusedPlace{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1096,7 @@ func (x *RefusedPlace) String() string {
 func (*RefusedPlace) ProtoMessage() {}
 
 func (x *RefusedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1109,7 @@ func (x *RefusedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPlace.ProtoReflect.Descriptor instead.
 func (*RefusedPlace) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RefusedPlace) GetPlace() *api.Place {
@@ -1085,7 +1147,7 @@ type KeptTimeout struct {
 
 func (x *KeptTimeout) Reset() {
 	*x = KeptTimeout{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1159,7 @@ func (x *KeptTimeout) String() string {
 func (*KeptTimeout) ProtoMessage() {}
 
 func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1172,7 @@ func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptTimeout.ProtoReflect.Descriptor instead.
 func (*KeptTimeout) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeptTimeout) GetBranch() string {
@@ -1156,7 +1218,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1230,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1243,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Losses) GetLeases() uint32 {
@@ -1256,7 +1318,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1330,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1343,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mailbox) GetNumber() uint64 {
@@ -1321,16 +1383,18 @@ func (x *Mailbox) GetUpdates() uint32 {
 
 // OldSignalKey is a signal's key that has left its tape. Its times are on the aging clock.
 type OldSignalKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SinceMs       int64                  `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
-	ScheduledMs   int64                  `protobuf:"varint,2,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SinceMs     int64                  `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	ScheduledMs int64                  `protobuf:"varint,2,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	// The end of its entry on the tape, if that stands for the payload.
+	PayloadMark   []byte `protobuf:"bytes,3,opt,name=payload_mark,json=payloadMark,proto3" json:"payload_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OldSignalKey) Reset() {
 	*x = OldSignalKey{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1406,7 @@ func (x *OldSignalKey) String() string {
 func (*OldSignalKey) ProtoMessage() {}
 
 func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1419,7 @@ func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldSignalKey.ProtoReflect.Descriptor instead.
 func (*OldSignalKey) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OldSignalKey) GetSinceMs() int64 {
@@ -1372,6 +1436,13 @@ func (x *OldSignalKey) GetScheduledMs() int64 {
 	return 0
 }
 
+func (x *OldSignalKey) GetPayloadMark() []byte {
+	if x != nil {
+		return x.PayloadMark
+	}
+	return nil
+}
+
 // ClosedMailbox is a mailbox that no run will read, and whose signals have yet to become dead letters.
 type ClosedMailbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1384,7 +1455,7 @@ type ClosedMailbox struct {
 
 func (x *ClosedMailbox) Reset() {
 	*x = ClosedMailbox{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1467,7 @@ func (x *ClosedMailbox) String() string {
 func (*ClosedMailbox) ProtoMessage() {}
 
 func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1480,7 @@ func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedMailbox.ProtoReflect.Descriptor instead.
 func (*ClosedMailbox) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClosedMailbox) GetRunId() string {
@@ -1449,7 +1520,7 @@ type PendingStart struct {
 
 func (x *PendingStart) Reset() {
 	*x = PendingStart{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1532,7 @@ func (x *PendingStart) String() string {
 func (*PendingStart) ProtoMessage() {}
 
 func (x *PendingStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1545,7 @@ func (x *PendingStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingStart.ProtoReflect.Descriptor instead.
 func (*PendingStart) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingStart) GetStart() *api.Start {
@@ -1562,7 +1633,7 @@ type Tape struct {
 
 func (x *Tape) Reset() {
 	*x = Tape{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1645,7 @@ func (x *Tape) String() string {
 func (*Tape) ProtoMessage() {}
 
 func (x *Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1658,7 @@ func (x *Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tape.ProtoReflect.Descriptor instead.
 func (*Tape) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tape) GetTail() []byte {
@@ -1635,7 +1706,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1718,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1731,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Branch) GetName() string {
@@ -1719,7 +1790,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1802,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1815,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Open) GetStep() *api.OpenStep {
@@ -1887,7 +1958,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1970,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1983,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ending) GetStatus() api.RunStatus {
@@ -1964,7 +2035,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2047,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2060,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Arrival) GetTimeMs() int64 {
@@ -2070,14 +2141,16 @@ type Child struct {
 	// With needs_no_room: the run's compensations wait for the child.
 	Awaited bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The partition's counter when the end came, which orders it among signals and other ends. 0 if that was before format 9.
-	EndNumber     uint64 `protobuf:"varint,7,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	EndNumber uint64 `protobuf:"varint,7,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	// It was started to outlive the run. It is set from format 10 on.
+	Detached      bool `protobuf:"varint,8,opt,name=detached,proto3" json:"detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2162,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2175,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -2154,6 +2227,13 @@ func (x *Child) GetEndNumber() uint64 {
 	return 0
 }
 
+func (x *Child) GetDetached() bool {
+	if x != nil {
+		return x.Detached
+	}
+	return false
+}
+
 // Rooms are what runs need under limits on concurrency.
 type Rooms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2166,7 +2246,7 @@ type Rooms struct {
 
 func (x *Rooms) Reset() {
 	*x = Rooms{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2258,7 @@ func (x *Rooms) String() string {
 func (*Rooms) ProtoMessage() {}
 
 func (x *Rooms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2271,7 @@ func (x *Rooms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rooms.ProtoReflect.Descriptor instead.
 func (*Rooms) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rooms) GetRooms() []*Room {
@@ -2219,7 +2299,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2311,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2324,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Room) GetWorkflow() string {
@@ -2276,14 +2356,22 @@ type Scope struct {
 	// It has had an awaited member that needs room under one of the run's own limits.
 	SharesLimit bool `protobuf:"varint,6,opt,name=shares_limit,json=sharesLimit,proto3" json:"shares_limit,omitempty"`
 	// The members that have lost a race, and the sweeps that are looking for more of those.
-	Losers        uint32 `protobuf:"varint,7,opt,name=losers,proto3" json:"losers,omitempty"`
+	Losers uint32 `protobuf:"varint,7,opt,name=losers,proto3" json:"losers,omitempty"`
+	// The same for each race. Those that have lost before format 10 are in none.
+	Races []*Race `protobuf:"bytes,8,rep,name=races,proto3" json:"races,omitempty"`
+	// The members that are no runs.
+	Remnants uint32 `protobuf:"varint,9,opt,name=remnants,proto3" json:"remnants,omitempty"`
+	// Those, and the children that have ended and are still members.
+	Lingering uint32 `protobuf:"varint,10,opt,name=lingering,proto3" json:"lingering,omitempty"`
+	// With a membership: the run has completed, so that only the lingering members prolong that.
+	Completed     bool `protobuf:"varint,11,opt,name=completed,proto3" json:"completed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2383,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2396,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Scope) GetRunId() string {
@@ -2360,7 +2448,88 @@ func (x *Scope) GetLosers() uint32 {
 	return 0
 }
 
-// Member is a child in a Scope.
+func (x *Scope) GetRaces() []*Race {
+	if x != nil {
+		return x.Races
+	}
+	return nil
+}
+
+func (x *Scope) GetRemnants() uint32 {
+	if x != nil {
+		return x.Remnants
+	}
+	return 0
+}
+
+func (x *Scope) GetLingering() uint32 {
+	if x != nil {
+		return x.Lingering
+	}
+	return 0
+}
+
+func (x *Scope) GetCompleted() bool {
+	if x != nil {
+		return x.Completed
+	}
+	return false
+}
+
+// Race is one race's share of Scope.losers.
+type Race struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Winner        string                 `protobuf:"bytes,1,opt,name=winner,proto3" json:"winner,omitempty"`
+	Losers        uint32                 `protobuf:"varint,2,opt,name=losers,proto3" json:"losers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Race) Reset() {
+	*x = Race{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Race) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Race) ProtoMessage() {}
+
+func (x *Race) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Race.ProtoReflect.Descriptor instead.
+func (*Race) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Race) GetWinner() string {
+	if x != nil {
+		return x.Winner
+	}
+	return ""
+}
+
+func (x *Race) GetLosers() uint32 {
+	if x != nil {
+		return x.Losers
+	}
+	return 0
+}
+
+// Member is a child in a Scope, or without a run id a remnant: see remnant.go.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	RunId string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -2373,14 +2542,23 @@ type Member struct {
 	Branch      string `protobuf:"bytes,5,opt,name=branch,proto3" json:"branch,omitempty"`
 	Incarnation []byte `protobuf:"bytes,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// That branch has lost a race.
-	Lost          bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The branch that has won it.
+	LostTo string `protobuf:"bytes,8,opt,name=lost_to,json=lostTo,proto3" json:"lost_to,omitempty"`
+	// It counts in Scope.lingering.
+	Lingers bool `protobuf:"varint,9,opt,name=lingers,proto3" json:"lingers,omitempty"`
+	// Of a remnant: the numbers of a step's first and last message, or else how long a call may go on.
+	FirstMessage  uint64 `protobuf:"varint,10,opt,name=first_message,json=firstMessage,proto3" json:"first_message,omitempty"`
+	LastMessage   uint64 `protobuf:"varint,11,opt,name=last_message,json=lastMessage,proto3" json:"last_message,omitempty"`
+	Call          *Grace `protobuf:"bytes,12,opt,name=call,proto3" json:"call,omitempty"`
+	SinceMs       int64  `protobuf:"varint,13,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2570,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2583,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Member) GetRunId() string {
@@ -2457,19 +2635,63 @@ func (x *Member) GetLost() bool {
 	return false
 }
 
+func (x *Member) GetLostTo() string {
+	if x != nil {
+		return x.LostTo
+	}
+	return ""
+}
+
+func (x *Member) GetLingers() bool {
+	if x != nil {
+		return x.Lingers
+	}
+	return false
+}
+
+func (x *Member) GetFirstMessage() uint64 {
+	if x != nil {
+		return x.FirstMessage
+	}
+	return 0
+}
+
+func (x *Member) GetLastMessage() uint64 {
+	if x != nil {
+		return x.LastMessage
+	}
+	return 0
+}
+
+func (x *Member) GetCall() *Grace {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *Member) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 // Membership names a Member row.
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	Scope         uint64                 `protobuf:"varint,2,opt,name=scope,proto3" json:"scope,omitempty"`
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Slot   uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Scope  uint64                 `protobuf:"varint,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	Number uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// No compensation has started the member. It is set from format 10 on, and only where the member keeps it.
+	Awaited       bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2703,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2716,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Membership) GetSlot() uint32 {
@@ -2516,6 +2738,13 @@ func (x *Membership) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Membership) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 // Follower names a Child row. The ticket tells it from later ones under the same two run ids.
@@ -2542,7 +2771,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2783,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2796,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Follower) GetRunId() string {
@@ -2659,7 +2888,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2900,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2913,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Lease) GetWorker() string {
@@ -2782,7 +3011,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +3023,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +3036,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -2846,7 +3075,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3087,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3100,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -2947,7 +3176,7 @@ type BulkOrder struct {
 
 func (x *BulkOrder) Reset() {
 	*x = BulkOrder{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3188,7 @@ func (x *BulkOrder) String() string {
 func (*BulkOrder) ProtoMessage() {}
 
 func (x *BulkOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3201,7 @@ func (x *BulkOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkOrder.ProtoReflect.Descriptor instead.
 func (*BulkOrder) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BulkOrder) GetBulk() *api.Bulk {
@@ -3039,7 +3268,7 @@ type Bulk struct {
 
 func (x *Bulk) Reset() {
 	*x = Bulk{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3280,7 @@ func (x *Bulk) String() string {
 func (*Bulk) ProtoMessage() {}
 
 func (x *Bulk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3293,7 @@ func (x *Bulk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulk.ProtoReflect.Descriptor instead.
 func (*Bulk) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Bulk) GetOrder() *BulkOrder {
@@ -3172,7 +3401,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3413,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3426,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -3235,7 +3464,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3476,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3489,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -3394,10 +3623,14 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\rtaken_updates\x18\x8e\x02 \x01(\v2\x1e.keelson.view.workflow.MailboxR\ftakenUpdates\x128\n" +
 	"\awinners\x18\x8f\x02 \x03(\v2\x1d.keelson.view.workflow.WinnerR\awinnersB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
-	"\x0e_input_versionJ\x04\b}\x10~\"D\n" +
+	"\x0e_input_versionJ\x04\b}\x10~\"m\n" +
 	"\x06Winner\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\"\n" +
-	"\fcompensating\x18\x02 \x01(\bR\fcompensating\"\xf7\x01\n" +
+	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12'\n" +
+	"\x0fstopped_waiting\x18\x03 \x01(\bR\x0estoppedWaiting\"M\n" +
+	"\x05Grace\x12\x19\n" +
+	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12)\n" +
+	"\x05doubt\x18\x02 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"\xf7\x01\n" +
 	"\x06Update\x123\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.keelson.v1.UpdateOutcomeR\aoutcome\x12!\n" +
 	"\fpayload_hash\x18\x02 \x01(\fR\vpayloadHash\x12%\n" +
@@ -3428,10 +3661,11 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06unread\x18\x02 \x01(\rR\x06unread\x12!\n" +
 	"\funread_bytes\x18\x03 \x01(\x04R\vunreadBytes\x12/\n" +
 	"\x04keys\x18\x04 \x01(\v2\x1b.keelson.view.workflow.TapeR\x04keys\x12\x18\n" +
-	"\aupdates\x18\x05 \x01(\rR\aupdates\"L\n" +
+	"\aupdates\x18\x05 \x01(\rR\aupdates\"o\n" +
 	"\fOldSignalKey\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12!\n" +
-	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\"U\n" +
+	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12!\n" +
+	"\fpayload_mark\x18\x03 \x01(\fR\vpayloadMark\"U\n" +
 	"\rClosedMailbox\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xc0\x03\n" +
@@ -3496,7 +3730,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tupdate_id\x183 \x01(\tR\bupdateId\x12+\n" +
 	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
 	"\baging_ms\x18= \x01(\x03R\aagingMs\x12\"\n" +
-	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\xf1\x01\n" +
+	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\x8d\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
@@ -3505,13 +3739,14 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x05needs\x18\x05 \x01(\v2\x1c.keelson.view.workflow.RoomsR\x05needs\x12\x18\n" +
 	"\aawaited\x18\x06 \x01(\bR\aawaited\x12\x1d\n" +
 	"\n" +
-	"end_number\x18\a \x01(\x04R\tendNumber\"]\n" +
+	"end_number\x18\a \x01(\x04R\tendNumber\x12\x1a\n" +
+	"\bdetached\x18\b \x01(\bR\bdetached\"]\n" +
 	"\x05Rooms\x121\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x1b.keelson.view.workflow.RoomR\x05rooms\x12!\n" +
 	"\fonly_started\x18\x02 \x01(\bR\vonlyStarted\"4\n" +
 	"\x04Room\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xe8\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xf3\x02\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x18\n" +
@@ -3521,7 +3756,15 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12!\n" +
 	"\fshares_limit\x18\x06 \x01(\bR\vsharesLimit\x12\x16\n" +
-	"\x06losers\x18\a \x01(\rR\x06losers\"\xd3\x01\n" +
+	"\x06losers\x18\a \x01(\rR\x06losers\x121\n" +
+	"\x05races\x18\b \x03(\v2\x1b.keelson.view.workflow.RaceR\x05races\x12\x1a\n" +
+	"\bremnants\x18\t \x01(\rR\bremnants\x12\x1c\n" +
+	"\tlingering\x18\n" +
+	" \x01(\rR\tlingering\x12\x1c\n" +
+	"\tcompleted\x18\v \x01(\bR\tcompleted\"6\n" +
+	"\x04Race\x12\x16\n" +
+	"\x06winner\x18\x01 \x01(\tR\x06winner\x12\x16\n" +
+	"\x06losers\x18\x02 \x01(\rR\x06losers\"\x9b\x03\n" +
 	"\x06Member\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\x12\"\n" +
@@ -3529,12 +3772,20 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x05order\x18\x04 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x05order\x12\x16\n" +
 	"\x06branch\x18\x05 \x01(\tR\x06branch\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\fR\vincarnation\x12\x12\n" +
-	"\x04lost\x18\a \x01(\bR\x04lost\"N\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\x12\x17\n" +
+	"\alost_to\x18\b \x01(\tR\x06lostTo\x12\x18\n" +
+	"\alingers\x18\t \x01(\bR\alingers\x12#\n" +
+	"\rfirst_message\x18\n" +
+	" \x01(\x04R\ffirstMessage\x12!\n" +
+	"\flast_message\x18\v \x01(\x04R\vlastMessage\x120\n" +
+	"\x04call\x18\f \x01(\v2\x1c.keelson.view.workflow.GraceR\x04call\x12\x19\n" +
+	"\bsince_ms\x18\r \x01(\x03R\asinceMs\"h\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\x04R\x05scope\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xf7\x01\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x18\n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\"\xf7\x01\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x1b\n" +
@@ -3619,115 +3870,120 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte
 	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),                   // 0: keelson.view.workflow.Run
 	(*Winner)(nil),                // 1: keelson.view.workflow.Winner
-	(*Update)(nil),                // 2: keelson.view.workflow.Update
-	(*RefusedPlace)(nil),          // 3: keelson.view.workflow.RefusedPlace
-	(*KeptTimeout)(nil),           // 4: keelson.view.workflow.KeptTimeout
-	(*Losses)(nil),                // 5: keelson.view.workflow.Losses
-	(*Mailbox)(nil),               // 6: keelson.view.workflow.Mailbox
-	(*OldSignalKey)(nil),          // 7: keelson.view.workflow.OldSignalKey
-	(*ClosedMailbox)(nil),         // 8: keelson.view.workflow.ClosedMailbox
-	(*PendingStart)(nil),          // 9: keelson.view.workflow.PendingStart
-	(*Tape)(nil),                  // 10: keelson.view.workflow.Tape
-	(*Branch)(nil),                // 11: keelson.view.workflow.Branch
-	(*Open)(nil),                  // 12: keelson.view.workflow.Open
-	(*Ending)(nil),                // 13: keelson.view.workflow.Ending
-	(*Arrival)(nil),               // 14: keelson.view.workflow.Arrival
-	(*Child)(nil),                 // 15: keelson.view.workflow.Child
-	(*Rooms)(nil),                 // 16: keelson.view.workflow.Rooms
-	(*Room)(nil),                  // 17: keelson.view.workflow.Room
-	(*Scope)(nil),                 // 18: keelson.view.workflow.Scope
-	(*Member)(nil),                // 19: keelson.view.workflow.Member
-	(*Membership)(nil),            // 20: keelson.view.workflow.Membership
-	(*Follower)(nil),              // 21: keelson.view.workflow.Follower
-	(*Lease)(nil),                 // 22: keelson.view.workflow.Lease
-	(*Cursor)(nil),                // 23: keelson.view.workflow.Cursor
-	(*Schedule)(nil),              // 24: keelson.view.workflow.Schedule
-	(*BulkOrder)(nil),             // 25: keelson.view.workflow.BulkOrder
-	(*Bulk)(nil),                  // 26: keelson.view.workflow.Bulk
-	(*Recheck)(nil),               // 27: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 28: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 29: keelson.view.Doubt
-	(*api.Failure)(nil),           // 30: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 31: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 32: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 33: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 34: keelson.view.Loss
-	(*api.UpdateOutcome)(nil),     // 35: keelson.v1.UpdateOutcome
-	(*api.Place)(nil),             // 36: keelson.v1.Place
-	(api.RunStatus)(0),            // 37: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 38: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 39: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 40: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 41: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 42: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 43: keelson.v1.Schedule
-	(*api.Bulk)(nil),              // 44: keelson.v1.Bulk
-	(*api.ReleaseRunsResult)(nil), // 45: keelson.v1.ReleaseRunsResult
+	(*Grace)(nil),                 // 2: keelson.view.workflow.Grace
+	(*Update)(nil),                // 3: keelson.view.workflow.Update
+	(*RefusedPlace)(nil),          // 4: keelson.view.workflow.RefusedPlace
+	(*KeptTimeout)(nil),           // 5: keelson.view.workflow.KeptTimeout
+	(*Losses)(nil),                // 6: keelson.view.workflow.Losses
+	(*Mailbox)(nil),               // 7: keelson.view.workflow.Mailbox
+	(*OldSignalKey)(nil),          // 8: keelson.view.workflow.OldSignalKey
+	(*ClosedMailbox)(nil),         // 9: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),          // 10: keelson.view.workflow.PendingStart
+	(*Tape)(nil),                  // 11: keelson.view.workflow.Tape
+	(*Branch)(nil),                // 12: keelson.view.workflow.Branch
+	(*Open)(nil),                  // 13: keelson.view.workflow.Open
+	(*Ending)(nil),                // 14: keelson.view.workflow.Ending
+	(*Arrival)(nil),               // 15: keelson.view.workflow.Arrival
+	(*Child)(nil),                 // 16: keelson.view.workflow.Child
+	(*Rooms)(nil),                 // 17: keelson.view.workflow.Rooms
+	(*Room)(nil),                  // 18: keelson.view.workflow.Room
+	(*Scope)(nil),                 // 19: keelson.view.workflow.Scope
+	(*Race)(nil),                  // 20: keelson.view.workflow.Race
+	(*Member)(nil),                // 21: keelson.view.workflow.Member
+	(*Membership)(nil),            // 22: keelson.view.workflow.Membership
+	(*Follower)(nil),              // 23: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 24: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 25: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 26: keelson.view.workflow.Schedule
+	(*BulkOrder)(nil),             // 27: keelson.view.workflow.BulkOrder
+	(*Bulk)(nil),                  // 28: keelson.view.workflow.Bulk
+	(*Recheck)(nil),               // 29: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 30: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 31: keelson.view.Doubt
+	(*api.Failure)(nil),           // 32: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 33: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 34: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 35: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 36: keelson.view.Loss
+	(*api.UpdateOutcome)(nil),     // 37: keelson.v1.UpdateOutcome
+	(*api.Place)(nil),             // 38: keelson.v1.Place
+	(api.RunStatus)(0),            // 39: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 40: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 41: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 42: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 43: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 44: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 45: keelson.v1.Schedule
+	(*api.Bulk)(nil),              // 46: keelson.v1.Bulk
+	(*api.ReleaseRunsResult)(nil), // 47: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
-	10, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
-	10, // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
-	12, // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
-	10, // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
-	6,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
-	6,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
-	11, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	21, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	29, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	4,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
-	30, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	30, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	13, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	31, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	32, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	33, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	9,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
-	5,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	34, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
-	10, // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
-	3,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	20, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
-	10, // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
-	6,  // 23: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
+	11, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
+	11, // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
+	13, // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
+	11, // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
+	7,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
+	7,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
+	12, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
+	23, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	31, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	5,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
+	32, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	32, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	14, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	33, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	34, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	35, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	10, // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
+	6,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
+	36, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	11, // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
+	4,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
+	22, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
+	11, // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
+	7,  // 23: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
 	1,  // 24: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
-	35, // 25: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	36, // 26: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	29, // 27: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	36, // 28: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	10, // 29: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	37, // 30: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	38, // 31: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	33, // 32: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	21, // 33: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	39, // 34: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	0,  // 35: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	20, // 36: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	40, // 37: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	41, // 38: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	29, // 39: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	37, // 40: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	30, // 41: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	30, // 42: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	33, // 43: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	10, // 44: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	16, // 45: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	17, // 46: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	20, // 47: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	42, // 48: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	23, // 49: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	43, // 50: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	44, // 51: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	25, // 52: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	45, // 53: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	31, // 25: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	37, // 26: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	38, // 27: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	31, // 28: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	38, // 29: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	11, // 30: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	39, // 31: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	40, // 32: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	35, // 33: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	23, // 34: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	41, // 35: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	0,  // 36: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	22, // 37: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	42, // 38: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	43, // 39: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	31, // 40: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	39, // 41: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	32, // 42: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	32, // 43: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	35, // 44: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	11, // 45: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	17, // 46: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	18, // 47: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	22, // 48: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	20, // 49: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	44, // 50: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	2,  // 51: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	25, // 52: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	45, // 53: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	46, // 54: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	27, // 55: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	47, // 56: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
@@ -3742,7 +3998,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
