@@ -3008,6 +3008,9 @@ func (d *Decoder) viewpbRepetition(s string) *viewpb.Repetition {
 		case 2<<3 | 0:
 			d.formats |= fieldFormats[332]
 			m.MayDiffer = v != 0
+		case 4<<3 | 0:
+			d.formats |= fieldFormats[333]
+			m.MayHaveMoved = v != 0
 		default:
 			return nil
 		}
@@ -3035,21 +3038,21 @@ func (d *Decoder) apiKeyCondition(s string) *api.KeyCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[333]
+			d.formats |= fieldFormats[334]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[334]
+			d.formats |= fieldFormats[335]
 			m.Version = d.pools.uint64.Take(d.round)
 			*m.Version = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[335]
+			d.formats |= fieldFormats[336]
 			m.Value = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[336]
+			d.formats |= fieldFormats[337]
 			m.AtLeast = d.pools.int64.Take(d.round)
 			*m.AtLeast = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[337]
+			d.formats |= fieldFormats[338]
 			m.AtMost = d.pools.int64.Take(d.round)
 			*m.AtMost = int64(v)
 		default:
@@ -3079,10 +3082,10 @@ func (d *Decoder) apiStreamCondition(s string) *api.StreamCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[338]
+			d.formats |= fieldFormats[339]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[339]
+			d.formats |= fieldFormats[340]
 			m.End = v
 		default:
 			return nil
@@ -3111,7 +3114,7 @@ func (d *Decoder) apiLeaseCondition(s string) *api.LeaseCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[340]
+			d.formats |= fieldFormats[341]
 			m.Lease = body
 		default:
 			return nil
@@ -3140,20 +3143,20 @@ func (d *Decoder) apiPut(s string) *api.Put {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[341]
+			d.formats |= fieldFormats[342]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[342]
+			d.formats |= fieldFormats[343]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[343]
+			d.formats |= fieldFormats[344]
 			m.TtlMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[344]
+			d.formats |= fieldFormats[345]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[345]
+			d.formats |= fieldFormats[346]
 			m.IfValue = raw(body)
 		default:
 			return nil
@@ -3182,10 +3185,10 @@ func (d *Decoder) apiDelete(s string) *api.Delete {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[346]
+			d.formats |= fieldFormats[347]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[347]
+			d.formats |= fieldFormats[348]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		default:
@@ -3215,21 +3218,21 @@ func (d *Decoder) apiAdd(s string) *api.Add {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[348]
+			d.formats |= fieldFormats[349]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[349]
+			d.formats |= fieldFormats[350]
 			m.Delta = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[350]
+			d.formats |= fieldFormats[351]
 			m.Min = d.pools.int64.Take(d.round)
 			*m.Min = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[351]
+			d.formats |= fieldFormats[352]
 			m.Max = d.pools.int64.Take(d.round)
 			*m.Max = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[352]
+			d.formats |= fieldFormats[353]
 			m.TtlMs = int64(v)
 		default:
 			return nil
@@ -3258,13 +3261,13 @@ func (d *Decoder) apiAppend(s string) *api.Append {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[353]
+			d.formats |= fieldFormats[354]
 			m.Stream = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[354]
+			d.formats |= fieldFormats[355]
 			m.Records = d.pools.bytes.Append(d.round, m.Records, raw(body))
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[355]
+			d.formats |= fieldFormats[356]
 			m.IfEnd = d.pools.uint64.Take(d.round)
 			*m.IfEnd = v
 		default:
@@ -3294,34 +3297,34 @@ func (d *Decoder) apiPush(s string) *api.Push {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[356]
+			d.formats |= fieldFormats[357]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[357]
+			d.formats |= fieldFormats[358]
 			m.Payload = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[358]
+			d.formats |= fieldFormats[359]
 			m.Route = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[359]
+			d.formats |= fieldFormats[360]
 			m.DelayMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[360]
+			d.formats |= fieldFormats[361]
 			m.Priority = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[361]
+			d.formats |= fieldFormats[362]
 			m.OrderKey = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[362]
+			d.formats |= fieldFormats[363]
 			m.FairnessKey = body
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[363]
+			d.formats |= fieldFormats[364]
 			m.MaxAttempts = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[364]
+			d.formats |= fieldFormats[365]
 			m.RunId = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[365]
+			d.formats |= fieldFormats[366]
 			m.InputDigest = raw(body)
 		default:
 			return nil
@@ -3350,16 +3353,16 @@ func (d *Decoder) apiPop(s string) *api.Pop {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[366]
+			d.formats |= fieldFormats[367]
 			m.Queue = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[367]
+			d.formats |= fieldFormats[368]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[368]
+			d.formats |= fieldFormats[369]
 			m.LeaseMs = int64(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[369]
+			d.formats |= fieldFormats[370]
 			m.Route = body
 		default:
 			return nil
@@ -3388,7 +3391,7 @@ func (d *Decoder) apiAck(s string) *api.Ack {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[370]
+			d.formats |= fieldFormats[371]
 			m.Lease = body
 		default:
 			return nil
@@ -3417,10 +3420,10 @@ func (d *Decoder) apiExtend(s string) *api.Extend {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[371]
+			d.formats |= fieldFormats[372]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[372]
+			d.formats |= fieldFormats[373]
 			m.LeaseMs = int64(v)
 		default:
 			return nil
@@ -3449,17 +3452,17 @@ func (d *Decoder) apiRelease(s string) *api.Release {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[373]
+			d.formats |= fieldFormats[374]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[374]
+			d.formats |= fieldFormats[375]
 			m.DelayMs = d.pools.int64.Take(d.round)
 			*m.DelayMs = int64(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[375]
+			d.formats |= fieldFormats[376]
 			m.Error = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[376]
+			d.formats |= fieldFormats[377]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -3488,40 +3491,40 @@ func (d *Decoder) apiStart(s string) *api.Start {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[377]
+			d.formats |= fieldFormats[378]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[378]
+			d.formats |= fieldFormats[379]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[379]
+			d.formats |= fieldFormats[380]
 			m.Input = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[380]
+			d.formats |= fieldFormats[381]
 			m.DelayMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[381]
+			d.formats |= fieldFormats[382]
 			m.FairnessKey = body
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[382]
+			d.formats |= fieldFormats[383]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfRunning = api.IdPolicy(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[383]
+			d.formats |= fieldFormats[384]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfEnded = api.IdPolicy(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[384]
+			d.formats |= fieldFormats[385]
 			m.InputDigest = raw(body)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[385]
+			d.formats |= fieldFormats[386]
 			m.Detached = v != 0
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[386]
+			d.formats |= fieldFormats[387]
 			inner := d.apiTag(body)
 			if inner == nil {
 				return nil
@@ -3554,35 +3557,35 @@ func (d *Decoder) apiSignal(s string) *api.Signal {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[387]
+			d.formats |= fieldFormats[388]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[388]
+			d.formats |= fieldFormats[389]
 			m.Name = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[389]
+			d.formats |= fieldFormats[390]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[390]
+			d.formats |= fieldFormats[391]
 			m.Key = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[391]
+			d.formats |= fieldFormats[392]
 			m.BeforeStart = v != 0
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[392]
+			d.formats |= fieldFormats[393]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[393]
+			d.formats |= fieldFormats[394]
 			inner := d.apiStart(body)
 			if inner == nil || m.Start != nil {
 				return nil
 			}
 			m.Start = inner
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[394]
+			d.formats |= fieldFormats[395]
 			m.UpdateId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[395]
+			d.formats |= fieldFormats[396]
 			m.PayloadDigest = raw(body)
 		default:
 			return nil
@@ -3611,10 +3614,10 @@ func (d *Decoder) apiTag(s string) *api.Tag {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[396]
+			d.formats |= fieldFormats[397]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[397]
+			d.formats |= fieldFormats[398]
 			m.Value = body
 		default:
 			return nil
@@ -3643,16 +3646,16 @@ func (d *Decoder) apiAnswerUpdate(s string) *api.AnswerUpdate {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[398]
+			d.formats |= fieldFormats[399]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[399]
+			d.formats |= fieldFormats[400]
 			m.UpdateId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[400]
+			d.formats |= fieldFormats[401]
 			m.Result = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[401]
+			d.formats |= fieldFormats[402]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
@@ -3685,30 +3688,30 @@ func (d *Decoder) apiClaim(s string) *api.Claim {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[402]
+			d.formats |= fieldFormats[403]
 			m.Lease = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[403]
+			d.formats |= fieldFormats[404]
 			inner := d.apiClaim_Source(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sources = d.pools.to_api_Claim_Source.Append(d.round, m.Sources, inner)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[404]
+			d.formats |= fieldFormats[405]
 			m.Limit = uint32(v)
 		case 20<<3 | 0:
-			d.formats |= fieldFormats[405]
+			d.formats |= fieldFormats[406]
 			m.Busy = v != 0
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[406]
+			d.formats |= fieldFormats[407]
 			inner := d.apiPrefetch(body)
 			if inner == nil {
 				return nil
 			}
 			m.Prefetch = d.pools.to_api_Prefetch.Append(d.round, m.Prefetch, inner)
 		case 12<<3 | 0:
-			d.formats |= fieldFormats[407]
+			d.formats |= fieldFormats[408]
 			m.OpensCalls = v != 0
 		default:
 			return nil
@@ -3737,37 +3740,37 @@ func (d *Decoder) apiRenew(s string) *api.Renew {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[408]
+			d.formats |= fieldFormats[409]
 			m.Lease = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[409]
+			d.formats |= fieldFormats[410]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[410]
+			d.formats |= fieldFormats[411]
 			m.GiveUp = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[411]
+			d.formats |= fieldFormats[412]
 			m.Worker = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[412]
+			d.formats |= fieldFormats[413]
 			m.Workflows = d.pools.string.Append(d.round, m.Workflows, body)
 		case 6<<3 | 1:
-			d.formats |= fieldFormats[413]
+			d.formats |= fieldFormats[414]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Crew = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[414]
+			d.formats |= fieldFormats[415]
 			m.Spare = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[415]
+			d.formats |= fieldFormats[416]
 			m.DozeMs = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[416]
+			d.formats |= fieldFormats[417]
 			m.RouseMs = int64(v)
 		case 70<<3 | 1:
-			d.formats |= fieldFormats[417]
+			d.formats |= fieldFormats[418]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -3799,22 +3802,22 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[418]
+			d.formats |= fieldFormats[419]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[419]
+			d.formats |= fieldFormats[420]
 			choice := d.pools.api_Yield_Waiting.Take(d.round)
 			choice.Waiting, m.Reason = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[420]
+			d.formats |= fieldFormats[421]
 			choice := d.pools.api_Yield_HandBack.Take(d.round)
 			choice.HandBack, m.Reason = v != 0, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[421]
+			d.formats |= fieldFormats[422]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Reason != nil {
 				return nil
@@ -3822,7 +3825,7 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 			choice := d.pools.api_Yield_Blocked.Take(d.round)
 			choice.Blocked, m.Reason = inner, choice
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[422]
+			d.formats |= fieldFormats[423]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -3851,18 +3854,18 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[423]
+			d.formats |= fieldFormats[424]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[424]
+			d.formats |= fieldFormats[425]
 			choice := d.pools.api_Finish_Result.Take(d.round)
 			choice.Result, m.Outcome = raw(body), choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[425]
+			d.formats |= fieldFormats[426]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Outcome != nil {
 				return nil
@@ -3870,14 +3873,14 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 			choice := d.pools.api_Finish_Failure.Take(d.round)
 			choice.Failure, m.Outcome = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[426]
+			d.formats |= fieldFormats[427]
 			choice := d.pools.api_Finish_ContinueAsNew.Take(d.round)
 			choice.ContinueAsNew, m.Outcome = raw(body), choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[427]
+			d.formats |= fieldFormats[428]
 			m.HasCompensations = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[428]
+			d.formats |= fieldFormats[429]
 			m.PassesOnFields = v != 0
 		default:
 			return nil
@@ -3906,18 +3909,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[429]
+			d.formats |= fieldFormats[430]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[430]
+			d.formats |= fieldFormats[431]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[431]
+			d.formats |= fieldFormats[432]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -3925,11 +3928,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[432]
+			d.formats |= fieldFormats[433]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[433]
+			d.formats |= fieldFormats[434]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -3958,19 +3961,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[434]
+			d.formats |= fieldFormats[435]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[435]
+			d.formats |= fieldFormats[436]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[436]
+			d.formats |= fieldFormats[437]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[437]
+			d.formats |= fieldFormats[438]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[438]
+			d.formats |= fieldFormats[439]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -3999,36 +4002,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[439]
+			d.formats |= fieldFormats[440]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[441]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[442]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[443]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[444]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[445]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[446]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[447]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -4057,26 +4060,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[448]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[449]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[450]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[451]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[452]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[453]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -4105,13 +4108,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[454]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[455]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[456]
 			m.FencingToken = v
 		default:
 			return nil
@@ -4140,19 +4143,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[457]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[458]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[459]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[460]
 			m.Uid = body
 		default:
 			return nil
@@ -4181,10 +4184,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[461]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[462]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -4217,13 +4220,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[463]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[464]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[465]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -4252,16 +4255,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[466]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[467]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[468]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[469]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -4290,32 +4293,32 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[470]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[471]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[472]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[473]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[474]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[475]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[476]
 			m.KeepBurst = v != 0
 		default:
 			return nil
@@ -4344,35 +4347,35 @@ func (d *Decoder) apiBulk(s string) *api.Bulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[477]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[478]
 			inner := d.apiListRuns(body)
 			if inner == nil || m.Filter != nil {
 				return nil
 			}
 			m.Filter = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[479]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Action = api.Bulk_Action(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[480]
 			m.Reason = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[481]
 			m.Signal = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[482]
 			m.Payload = raw(body)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[483]
 			m.PayloadDigest = raw(body)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[484]
 			m.Rate = uint32(v)
 		default:
 			return nil
@@ -4401,7 +4404,7 @@ func (d *Decoder) apiStopBulk(s string) *api.StopBulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[485]
 			m.Id = body
 		default:
 			return nil
@@ -4430,10 +4433,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[486]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[487]
 			m.Epoch = v
 		default:
 			return nil
@@ -4462,10 +4465,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[488]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[489]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -4494,19 +4497,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[490]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[491]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[492]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[493]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -4539,24 +4542,24 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[494]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[495]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[496]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[497]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[498]
 			m.ChildUid = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[499]
 			inner := d.apiSource(body)
 			if inner == nil {
 				return nil
@@ -4589,16 +4592,16 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[500]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[501]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[502]
 			m.Postponed = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[503]
 			m.NotBegun = v != 0
 		default:
 			return nil
@@ -4627,16 +4630,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[504]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[505]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[506]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[507]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -4665,34 +4668,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[508]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[509]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[510]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[511]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[512]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[513]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[514]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[515]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[516]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[517]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -4721,13 +4724,13 @@ func (d *Decoder) viewpbRecount(s string) *viewpb.Recount {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[518]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[519]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[520]
 			m.From = raw(body)
 		default:
 			return nil
@@ -4756,10 +4759,10 @@ func (d *Decoder) viewpbDeduction(s string) *viewpb.Deduction {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[521]
 			m.Key = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[522]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -4793,84 +4796,84 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[523]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[524]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[525]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[526]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[527]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[528]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[529]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[530]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[531]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[532]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[533]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[534]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[535]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[536]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[537]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[538]
 			m.ResultApart = uint32(v)
 		case 55<<3 | 2:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[539]
 			inner := d.apiSource(body)
 			if inner == nil || m.Source != nil {
 				return nil
 			}
 			m.Source = inner
 		case 56<<3 | 2:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[540]
 			m.UpdateId = body
 		case 65<<3 | 0:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[541]
 			m.NoSource = v != 0
 		default:
 			return nil
@@ -4899,47 +4902,47 @@ func (d *Decoder) apiError(s string) *api.Error {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[542]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Code = api.Code(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[543]
 			m.Message = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[544]
 			m.OutcomeUnknown = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[545]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Current != nil {
 				return nil
 			}
 			m.Current = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[546]
 			m.Offset = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[547]
 			m.TimeMs = int64(v)
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[548]
 			m.Epoch = v
 		case 41<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[549]
 			m.ValueOmitted = v != 0
 		case 50<<3 | 0:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[550]
 			m.ClocksDisagree = v != 0
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[551]
 			m.NeedsFormat = uint32(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[552]
 			m.ConditionsHeld = v != 0
 		case 81<<3 | 0:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[553]
 			m.LeaderCommits = v != 0
 		default:
 			return nil
@@ -4960,13 +4963,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[554]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[555]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[556]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -4998,31 +5001,31 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[557]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[558]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[559]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[560]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[561]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[562]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[563]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[564]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[565]
 			m.KnownUid = body
 		default:
 			return nil
@@ -5051,39 +5054,39 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[566]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[567]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[568]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[569]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[570]
 			m.Key = body
 		case 51<<3 | 2:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[571]
 			m.UpdateId = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[572]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[573]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[574]
 			m.NearLogTime = v != 0
 		default:
 			return nil
@@ -5112,20 +5115,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[575]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[576]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[577]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[578]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -5158,26 +5161,26 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[579]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[580]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[581]
 			m.End = v
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[582]
 			inner := d.workflowpbWinner(body)
 			if inner == nil || m.Winner != nil {
 				return nil
 			}
 			m.Winner = inner
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[583]
 			m.Incarnation = raw(body)
 		default:
 			return nil
@@ -5206,14 +5209,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[584]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[585]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -5242,14 +5245,14 @@ func (d *Decoder) workflowpbAdoption(s string) *workflowpb.Adoption {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[586]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[587]
 			m.TooLate = v != 0
 		default:
 			return nil
@@ -5270,16 +5273,16 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[588]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[589]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[590]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[591]
 			m.Awaited = v != 0
 		default:
 			return nil
@@ -5308,36 +5311,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[592]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[593]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[593]
+			d.formats |= fieldFormats[594]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[595]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[596]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[597]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[598]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[599]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -5363,10 +5366,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[600]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[601]
 			m.Number = v
 		default:
 			return nil
@@ -5395,13 +5398,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[602]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[603]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[604]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -5430,22 +5433,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[605]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[606]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[607]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[608]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[609]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[610]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -5474,10 +5477,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[611]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[612]
 			m.Last = v != 0
 		default:
 			return nil
@@ -5506,20 +5509,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[613]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[614]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[615]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[616]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[617]
 			m.Provenance = body
 		default:
 			return nil
@@ -5540,10 +5543,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[618]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[619]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -5564,10 +5567,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[620]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[621]
 			m.UpTo = v
 		default:
 			return nil
@@ -5596,10 +5599,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[622]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[623]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5628,13 +5631,13 @@ func (d *Decoder) apiSource(s string) *api.Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[624]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[625]
 			m.ChildRunId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[626]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5663,29 +5666,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[627]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[628]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[629]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[630]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[631]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[632]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[633]
 			m.Uid = body
 		default:
 			return nil
@@ -5714,16 +5717,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[634]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[635]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[636]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[637]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5752,10 +5755,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[638]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[639]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5788,13 +5791,13 @@ func (d *Decoder) workflowpbWinner(s string) *workflowpb.Winner {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[640]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[641]
 			m.Compensating = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[642]
 			m.StoppedWaiting = v != 0
 		default:
 			return nil
@@ -5823,10 +5826,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[643]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[644]
 			m.Key = body
 		default:
 			return nil
@@ -5855,43 +5858,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[645]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[646]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[647]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[648]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[649]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[650]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[651]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[652]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[653]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[654]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[654]
+			d.formats |= fieldFormats[655]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[655]
+			d.formats |= fieldFormats[656]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[656]
+			d.formats |= fieldFormats[657]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -5924,28 +5927,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[657]
+			d.formats |= fieldFormats[658]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[658]
+			d.formats |= fieldFormats[659]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[659]
+			d.formats |= fieldFormats[660]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[660]
+			d.formats |= fieldFormats[661]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[661]
+			d.formats |= fieldFormats[662]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[662]
+			d.formats |= fieldFormats[663]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[663]
+			d.formats |= fieldFormats[664]
 			m.Queue = body
 		default:
 			return nil
@@ -6530,6 +6533,7 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.BulkOrder.again",
 	"keelson.view.Repetition.losses",
 	"keelson.view.Repetition.may_differ",
+	"keelson.view.Repetition.may_have_moved",
 	"keelson.v1.KeyCondition.key",
 	"keelson.v1.KeyCondition.version",
 	"keelson.v1.KeyCondition.value",
