@@ -149,7 +149,7 @@ func (g *globals) workflowRelease() *cobra.Command {
 			released := 0
 			for run, err := range pace(s, release.Paused(s.ctx)) {
 				if err == nil && run.HasKeyInDoubt() {
-					resume := &api.Control{RunId: run.RunId, Uid: run.Uid, Action: api.Control_ACTION_RESUME}
+					resume := &api.Control{RunId: run.RunId, Uid: run.Uid, Action: api.Control_ACTION_RESUME, Reason: api.KeyInDoubtCode}
 					if _, err = s.apply(&api.Effect{Kind: &api.Effect_Control{Control: resume}}); err == nil {
 						released++
 					} else if driver.Refusal(err).GetCode() == api.Code_CODE_WRONG_STATUS {

@@ -28,9 +28,13 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 	case api.Control_ACTION_TERMINATE:
 		r.terminateForGood(cmp.Or(c.Reason, "terminated"), 0)
 	case api.Control_ACTION_PAUSE:
-		r.pause(failure(api.Failure_KIND_APPLICATION, cmp.Or(c.Reason, "paused")))
+		r.pause(byOperator, failure(api.Failure_KIND_APPLICATION, cmp.Or(c.Reason, "paused")))
 	case api.Control_ACTION_RESUME:
-		r.resume()
+		if c.Reason != api.KeyInDoubtCode || !tx.Mended() {
+			r.resume()
+		} else if r.isPaused(overKeyInDoubt) {
+			r.endPauses(overKeyInDoubt)
+		}
 	case api.Control_ACTION_STOP_WAITING:
 		if err := r.stopWaiting(); err != nil {
 			return err
@@ -61,31 +65,13 @@ func (r *run) terminateForGood(why string, copied int) {
 	r.closeMailbox(&r.SignalsWithStart)
 }
 
-func (r *run) pause(why *api.Failure) {
-	if r.Lease != 0 {
-		r.Revoked = true
-		r.addNews()
-	}
-	if !r.Paused {
-		r.Paused, r.Trouble = true, why
-	}
-}
-
-// resume also cuts short a blocked run's back-off, but not a delayed start.
-func (r *run) resume() {
-	if r.Paused && r.Losses.GetCrashes() > aloneAfter {
-		r.Losses.Crashes = aloneAfter // It may not have been mended, so it is tried alone again.
-	}
-	r.Paused = false
-	r.unblock()
-}
-
 // cancel ends a pause only the first time. A repeat needs no more than the right to write, and must not undo an admin's pause.
 func (r *run) cancel(why *api.Failure) {
 	if r.Cancel != nil {
 		return
 	}
-	r.resume()
+	r.endPauses(byOperator, asPrecaution)
+	r.endPauseIfReleased()
 	r.fireTimers()
 	r.Cancel, r.WakeAtMs = why, 0
 	r.stopChildren(api.Failure_KIND_CANCELED, why.Message)

@@ -49,7 +49,7 @@ func (r *run) describe() *api.RunInfo {
 func (r *run) info(w workers) *api.RunInfo {
 	info := &api.RunInfo{
 		RunId: r.id, Workflow: r.Workflow, Status: r.status(), CreatedAtMs: r.CreatedAtMs, EndedAtMs: r.EndedAtMs,
-		Failure: r.Trouble, OpenSteps: r.lastingOpenSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
+		Failure: r.trouble(), OpenSteps: r.lastingOpenSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
 		Trace: r.Trace, FairnessKey: r.FairnessKey, Tags: r.tagList(), HeldBy: limit.HeldBy(r.tx, r.Permits),
 		Version: r.Version, NeedsVersion: r.NeedsVersion, Unsettled: r.Unsettled || r.Paused && r.mayHaveUnrecordedCall(), LostLeases: r.Losses.GetLeases(),

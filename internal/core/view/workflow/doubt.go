@@ -49,7 +49,7 @@ func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
 		"but the run may have taken another path since, as by reading another signal: resume it if the service has "+
 		"no other request under those keys, and otherwise fork it from this step, which gives it new ones", api.KeyInDoubt, cmd.Step.Name))
 	why.Causes = []*api.Cause{{Code: api.KeyInDoubtCode}}
-	r.pause(why)
+	r.pause(overKeyInDoubt, why)
 	r.Doubts, r.Released = r.losses(), true
 	r.endDoubt() // Whoever resumes the run has decided.
 	r.save()
@@ -94,18 +94,27 @@ func isCovered(tx *state.Tx, loss *viewpb.Loss, release *pb.Release) bool {
 	return i >= 0 && loss.Number <= release.Covers[i].UpTo
 }
 
+func (r *run) isReleasedFor(workflow string) bool {
+	var release pb.Release
+	return r.tx.Load(releaseKey(r.tx, workflow), &release) && release.LossSeen == r.tx.LastLoss() &&
+		!slices.ContainsFunc(r.losses(), func(loss *viewpb.Loss) bool { return !isCovered(r.tx, loss, &release) })
+}
+
+// endPauseIfReleased is for a run that the sender of a release cannot have found among those to resume: it had a step out, or
+// another reason for its pause.
+func (r *run) endPauseIfReleased() {
+	if r.tx.Mended() && r.isPaused(overKeyInDoubt) && (r.isReleasedFor("") || r.isReleasedFor(r.Workflow)) {
+		r.endPauses(overKeyInDoubt)
+	}
+}
+
 // obeyRelease ends a doubt that an operator has decided. A release of one workflow says nothing of the runs that this one starts.
 func (r *run) obeyRelease() {
-	covers := func(workflow string) bool {
-		var release pb.Release
-		return r.tx.Load(releaseKey(r.tx, workflow), &release) && release.LossSeen == r.tx.LastLoss() &&
-			!slices.ContainsFunc(r.losses(), func(loss *viewpb.Loss) bool { return !isCovered(r.tx, loss, &release) })
-	}
 	switch inDoubt := r.repeatsLostSteps(); {
-	case (inDoubt || r.Released) && covers(""):
+	case (inDoubt || r.Released) && r.isReleasedFor(""):
 		r.Doubts, r.Released = nil, false
 		r.endDoubt()
-	case inDoubt && covers(r.Workflow):
+	case inDoubt && r.isReleasedFor(r.Workflow):
 		r.Doubts, r.Released = r.losses(), true
 		r.endDoubt()
 	}

@@ -39,7 +39,9 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 			r.KeptTimeouts = append(r.KeptTimeouts, kept)
 		}
 	}
-	takesOver := slices.ContainsFunc(events, couldBeUndone)
+	// A fork is the remedy for a key in doubt, so the source must not use that key later.
+	remedies := tx.Mended() && source.isPaused(overKeyInDoubt)
+	takesOver := slices.ContainsFunc(events, couldBeUndone) || remedies && !slices.ContainsFunc(source.events(), couldBeUndone)
 	if takesOver {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
 		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
@@ -66,6 +68,10 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		if !source.ended() {
 			source.terminateForGood("its fork "+r.id+" has taken over its effects", len(events))
 		}
+		source.save()
+	} else if remedies {
+		source.pause(asPrecaution, failure(api.Failure_KIND_REFUSED,
+			"its fork "+r.id+" goes on without its effects: cancel this run to undo them, or terminate it"))
 		source.save()
 	}
 	sendNotice(tx, follows...)
@@ -124,7 +130,7 @@ func (r *run) pauseIfCallInDoubt(step *api.Step) (paused bool) {
 	if !r.CallInDoubt || step.Kind != api.StepKind_STEP_KIND_CALL || !onlyOpens(step) || step.Compensating || r.Cancel != nil {
 		return false
 	}
-	r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: the run that this one was forked from may have begun a call that its history "+
+	r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: the run that this one was forked from may have begun a call that its history "+
 		"does not show, and step %q and those after it have new keys: ask the outside service, and then resume this run or terminate it",
 		api.CallInDoubt, step.Name)))
 	r.CallInDoubt = false // Whoever resumes the run has decided.

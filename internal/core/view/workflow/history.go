@@ -140,7 +140,7 @@ func (r *run) pauseIfStuck(step *api.Step) (paused bool) {
 	if step.Compensating {
 		wayOut = "undo by hand what the history does not show as undone, and then terminate the run"
 	}
-	r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf(
+	r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf(
 		"the run is at its limits, and has no room even for the failure of step %q, so it cannot finish its compensations: %s", step.Name, wayOut)))
 	r.save()
 	return true

@@ -96,7 +96,7 @@ func (r *run) finish(f *api.Finish) {
 func (r *run) end(ending *pb.Ending) {
 	r.release(false)
 	r.Ending, r.Losses = ending, nil
-	r.Paused, r.AwaitsChildren, r.WakeAtMs = false, false, 0
+	r.Paused, r.Pauses, r.AwaitsChildren, r.WakeAtMs = false, nil, false, 0
 	r.unblock()
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !o.Step.Remote })
 	if r.endDecided() && r.Successor == nil { // Otherwise the mailbox is the successor's.

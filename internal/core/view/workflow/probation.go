@@ -91,7 +91,7 @@ func (r *run) loseLease() {
 	}
 	r.release(true)
 	if crashed && (losses.Crashes >= pauseAfter || losses.Crashes > aloneAfter && lastAttempt) {
-		r.pause(r.crashFailure("it is paused so that it kills no more: deploy a fix and resume it, or cancel it"))
+		r.pause(asPrecaution, r.crashFailure("it is paused so that it kills no more: deploy a fix and resume it, or cancel it"))
 	}
 }
 

@@ -372,6 +372,6 @@ func (r *run) pauseInDoubt(step, has string) {
 
 func (r *run) pauseOverRecovery(format string, args ...any) {
 	if !r.endDecided() {
-		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf(format, args...)))
+		r.pause(overEffectsInDoubt, failure(api.Failure_KIND_REFUSED, fmt.Sprintf(format, args...)))
 	}
 }

@@ -321,8 +321,8 @@ func (r *run) dropOutcome(outcome *pb.Outcome) {
 		return
 	}
 	if outcome.Event != nil && r.Ending.GetStatus() != api.RunStatus_RUN_STATUS_TERMINATED {
-		// This comes first, since a run keeps the first reason for its pause.
-		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("step %q has been decided in another partition, but the message that says so "+
+		// This comes first, since format 9 keeps only the first reason for a pause.
+		r.pause(overEffectsInDoubt, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("step %q has been decided in another partition, but the message that says so "+
 			"was refused or met a bug: resume the run to do the step again, perhaps for the second time, or terminate it", o.Step.Name)))
 	}
 	if max(outcome.Request, outcome.Skipped) >= o.Request { // After an earlier attempt's outcome, the present one's is still to come.

@@ -193,8 +193,12 @@ func (r *run) save() {
 	for r.Ending != nil && !r.ended() && !r.hasRemoteStep() {
 		r.conclude()
 	}
+	if r.Paused && r.was.columns&(1<<api.RunStatus_RUN_STATUS_PAUSED) == 0 {
+		r.endPauseIfReleased()
+	}
+	invariant.Assert(r.Paused || len(r.Pauses) == 0, "a run is paused for as long as it has a reason to be")
 	if r.claimable() && r.activationBytes() > maxActivationBytes {
-		r.pause(failure(api.Failure_KIND_REFUSED, "the history has grown too large to replay: "+
+		r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, "the history has grown too large to replay: "+
 			"fork the run from an earlier step, or terminate it"))
 	}
 	r.settlePermits()

@@ -48,6 +48,7 @@ func (r *run) catchUp(next *pb.PendingStart) {
 func copyMeanwhile(to, from *pb.Run) {
 	to.Followers, to.Membership = from.Followers, from.Membership
 	to.Cancel, to.Paused, to.Trouble, to.Ending = from.Cancel, from.Paused, from.Trouble, from.Ending
+	to.Pauses, to.StartedBySignal = from.Pauses, from.StartedBySignal
 	to.UndeliveredSignals, to.RepeatedStarts = from.UndeliveredSignals, from.RepeatedStarts
 }
 
