@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -30,7 +31,7 @@ const (
 // block makes a run wait for other code. Failures during one back-off count once, so that its length does not
 // depend on the number of workers.
 func (r *run) block(why *api.Failure) {
-	r.Trouble = why
+	r.Trouble, r.BranchMovedAtMs = why, 0
 	if r.WakeAtMs == 0 {
 		const enoughDoublings = 20
 		backOffMs := min(int64(firstBlockedBackOffMs)<<min(r.Blocks, enoughDoublings), maxBlockedBackOffMs)
@@ -44,7 +45,18 @@ func (r *run) unblock() {
 	if r.Blocks > 0 {
 		r.WakeAtMs, r.WakeDoubt = 0, nil
 	}
-	r.Blocks, r.TriedBy, r.Trouble = 0, nil, nil
+	r.Blocks, r.TriedBy, r.Trouble, r.BranchMovedAtMs = 0, nil, nil, 0
+}
+
+// getFurther is for a step that the holder takes. One in a branch says nothing of the sibling that has blocked the run. So the block
+// lasts until all branches wait or are joined, or until they have gone on for longer than any back-off without another.
+func (r *run) getFurther(place *api.Place) {
+	if r.Blocks > 0 && place.Branch != "" && r.tx.Mended() {
+		if r.BranchMovedAtMs = cmp.Or(r.BranchMovedAtMs, r.tx.Now); r.tx.Now-r.BranchMovedAtMs < maxBlockedBackOffMs {
+			return
+		}
+	}
+	r.unblock()
 }
 
 // noteTried remembers that the holder's code has failed.

@@ -211,11 +211,12 @@ func (b *bulk) takeTurn() (rows int) {
 	filter.Unfinished, filter.Page, filter.Limit = true, b.Page, state.StepRows
 	filter.CreatedBeforeMs = min(cmp.Or(filter.CreatedBeforeMs, b.CameAtMs+1), b.CameAtMs+1)
 	s, r := newSearch(tx, state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}, filter), state.Borrow[run](tx)
+	s.alsoPausing = tx.Mended() && filter.Status == api.RunStatus_RUN_STATUS_PAUSED
 
 	b.Begun, b.NextUs = true, max(b.NextUs, b.CameAtMs*1000, (tx.Now-4*bulkPauseMs)*1000) // A late turn makes up for little.
 	for ; len(b.Found) > 0 && b.NextUs/1000 <= tx.Now && !tx.ShouldYield(); b.Found = b.Found[1:] {
 		id := b.Found[0]
-		if rows++; tx.Owns(api.NameSlot(tx.Namespace, id)) && s.matches(r.reload(tx, id)) && !r.endDecided() {
+		if rows++; tx.Owns(api.NameSlot(tx.Namespace, id)) && s.matches(r.reload(tx, id).listed()) && !r.listed().endDecided() {
 			b.treat(id)
 		}
 	}

@@ -357,7 +357,8 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 			a.SeenByNewer = r.SeenByNewer
 		}
 		a.InputVersion = r.InputVersion
-		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts()
+		// A revoked hold is handed over too, since only its worker can yield it. The opening of a call then tells of the pause.
+		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() || r.Revoked && tx.Mended()
 		a.RefuseNewCalls = r.isFull() && r.isSettled() && !r.repeatsLostSteps() && !r.CallInDoubt
 		a.Settled = r.Steps > 0 && r.isSettled()
 		a.OpenCommitsFirst = r.mustShowAttempts()

@@ -59,7 +59,7 @@ func (r *run) updateCohort(wasLive, isLive bool) {
 	o.Edit()
 	switch c := &o.Value; {
 	case c.live == 0: // Earlier runs of this second may have come and gone.
-		*c = cohort{live: 1, liveAfterMs: r.CreatedAtMs}
+		*c = cohort{live: 1, liveAfterMs: r.tx.Now}
 	case isLive:
 		c.live++
 	case c.live == 1:

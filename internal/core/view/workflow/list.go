@@ -27,14 +27,14 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 	s.walk(func(id string) bool {
 		matches := q.CountOnly && s.isExact()
 		if !matches {
-			matches = s.matches(r.reload(tx, strings.Clone(id)))
+			matches = s.matches(r.reload(tx, strings.Clone(id)).listed())
 			if !matches || q.CountOnly {
 				s.page.Charge(loadCost)
 			}
 		}
 		var info *api.RunInfo
 		if matches && !q.CountOnly {
-			info = r.info(w)
+			info = r.listed().info(w)
 		}
 		switch {
 		case !s.page.Consider(info != nil, info.SizeVT()):
@@ -94,7 +94,7 @@ func fewRunsWith(tx *state.Tx, status api.RunStatus) (few shortList, all bool) {
 		if !all || tx.Work()-began > state.YieldWork { // They are too many, or too large, to load all at once.
 			return nil, false
 		}
-		r := load(tx, id)
+		r := load(tx, id).listed()
 		few = append(few, listing{r.listing(Listed), []byte(r.Workflow)})
 	}
 	slices.SortFunc(few, func(a, b listing) int { return bytes.Compare(a.key, b.key) })

@@ -172,6 +172,10 @@ func (r *run) takeID(next *pb.PendingStart) {
 	if !r.endDecided() {
 		r.terminate(whyReplaced, 0)
 	}
+	if r.tx.Mended() && r.hasRemoteStep() {
+		r.unlist()
+		next.CreatedAtMs = r.tx.Now
+	}
 	if r.Successor != nil {
 		next.PreviousUid = r.dropSuccessor()
 	}

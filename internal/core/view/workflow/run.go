@@ -165,10 +165,11 @@ func (r *run) release(wanted bool) {
 // readIndexState fills a zero one. It may look at nothing but the row.
 func (r *run) readIndexState(s *indexState) {
 	s.stored, s.started, s.agenda = true, r.started(), state.Deadlines
-	s.lease, s.news, s.columns = r.Lease, r.News, r.columns()
+	listed := r.listed()
+	s.lease, s.news, s.columns = r.Lease, r.News, listed.columns()
 	s.lane, s.flow = r.lane(), r.flowName()
-	if r.Tags != "" {
-		s.terms = r.terms()
+	if listed.Tags != "" {
+		s.terms = listed.terms()
 	}
 	failing := s.columns&(1<<failingColumn) != 0
 	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
@@ -183,7 +184,8 @@ func (r *run) readIndexState(s *indexState) {
 
 func (r *run) save() {
 	if r.predecessor != nil {
-		r.saveAsSuccessor()
+		r.keepInPredecessor()
+		r.predecessor.save()
 		return
 	}
 	if r.key == nil {
@@ -223,9 +225,22 @@ func (r *run) save() {
 	}
 }
 
+// unlist makes room in the indexes for another run of the id.
+func (r *run) unlist() {
+	r.reindex(new(indexState))
+	r.was.started, r.was.troubled, r.was.columns, r.was.terms = false, false, 0, ""
+}
+
 func (r *run) reindex(now *indexState) {
+	if listed := r.listed(); listed != r {
+		listed.was, r = r.was, listed
+	}
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
 	r.updateCohort(r.was.live(), now.live())
+	if now.started && !now.live() && !r.was.started && r.tx.Mended() { // It has ended as it began.
+		r.updateCohort(false, true)
+		r.updateCohort(true, false)
+	}
 	r.relist(Listed, r.was.started, now.started)
 	r.relist(troubled, r.was.troubled, now.troubled)
 	r.markTimelines(now)

@@ -165,7 +165,7 @@ func takeOrder(tx *state.Tx, notice *pb.Notice, order *api.Failure) (further []*
 	switch {
 	case r == nil:
 		return []*pb.Message{leftMessage(notice.Membership)}
-	case r.ended() && order.Kind == api.Failure_KIND_TERMINATED:
+	case order.Kind == api.Failure_KIND_TERMINATED && (r.ended() || r.endDecided() && tx.Mended()):
 		r.stopChildren(order.Kind, order.Message)
 		return r.outbox
 	case r.endDecided():

@@ -23,6 +23,8 @@ type search struct {
 	slots state.Slots
 	page  *state.Page
 	scan  func(from, to state.Key) iter.Seq2[state.Key, []byte]
+	// alsoPausing takes in the runs that are paused, and will have that status once a step is back.
+	alsoPausing bool
 
 	tags   []string // as terms
 	lists  []state.Key
@@ -209,7 +211,7 @@ func (s *search) matches(r *run) bool {
 	switch {
 	case !r.started(), !s.matchesID(r.id), q.Workflow != "" && q.Workflow != r.Workflow,
 		r.CreatedAtMs <= q.CreatedAfterMs, q.CreatedBeforeMs != 0 && r.CreatedAtMs >= q.CreatedBeforeMs,
-		q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED && q.Status != r.status(),
+		q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED && q.Status != r.status() && (!s.alsoPausing || !r.Paused),
 		q.OfUnfinished() && r.ended(), q.Failing && !r.failing(), q.Stuck && !r.stuck():
 		return false
 	}

@@ -54,6 +54,9 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 	result.Accepted, result.Started = true, s.Start != nil && (!r.started() || r.ended())
 	if result.Started {
 		r.begin(r.pendingStart(s.Start))
+	} else if s.Start != nil && r.tx.Mended() && r.latest().endDecided() {
+		result.Started = r.succeedBySignal(s)
+		return result, nil
 	}
 	if s.UpdateId != "" {
 		r.acceptUpdate(s)

@@ -40,7 +40,7 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 		return outcome, nil
 	}
 	if !onlyOpens(step) {
-		r.unblock()
+		r.getFurther(step.Place)
 	}
 	r.noteProgress(step)
 	r.NeedsVersion = max(r.NeedsVersion, step.NeedsVersion)
@@ -204,6 +204,9 @@ func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
 		// The main line waits alone. But news since the claim may be for another branch, which has not seen it.
 		r.release(r.Wanted && step.Place.Branch != "")
 		r.Unsettled = false
+		if r.BranchMovedAtMs != 0 { // Every branch has come to a wait.
+			r.unblock()
+		}
 		if !step.Retry.GetPostponed() {
 			r.Losses = nil
 		}

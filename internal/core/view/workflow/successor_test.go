@@ -142,3 +142,62 @@ func TestAChildThatWaitsForItsIDCanBeCanceledAndFollowed(t *testing.T) {
 		c.wantHistory(fork, "0:child 1:await=done")
 	})
 }
+
+func TestTheRunThatASignalStartsIsAtOnceTheLatest(t *testing.T) {
+	withAndWithoutAStepOut(t, "terminated twice", func(c *cluster, w *worker, old *held) {
+		id := old.id()
+		for _, key := range []string{"a", "b"} {
+			c.control(id, terminate)
+			want(c.t, "a signal with a start", c.send(withStart(id, key)), "started")
+			want(c.t, "a plain one", c.send(keyed(id, key+"2")), "accepted")
+		}
+		c.control(id, terminate)
+		c.settle()
+		c.wantStatus(id, terminated)
+		w.findsNothing()
+	})
+	withAndWithoutAStepOut(t, "it starts no second run", func(c *cluster, w *worker, old *held) {
+		c.control(old.id(), terminate)
+		c.send(withStart(old.id(), "a"))
+		c.settle()
+		w.take().finish("")
+		w.findsNothing()
+	})
+}
+
+func TestSearchesHaveARunFromItsStart(t *testing.T) {
+	withAndWithoutAStepOut(t, "a bulk cancel", func(c *cluster, _ *worker, old *held) {
+		start, acme := replacing(old.id(), "new"), &api.ListRuns{Tags: tags("shipper=acme")}
+		start.Tags = acme.Tags
+		c.pass(2 * second)
+		c.do(start)
+		c.wantFound(acme, "b1")
+		created := c.describe(old.id()).CreatedAtMs
+		c.do(&api.Bulk{Id: "b", Filter: acme, Action: api.Bulk_ACTION_CANCEL})
+		c.pass(10)
+		c.pass(10)
+		c.wantFate(old.id(), "cancel")
+		c.wantFound(&api.ListRuns{}, "b1")
+		want(c.t, "its time of creation", c.describe(old.id()).CreatedAtMs, created)
+		c.turns(5)
+		c.pass(61 * second)
+	})
+	withAndWithoutAStepOut(t, "ended before it began", func(c *cluster, w *worker, old *held) {
+		w.begin("earlier")
+		c.pass(10)
+		c.do(replacing(old.id(), "new"))
+		c.control(old.id(), terminate)
+		c.settle()
+		c.wantFound(&api.ListRuns{Status: terminated}, "b1")
+	})
+}
+
+func TestATerminationPassesThroughAChildWhoseEndWaitsForAStep(t *testing.T) {
+	c, _, parent := story(t)
+	kid := c.startAndTake(parent, "0", in(home, "kid"))
+	grandchild := c.startAndTake(kid, "0", in(home, "grandchild"))
+	kid.step("1", commit("remote", add(in(site, "n"))))
+	kid.fail()
+	c.control(parent.id(), terminate)
+	c.wantFate(grandchild.id(), "terminate")
+}
