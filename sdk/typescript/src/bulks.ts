@@ -7,6 +7,7 @@ import { compareNames, eachPart, merge } from "./driver/spans.js";
 import { codeOf, giveUp, invalid, refuse } from "./errors.js";
 import { Bulk_Action as Action, BulkInfo_Status as Status, type BulkInfo as Share } from "./gen/api/bulk_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
+import { checkOptions } from "./options.js";
 import type { RequestOptions } from "./scope.js";
 import { filterOf, requireSearch, type RunFilter } from "./search.js";
 import type { Signal } from "./signal.js";
@@ -14,19 +15,6 @@ import { Tx } from "./tx.js";
 
 /** A bulk action has a share in every partition, even in a namespace with one route. */
 const ALL_SLOTS = { slot: 0, slotEnd: SLOTS };
-/** A condition with a mistyped name would otherwise be dropped, and so widen the action. */
-const CONDITIONS: Record<keyof BulkFilter, true> = {
-  workflow: true,
-  status: true,
-  createdAfter: true,
-  createdBefore: true,
-  failing: true,
-  unfinished: true,
-  tags: true,
-  idPrefix: true,
-  waitingFor: true,
-  awaitedSignal: true,
-};
 
 /** Chooses the runs of a bulk action. It must not be empty: for all runs, set `unfinished`. */
 export type BulkFilter = Omit<RunFilter, "signal">;
@@ -123,11 +111,14 @@ export class Bulks {
   }
 
   async #start(id: string, action: Action, filter: BulkFilter, options: BulkOptions = {}, message = {}): Promise<BulkInfo> {
+    checkOptions(options, "rate", "reason");
     const { rate = 0, reason, signal } = options;
     if (rate >>> 0 !== rate) throw invalid(`the rate is ${rate}, and must be a whole number from 0 to below 2^32`);
     for (const [name, value] of Object.entries(filter) as [string, unknown][]) {
-      if (!Object.hasOwn(CONDITIONS, name)) throw invalid(`a bulk action's filter has no condition "${name}"`);
-      if (value === "" || value === undefined) throw invalid(`the condition "${name}" is empty: give it a value, or leave it out`);
+      if (name === "signal") throw invalid('a bulk action\'s filter has no condition "signal": the name of a signal goes in awaitedSignal');
+      // A search passes over an empty condition, which here would widen the action.
+      const isEmpty = (value ?? "") === "" || (name === "tags" && Object.keys(value!).length === 0);
+      if (isEmpty) throw invalid(`the condition "${name}" is empty: give it a value, or leave it out`);
     }
     await this.#client.write(() => ({ case: "bulk", value: { id, action, filter: filterOf(filter), rate, reason, ...message } }), {
       signal,

@@ -4,6 +4,7 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { childOf, ignore, paced } from "./async.js";
 import { Bulks } from "./bulks.js";
+import { fullName } from "./codec.js";
 import { Connection } from "./driver/connection.js";
 import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driver.js";
 import { MAX_TRACE_BYTES } from "./driver/limits.js";
@@ -15,11 +16,13 @@ import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import { Limits } from "./limits.js";
+import { checkOptions, refuseIdempotencyKey } from "./options.js";
 import { Sealer, type PayloadCodec } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Runs } from "./runs.js";
 import { answerOf, consistencyOf, type Committed, type ReadOptions, type RequestOptions, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";
+import { unrun } from "./unrun.js";
 
 /** The length of every traceparent in version 00, the only one that there is. */
 const TRACEPARENT_LENGTH = 55;
@@ -89,6 +92,7 @@ export interface TraceContext {
 
 /** Resolves once a node has been reached. It keeps trying, but not with the wrong CA or a bad token. */
 export async function connect(options: ConnectOptions = {}): Promise<Client> {
+  checkOptions(options, "addr", "namespace", "zone", "oneConnection", "token", "ca", "trace", "codec");
   const { env } = process;
   const addrs = (options.addr || env.KEELSON_ADDR || "localhost:7420").split(/[, ]+/).filter(Boolean);
   if (addrs.length === 0) throw invalid("there is no address to connect to");
@@ -162,7 +166,9 @@ export class Client {
    * Runs `code`, and commits what it did unless it throws. After a conflict it runs `code` again. What `code` throws is passed on
    * only once the reads behind it are confirmed.
    */
-  transact<T>(code: (tx: Tx) => T | Promise<T>, options: RequestOptions = {}): Promise<Committed<T>> {
+  async transact<T>(code: (tx: Tx) => T | Promise<T>, options: RequestOptions = {}): Promise<Committed<T>> {
+    checkOptions(options);
+    refuseIdempotencyKey(options, "use transactOnce");
     return Tx.transact(this, code, options.signal);
   }
 
@@ -171,18 +177,21 @@ export class Client {
    * transaction with this key has committed, it does not run `code`, and resolves to false. One that failed leaves the key
    * unused. The key needs the transaction's route in braces, as in "{truck-7}/order-17".
    */
-  transactOnce(idempotencyKey: string, code: (tx: Tx) => unknown, options: RequestOptions = {}): Promise<boolean> {
+  async transactOnce(idempotencyKey: string, code: (tx: Tx) => unknown, options: RequestOptions = {}): Promise<boolean> {
+    checkOptions(options);
     if (!idempotencyKey)
-      return Promise.reject(
-        invalid("the idempotency key is empty, so all such transactions would count as one: give a key, or use transact"),
-      );
-    const [key, ttlMs] = [ONCE_PREFIX + idempotencyKey, this.driver.connection.layout.settings?.idempotencyRetentionMs];
-    return this.transact(async (tx) => {
-      if ((await tx.readKey(key, false)).version) return false;
-      await tx.write(() => ({ case: "put", value: { key, ttlMs } }));
-      await code(tx);
-      return true;
-    }, options);
+      throw invalid("the idempotency key is empty, so all such transactions would count as one: give a key, or use transact");
+    const [key, ttlMs] = [fullName(ONCE_PREFIX, idempotencyKey), this.driver.connection.layout.settings?.idempotencyRetentionMs];
+    return this.transact(
+      async (tx) => {
+        if ((await tx.readKey(key, false)).version) return false;
+        await tx.write(() => ({ case: "put", value: { key, ttlMs } }));
+        const mistake = unrun(await code(tx));
+        if (mistake) throw mistake;
+        return true;
+      },
+      { signal: options.signal },
+    );
   }
 
   /**

@@ -162,7 +162,54 @@ function refuseLosses(value: unknown, isOwnForm = false): void {
   if (parts.length === 0 && isOfAClass(value)) {
     throw new Error(`a ${value.constructor?.name} would be stored as {}, since it has no public field: give it toJSON, or give a codec`);
   }
+  refuseHiddenData(value);
   for (const part of parts) if (typeof part !== "function") refuseLosses(part); // An object may lose its methods.
+}
+
+/**
+ * JSON keeps only an object's own enumerable fields. So whatever else can be read from the object must be the same on one that has
+ * nothing but those: a getter may work something out from them, but may not show data that is kept elsewhere.
+ */
+function refuseHiddenData(value: object): void {
+  const lost = (what: string) => new Error(`a ${value.constructor?.name} would be stored without ${what}: give it toJSON, or give a codec`);
+  let copy: object | undefined;
+  for (let level = Object.getPrototypeOf(value); level && !isRootPrototype(level); level = Object.getPrototypeOf(level)) {
+    const field = Object.hasOwn(level, "constructor") && privateFieldOf(level.constructor);
+    if (field) throw lost(`its private field ${field}`);
+    for (const [name, { get, enumerable, value: inherited }] of Object.entries(Object.getOwnPropertyDescriptors(level))) {
+      if (Object.hasOwn(value, name)) continue;
+      if (enumerable && isData(inherited) && !Object.hasOwn(level, "constructor")) throw lost(`the field "${name}" that it inherits`);
+      if (!get || String(get).includes("this.#")) continue; // A copy has no private methods.
+      copy ??= Object.setPrototypeOf({ ...value }, Object.getPrototypeOf(value));
+      if (shownBy(get, value) !== shownBy(get, copy!)) throw lost(`what its getter "${name}" gives`);
+    }
+  }
+}
+
+function isRootPrototype(level: object): boolean {
+  return Object.getPrototypeOf(level) === null && Object.hasOwn(level, "isPrototypeOf");
+}
+
+/** Only the kind of a result is compared, since a getter may read the clock. One that throws gives nothing. */
+function shownBy(get: () => unknown, value: object): string {
+  try {
+    return typeof (get.call(value) ?? undefined);
+  } catch {
+    return "undefined";
+  }
+}
+
+const privateFields = new WeakMap<Function, string | undefined>();
+
+/** Names a private field that a class assigns to or reads. Only its text tells. */
+function privateFieldOf(type: unknown): string | undefined {
+  if (typeof type !== "function") return undefined;
+  if (!privateFields.has(type))
+    privateFields.set(
+      type,
+      /\bthis\.(#[\p{ID_Continue}$]+)(?![\p{ID_Continue}$(]|\.(bind|call|apply)\()/u.exec(Function.prototype.toString.call(type))?.[1],
+    );
+  return privateFields.get(type);
 }
 
 function isData(part: unknown): boolean {

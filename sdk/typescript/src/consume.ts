@@ -12,6 +12,7 @@ import { sparingly, type Logger } from "./logger.js";
 import { isSealed } from "./payload.js";
 import type { PopOptions, Queue } from "./queue.js";
 import { stopTimeoutOf, type StopOptions } from "./stop.js";
+import { unrun } from "./unrun.js";
 
 const DEFAULT_CONCURRENCY = 16;
 /** Bounds what one pop asks for. More room than that is filled by pops side by side. */
@@ -47,7 +48,7 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
   const passOver = async (job: JobMessage) => {
     warn(`job ${job.id} of queue "${queue}" was given back, since the payload codec could not open it`);
     await sleep(Math.min(CODEC_PAUSE_MS, Number(leaseMs) / 3), stop);
-    await giveBack(client, job, stop);
+    await giveBack(client, job, cutShort.signal);
   };
   const feed = async () => {
     while (!popping.signal.aborted) {
@@ -63,7 +64,9 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
         const leases = jobs.map(({ lease }) => new JobLease(client.driver, lease, Number(leaseMs), since));
         for (const [index, stored] of jobs.entries()) {
           const [job, lease] = [rawJobOf(stored, client.sealer), leases[index]!];
-          const working = isSealed(job.payload) ? passOver(stored) : work(consumer, job, lease, stop, cutShort.signal, warn);
+          const working = isSealed(job.payload)
+            ? passOver(stored)
+            : work(consumer, job, lease, stop, cutShort.signal, warn, (reason) => popping.abort(reason));
           void working.finally(() => (lease.renewer.stop(), vacate(1)));
         }
         vacate(limit - jobs.length);
@@ -80,11 +83,11 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
 }
 
 /** It takes as much time as an ack may, since the process may exit next, and a lease that runs out costs an attempt. */
-async function giveBack(client: Client, job: { lease: string }, stop: AbortSignal): Promise<void> {
-  await afterGrace(stop, (grace) => Promise.race([client.driver.giveBackAndWait([job]), new Bell().next(grace)]));
+async function giveBack(client: Client, job: { lease: string }, cutShort: AbortSignal): Promise<void> {
+  await afterGrace(cutShort, (grace) => Promise.race([client.driver.giveBackAndWait([job]), new Bell().next(grace)]));
 }
 
-/** `stop` aborts when the consumer is told to stop, and `cutShort` when its handlers must. */
+/** `stop` aborts when the consumer is told to stop, and `cutShort` when its handlers must. `quit` makes the consumer fail. */
 async function work<T>(
   consumer: Consumer<T>,
   job: Job<Uint8Array>,
@@ -92,6 +95,7 @@ async function work<T>(
   stop: AbortSignal,
   cutShort: AbortSignal,
   warn: Logger["warn"],
+  quit: (reason: Error) => void,
 ): Promise<void> {
   const { client, source } = consumer;
   const leaseMs = Number(consumer.leaseMs);
@@ -126,29 +130,34 @@ async function work<T>(
   for (let wait; !handling.signal.aborted && (wait = isDoubtful() ? extended.next(handling.signal) : startDue());) await wait;
   if (handling.signal.aborted || stop.aborted) {
     letGo();
-    return giveBack(client, job, stop);
+    return giveBack(client, job, cutShort);
   }
 
   hasBegun = true;
+  let mistake: Error | undefined;
   let report = (signal: AbortSignal) => source.ack(client, job, { signal });
   try {
-    await runHandler(leaseMs, () => consumer.handle(source.decode(job), { signal: handling.signal }));
+    mistake = unrun(await runHandler(leaseMs, () => consumer.handle(source.decode(job), { signal: handling.signal })));
   } catch (error) {
     // A handler may use the consumer's signal in place of its own, and is then cut short at once.
     if (cutShort.aborted || isEndOf(stop, error)) {
       letGo();
-      return giveBack(client, job, stop);
+      return giveBack(client, job, cutShort);
     }
     warn(`attempt ${job.attempt} at job ${job.id} of queue "${source.name}" has failed: ${messageOf(error)}`);
     report = (signal) => source.release(client, job, { error, signal });
   }
   letGo();
+  if (mistake) {
+    quit(mistake);
+    return giveBack(client, job, cutShort);
+  }
   // The report leaves only when the event loop turns, so the job may need its lease for a while yet.
   // It is tried for as long as that lease may live, which is longer than it is sure to.
   const ended = leaseClock();
   const reportEnd = () => Math.max(ended, lease.answered) + leaseMs;
   try {
-    await afterGrace(stop, (grace) => until(reportEnd, grace, report));
+    await afterGrace(cutShort, (grace) => until(reportEnd, grace, report));
   } catch (error) {
     // A lost lease is no news: the handler has acked the job itself, or another consumer has it now.
     if (codeOf(error) === Code.LEASE_LOST) return;

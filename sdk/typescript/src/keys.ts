@@ -9,6 +9,7 @@ import { droppedPart, keepsAll, mayDropParts } from "./dropped.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
+import { checkOptions } from "./options.js";
 import type { Sealer } from "./payload.js";
 import { consistencyOf, write } from "./scope.js";
 import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
@@ -106,6 +107,7 @@ export class Keys<T> {
 
   /** Gives a key's value, or undefined if it is absent. Transactions that get and then write a busy key take turns. */
   async get(scope: ReadScope, key: string, options?: ReadOptions): Promise<T | undefined> {
+    checkOptions(options, "stale");
     const stored = await scope.readKey(fullName(this.#prefix, key), false, options);
     try {
       return stored.version ? decode(this.#codec, scope.sealer.open(stored.value), "the key", stored.key) : undefined;
@@ -116,6 +118,7 @@ export class Keys<T> {
 
   /** Gives a key with its version, or undefined. Of the transactions that look up a busy key, only one can win in each commit. */
   async lookup(scope: ReadScope, key: string, options?: ReadOptions): Promise<Entry<T> | undefined> {
+    checkOptions(options, "stale");
     const stored = await scope.readKey(fullName(this.#prefix, key), true, options);
     try {
       return stored.version ? this.#entry(stored, scope.sealer) : undefined;
@@ -133,7 +136,10 @@ export class Keys<T> {
       ifVersion: versionOf(options),
       ifValue: options.ifValue === undefined ? undefined : encode(this.#codec, options.ifValue),
     });
-    const make = () => ({ case: "put", value: put() }) as const;
+    const make = () => {
+      checkOptions(options, "ttlMs", "ifVersion", "ifValue", "dropping");
+      return { case: "put", value: put() } as const;
+    };
     if (keepsAll(this.#codec) || options.plain) return write<S, number>(scope, make, options);
     const check = (old: KeyValue): void => {
       const part = droppedPart(this.#codec, (scope as ReadScope).sealer.open(old.value), options.dropping);
@@ -158,12 +164,16 @@ export class Keys<T> {
 
   /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version, as in `PutOptions`. */
   delete<S extends Scope>(scope: S, key: string, options: WriteOptions & { ifVersion?: number } = {}): Promise<Answer<S, void>> {
-    const removal = () => ({ key: fullName(this.#prefix, key), ifVersion: versionOf(options) });
+    const removal = () => {
+      checkOptions(options, "ifVersion");
+      return { key: fullName(this.#prefix, key), ifVersion: versionOf(options) };
+    };
     return write<S, void>(scope, () => ({ case: "delete", value: removal() }), options);
   }
 
   /** Yields keys in name order, from all partitions. It is not a snapshot: each key is as it was when its page was read. */
   async *scan(client: Client, options: ScanOptions = {}): AsyncGenerator<Entry<T>, void> {
+    checkOptions(options, "prefix", "after", "stale");
     const [{ driver }, prefix] = [client, this.#prefix + (options.prefix ?? "")];
     enclosing.getStore()?.noteScan?.(client.namespace, prefix, options.after ? this.#prefix + options.after : "");
     const all = merge<KeyValue, string>(driver, spanOf(driver.namespace, prefix), {
@@ -181,7 +191,9 @@ export class Keys<T> {
    * Gives a watch that will see every change made after this has resolved. To keep a copy of some keys, watch, then scan, then
    * apply the changes whose versions are newer. It holds no resources outside a loop.
    */
-  async watch(client: Client, { key, prefix = "", cursor, signal }: WatchOptions = {}): Promise<Watch<T>> {
+  async watch(client: Client, options: WatchOptions = {}): Promise<Watch<T>> {
+    checkOptions(options, "key", "prefix", "cursor");
+    const { key, prefix = "", cursor, signal } = options;
     const watcher = await Watcher.open(client.driver, this.#prefix + (key ?? prefix), key === undefined, cursor, signal);
     return {
       get cursor() {
@@ -251,7 +263,11 @@ export class Counters extends Keys<number> {
       max: whole("max", options.max),
       ttlMs: ttlOf(options),
     });
-    return write<S, number>(scope, () => ({ case: "add", value: add() }), { ...options, plain: true });
+    const make = () => {
+      checkOptions(options, "min", "max", "ttlMs");
+      return { case: "add", value: add() } as const;
+    };
+    return write<S, number>(scope, make, { ...options, plain: true });
   }
 }
 

@@ -12,6 +12,7 @@ import {
   type LimitScope,
   type Usage as UsageMessage,
 } from "./gen/api/fairness_pb.js";
+import { checkOptions } from "./options.js";
 import type { RequestOptions } from "./scope.js";
 import { Tx } from "./tx.js";
 
@@ -78,7 +79,9 @@ export class Limits {
    * Sets the bounds that are given, which must be above 0, and leaves the others of that limit as they are. With none at all, it removes
    * the limit. It resolves once the change holds everywhere.
    */
-  async set({ queue, workflow, key, eachKey, concurrency, rate, burst }: Limit, options?: RequestOptions): Promise<void> {
+  async set(limit: Limit, options?: RequestOptions): Promise<void> {
+    checkOptions(limit, "queue", "workflow", "key", "eachKey", "concurrency", "rate", "burst");
+    const { queue, workflow, key, eachKey, concurrency, rate, burst } = limit;
     for (const [name, value] of Object.entries({ concurrency, rate, burst })) numeric(name, value ?? 0);
     for (const [name, bound] of Object.entries({ concurrency, rate })) {
       if (bound !== undefined && !(bound > 0))
@@ -92,7 +95,9 @@ export class Limits {
   }
 
   /** Removes a limit, or one of its bounds, if that is there. It resolves once the change holds everywhere. */
-  async remove({ queue, workflow, key, eachKey, concurrency, rate }: LimitRemoval, options?: RequestOptions): Promise<void> {
+  async remove(removal: LimitRemoval, options?: RequestOptions): Promise<void> {
+    checkOptions(removal, "queue", "workflow", "key", "eachKey", "concurrency", "rate");
+    const { queue, workflow, key, eachKey, concurrency, rate } = removal;
     const [keepConcurrency, keepRate] = [Boolean(rate && !concurrency), Boolean(concurrency && !rate)];
     await this.#change({ scope: { queue, workflow, key, eachKey }, keepConcurrency, keepRate, keepBurst: keepRate }, options);
   }

@@ -1,3 +1,5 @@
+import { unreplayed } from "./enclosing.js";
+
 /** The least time between two warnings about what may happen to thousands of jobs or runs at once. */
 const WARNING_GAP_MS = 1000;
 
@@ -16,5 +18,13 @@ export function sparingly(logger: Logger): (message: string) => void {
     if (performance.now() < quietUntil) return;
     quietUntil = performance.now() + WARNING_GAP_MS;
     logger.warn(`keelson: ${message}`);
+  };
+}
+
+/** @internal A logger is no part of the run that it is told about, and so may use a client. */
+export function outsideRuns(logger: Logger): Logger {
+  return {
+    warn: (message) => unreplayed(() => logger.warn(message)),
+    error: (message) => unreplayed(() => logger.error(message)),
   };
 }

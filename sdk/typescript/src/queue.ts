@@ -11,6 +11,7 @@ import { giveUp, invalid, KeelsonError, messageOf } from "./errors.js";
 import type { Job as JobMessage, QueueInfo as QueueCounts, RedriveCursor } from "./gen/api/queues_pb.js";
 import { JobLease } from "./job-lease.js";
 import { rawJobOf, type Job } from "./job.js";
+import { checkOptions } from "./options.js";
 import { write, type Answer, type Pending, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";
 
@@ -105,7 +106,11 @@ export class Queue<T> {
         maxAttempts: numeric("maxAttempts", maxAttempts),
         runId,
       });
-    return write<S, string>(scope, () => ({ case: "push", value: push() }), options);
+    const make = () => {
+      checkOptions(options, "route", "delayMs", "priority", "orderKey", "fairnessKey", "maxAttempts", "runId");
+      return { case: "push", value: push() } as const;
+    };
+    return write<S, string>(scope, make, options);
   }
 
   /**
@@ -114,6 +119,7 @@ export class Queue<T> {
    * `Job<Uint8Array>` as its `job`, so that it can be released.
    */
   async pop(client: Client, options: PopOptions = {}): Promise<Job<T>> {
+    checkOptions(options, "leaseMs", "route");
     Tx.checkOutside();
     if (client.sealer.codec) await prepareRenewer(options.signal);
     for (;;) {
@@ -139,13 +145,17 @@ export class Queue<T> {
    */
   popFrom(tx: Tx, options?: PopOptions): Promise<Pending<Job<Uint8Array> | undefined>>;
   popFrom(scope: Client | Tx, options: PopOptions = {}): Promise<unknown> {
-    const pop = () => ({ case: "pop", value: this.#pop(options) }) as const;
+    const pop = () => {
+      checkOptions(options, "leaseMs", "route");
+      return { case: "pop", value: this.#pop(options) } as const;
+    };
     if (scope instanceof Tx) return scope.write(pop);
     if (!options.route) return Promise.reject(invalid("popFrom needs a route outside a Tx: use pop to take a job from anywhere"));
     return this.#popNow(scope, options);
   }
 
   async #popNow(client: Client, options: PopOptions): Promise<Job<T> | undefined> {
+    checkOptions(options, "leaseMs", "route");
     Tx.checkOutside();
     if (client.sealer.codec) await prepareRenewer(options.signal);
     const [job] = await client.popper.popNow({ ...this.#pop(options), limit: 1 }, options.signal);
@@ -199,7 +209,11 @@ export class Queue<T> {
       delayMs: options.delayMs === undefined ? undefined : millis("delayMs", options.delayMs),
       error: options.error === undefined ? "" : storable(messageOf(options.error)),
     });
-    return write<S, void>(scope, () => ({ case: "release", value: release() }), options);
+    const make = () => {
+      checkOptions(options, "error", "delayMs");
+      return { case: "release", value: release() } as const;
+    };
+    return write<S, void>(scope, make, options);
   }
 
   /**
@@ -211,7 +225,13 @@ export class Queue<T> {
    * a stop is given back, and loses no attempt. `handle` may ack the job itself, in a
    * Tx with the writes that the job stands for: they then apply exactly once.
    */
-  consume(client: Client, handle: (job: Job<T>, context: { signal: AbortSignal }) => unknown, options: ConsumeOptions = {}): Promise<void> {
+  async consume(
+    client: Client,
+    handle: (job: Job<T>, context: { signal: AbortSignal }) => unknown,
+    options: ConsumeOptions = {},
+  ): Promise<void> {
+    checkOptions(options, "leaseMs", "route", "concurrency", "logger", "stopTimeoutMs");
+    if (typeof handle !== "function") throw invalid(`the handler of the queue "${this.name}" is not a function`);
     return client.serve(options.signal, async (stop) =>
       consumeJobs({ ...options, ...this.#pop(options), client, source: this, handle }, stop),
     );
@@ -255,6 +275,7 @@ export class Queue<T> {
 
   async #redrive(client: Client, options: RequestOptions & DeadLetters, discard: boolean): Promise<number> {
     if (!options?.jobId === !options?.all) throw invalid("name one dead letter with { jobId }, or say { all: true }");
+    checkOptions<{ jobId?: string; all?: true }, "jobId" | "all">(options, "jobId", "all");
     const { jobId, signal } = options;
     const { driver } = client;
     // The partitions are taken side by side. So when one fails, the others' commands may be under way, and no more must follow.

@@ -13,6 +13,7 @@ import { EffectSchema } from "./gen/api/command_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
 import type { EffectRecord, Event, Finish } from "./gen/api/workers_pb.js";
+import { checkOptions } from "./options.js";
 import { isSealed, type Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
@@ -669,7 +670,8 @@ function mayBeAnOutage(thrown: unknown): boolean {
   return (thrown instanceof TypeError && thrown.cause !== undefined) || thrown instanceof SyntaxError;
 }
 
-function policyOf(options: StepOptions, defaultTimeoutMs: number): Policy {
+function policyOf(options: Partial<CodedStepOptions<unknown>>, defaultTimeoutMs: number): Policy {
+  checkOptions(options, "timeoutMs", "maxAttempts", "firstDelayMs", "maxDelayMs", "codec");
   const given = (name: keyof StepOptions) => Math.max(numeric(name, options[name] ?? 0), 0);
   const [timeoutMs, firstDelayMs] = [given("timeoutMs"), given("firstDelayMs") || 100];
   return {

@@ -9,6 +9,7 @@ import { Control_Action, RunStatus as Status } from "./gen/api/runs_pb.js";
 import type { ListSchedulesResult_Entry, OpenStep as OpenStepMessage, RunInfo as RunMessage } from "./gen/api/runs_pb.js";
 import { HistoryResultSchema, type Event } from "./gen/api/workers_pb.js";
 import { limitOf, type Limit } from "./limits.js";
+import { checkOptions } from "./options.js";
 import type { Sealer } from "./payload.js";
 import type { RequestOptions } from "./scope.js";
 import { countRuns, listRuns, type RunFilter, type Tags } from "./search.js";
@@ -170,7 +171,9 @@ export class Runs {
   }
 
   /** Says what a run is doing, or why it is not. */
-  async describe(runId: string, { uid, signal }: RunOptions = {}): Promise<RunInfo> {
+  async describe(runId: string, options: RunOptions = {}): Promise<RunInfo> {
+    checkOptions(options, "uid");
+    const { uid, signal } = options;
     return runInfoOf(
       partOf(await this.#client.driver.ask({ kind: { case: "describeRun", value: { runId, uid } } }, signal), "run"),
       this.#client.sealer,
@@ -178,7 +181,9 @@ export class Runs {
   }
 
   /** Gives a run's recorded steps. */
-  async history(runId: string, { uid, signal }: RunOptions = {}): Promise<History> {
+  async history(runId: string, options: RunOptions = {}): Promise<History> {
+    checkOptions(options, "uid");
+    const { uid, signal } = options;
     const history = partOf(await this.#client.driver.ask({ kind: { case: "history", value: { runId, uid } } }, signal), "history");
     const toJSON = () => toJson(HistoryResultSchema, history);
     const { sealer } = this.#client;
@@ -262,6 +267,7 @@ export class Runs {
   }
 
   async #control(runId: string, action: Control_Action, options: ControlOptions = {}): Promise<void> {
+    checkOptions(options, "uid", "reason");
     await this.#client.write(() => ({ case: "control", value: { runId, uid: options.uid, action, reason: options.reason } }), options);
   }
 }

@@ -6,6 +6,7 @@ import { invalid, KeelsonError } from "./errors.js";
 import { Code, ErrorSchema } from "./gen/api/errors_pb.js";
 import { ListRunsSchema, RunStatus as Status, WaitKind as Kind } from "./gen/api/runs_pb.js";
 import type { ListRuns, ListRunsResult, RunInfo, TagSchema } from "./gen/api/runs_pb.js";
+import { checkOptions } from "./options.js";
 import { create } from "./protobuf.js";
 import type { RunStatus } from "./runs.js";
 import type { RequestOptions } from "./scope.js";
@@ -61,6 +62,19 @@ export function tagsOf(tags: Tags | undefined): MessageInitShape<typeof TagSchem
 
 /** @internal */
 export function filterOf(filter: RunFilter): ListRuns {
+  checkOptions(
+    filter,
+    "workflow",
+    "status",
+    "createdAfter",
+    "createdBefore",
+    "failing",
+    "unfinished",
+    "tags",
+    "idPrefix",
+    "waitingFor",
+    "awaitedSignal",
+  );
   const { workflow, status: statusName, createdAfter, createdBefore, failing, unfinished, ...more } = filter;
   const { tags, idPrefix, waitingFor: kindName, awaitedSignal } = more;
   const status = Status[(statusName ?? "unspecified").toUpperCase() as keyof typeof Status];

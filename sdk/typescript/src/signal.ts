@@ -1,5 +1,6 @@
 import { encode, json, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { invalid } from "./errors.js";
+import { checkOptions } from "./options.js";
 import { write, type Answer, type Scope, type WriteOptions } from "./scope.js";
 import type { NewRun } from "./workflow.js";
 
@@ -62,6 +63,7 @@ export class Signal<T> {
       start: start?.message(),
     });
     const effect = () => {
+      checkOptions(options, "key", "beforeStart", "uid", "start");
       if (key === "") throw invalid("the signal's key is empty, so it would not make the signal safe to repeat");
       return { case: "signal", value: message() } as const;
     };

@@ -7,6 +7,7 @@ import { KEEPS_BOUNDS_SINCE, MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
 import type { Read } from "./gen/api/streams_pb.js";
 import { invalid, KeelsonError } from "./errors.js";
 import { consumeInGroup, type GroupOptions } from "./group.js";
+import { checkOptions } from "./options.js";
 import { consistencyOf, write } from "./scope.js";
 import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
 
@@ -114,7 +115,11 @@ export class Streams<T> {
       records: values.map((value) => encode(this.#codec, value)),
       ifEnd: whole("ifEnd", options.ifEnd),
     });
-    return write<S, number>(scope, () => ({ case: "append", value: append() }), options);
+    const make = () => {
+      checkOptions(options, "ifEnd");
+      return { case: "append", value: append() } as const;
+    };
+    return write<S, number>(scope, make, options);
   }
 
   /** Gives the offset that the stream's next record will get. */
@@ -143,12 +148,13 @@ export class Streams<T> {
    *
    * A group's name has no prefix, so handles share it. It fails as `"invalid"` if the group has a stream that is not this handle's.
    */
-  consume(
+  async consume(
     client: Client,
     group: string,
     handle: (record: StreamRecord<T>, context: { signal: AbortSignal }) => unknown,
     options: GroupOptions = {},
   ): Promise<void> {
+    checkOptions(options, "streams", "leaseMs", "skipTruncated", "stopTimeoutMs");
     const follow = (name: string, offset: number | undefined, seen: { epoch: bigint; provenance: string }, signal: AbortSignal) =>
       this.#records(client, name, { offset, signal }, MAX_WAIT_MS, seen);
     const streams = options.streams?.map((stream) => fullName(this.#prefix, stream));
@@ -172,6 +178,7 @@ export class Streams<T> {
    * With neither bound, the whole stream is kept.
    */
   async retain(client: Client, stream: string, options: Retention & RequestOptions): Promise<void> {
+    checkOptions(options, "maxAgeMs", "maxBytes");
     const { maxAgeMs, maxBytes } = options;
     const keeps = (bound?: number): boolean =>
       bound === undefined && (maxAgeMs ?? maxBytes) !== undefined && client.driver.hasFormat(KEEPS_BOUNDS_SINCE);
@@ -207,6 +214,7 @@ export class Streams<T> {
     waitMs: number,
     seen: { epoch?: bigint; provenance?: string } = { provenance: options.provenance },
   ): AsyncGenerator<StreamRecord<T>, void> {
+    checkOptions(options, "offset", "epoch", "provenance", "since", "stale");
     let from: Read["from"] = { case: undefined };
     if (options.since && options.offset !== undefined) throw invalid("a read can begin at an offset or at a time, but both are given");
     if (options.since) from = { case: "timeMs", value: whole("since", options.since.getTime()) };

@@ -20,6 +20,7 @@ import type { Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, type Commit, type Committed, type WriteOptions } from "./scope.js";
 import { tagOf } from "./search.js";
+import { unrun } from "./unrun.js";
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
@@ -318,7 +319,9 @@ export class Tx {
   async draft<Given, T>(code: (tx: Tx) => Given | Promise<Given>, convert: (value: Given, tx: Tx) => T): Promise<Draft<T>> {
     let outcome: Draft<T>["outcome"];
     try {
-      outcome = { value: convert(await enclosing.run(this, code, this), this) };
+      const given = await enclosing.run(this, code, this);
+      const mistake = unrun(given);
+      outcome = mistake ? { thrown: mistake } : { value: convert(given, this) };
     } catch (thrown) {
       outcome = { thrown };
     }

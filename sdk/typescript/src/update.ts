@@ -6,6 +6,7 @@ import { MAX_WAIT_MS } from "./driver/limits.js";
 import { invalid, KeelsonError } from "./errors.js";
 import { Failure, recordOf } from "./failure.js";
 import { UpdateOutcome_Status, type AnswerUpdate, type UpdateOutcome } from "./gen/api/runs_pb.js";
+import { checkOptions, refuseIdempotencyKey } from "./options.js";
 import type { Run } from "./run.js";
 import type { RequestOptions } from "./scope.js";
 import type { SignalOptions } from "./signal.js";
@@ -65,7 +66,10 @@ export class Update<In, Out> {
    * If the run ends without an answer, it fails as `"run_ended"`, and the outcome is unknown if the run had taken the update. If it is
    * given up, the update stays with the run, and a repeat with its id waits on.
    */
-  async ask(client: Client, runId: string, input: In, { id = randomUUID(), uid, start, signal }: UpdateOptions = {}): Promise<Out> {
+  async ask(client: Client, runId: string, input: In, options: UpdateOptions = {}): Promise<Out> {
+    checkOptions(options, "id", "uid", "start");
+    refuseIdempotencyKey(options, "give it as the id");
+    const { id = randomUUID(), uid, start, signal } = options;
     if (id === "") throw invalid("the update's id is empty, so it would not make the update safe to repeat");
     const message = () => ({ runId, name: this.name, updateId: id, uid, payload: encode(this.input, input), start: start?.message() });
     await client.write(() => ({ case: "signal", value: message() }), { signal });

@@ -18,7 +18,8 @@ import { invalid } from "./errors.js";
 import { Failure } from "./failure.js";
 import { RunStatus } from "./gen/api/runs_pb.js";
 import { ActivationSchema, HistoryResultSchema } from "./gen/api/workers_pb.js";
-import { sparingly, type Logger } from "./logger.js";
+import { outsideRuns, sparingly, type Logger } from "./logger.js";
+import { checkOptions } from "./options.js";
 import { Sealer, type PayloadCodec } from "./payload.js";
 import { create } from "./protobuf.js";
 import type { StepIdentity } from "./runs.js";
@@ -85,7 +86,9 @@ export async function runWorker(
   workflows: readonly Implementation<any, any>[],
   options: WorkerOptions = {},
 ): Promise<void> {
-  const { name = `${hostname()}/${process.pid}`, maxRuns = 256, maxCalls = 8192, logger = console } = options;
+  checkOptions(options, "name", "maxRuns", "maxCalls", "observe", "logger", "stopTimeoutMs");
+  const { name = `${hostname()}/${process.pid}`, maxRuns = 256, maxCalls = 8192 } = options;
+  const logger = outsideRuns(options.logger ?? console);
   const handlers = new Map(
     workflows.map((each): [string, Handler] => [each.name, (main, input) => each.play(client, client.sealer, main, input)]),
   );

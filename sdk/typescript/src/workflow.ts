@@ -10,9 +10,10 @@ import { Failure } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { IdPolicy as Policy, RunStatus, type RunInfo, type StartSchema } from "./gen/api/runs_pb.js";
 import type { Finish } from "./gen/api/workers_pb.js";
+import { checkOptions } from "./options.js";
 import type { Sealer } from "./payload.js";
 import type { Queue } from "./queue.js";
-import { Run } from "./run.js";
+import { Run, type ChildOptions } from "./run.js";
 import type { RunOptions } from "./runs.js";
 import { write, type Answer, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
 import { tagsOf, type Tags } from "./search.js";
@@ -120,6 +121,7 @@ export function workflow<In, Out>(
   second?: WorkflowCode<In, Out> | WorkflowOptions<In, Out>,
   third?: WorkflowOptions<In, Out> & CodeOptions,
 ) {
+  if (typeof second === "function") checkOptions(third, "input", "output", "queue", "version");
   return typeof second === "function" ? new Implementation(name, third, second, third) : new Workflow(name, second);
 }
 
@@ -144,6 +146,7 @@ export class Workflow<In, Out> {
 
   /** Gives a declared workflow its code, for `runWorker`. */
   implement(code: WorkflowCode<In, Out>, options?: CodeOptions): Implementation<In, Out> {
+    checkOptions(options, "version");
     return new Implementation(this.name, this, code, options);
   }
 
@@ -167,7 +170,9 @@ export class Workflow<In, Out> {
    * Waits until a run has ended, and gives its result or throws its `Failure`. Without a uid, it keeps to the first run that it finds
    * with the id, and also waits for one that has not started yet. If it is given up, the run goes on, so the error's outcome is unknown.
    */
-  async result(client: Client, id: string, { uid, signal }: RunOptions = {}): Promise<Out> {
+  async result(client: Client, id: string, options: RunOptions = {}): Promise<Out> {
+    checkOptions(options, "uid");
+    let { uid, signal } = options;
     let run: RunInfo | undefined;
     // It learns the uid before it waits, since a copy of a query that is sent again without one may find a later run.
     for (let waitMs = uid ? MAX_WAIT_MS : 0; !run || run.status < RunStatus.COMPLETED; waitMs = MAX_WAIT_MS) {
@@ -197,7 +202,9 @@ export class Workflow<In, Out> {
     return { case: "start", value: start };
   }
 
-  #startMessage(runId: string, input: In, { delayMs, fairnessKey, ifRunning, ifEnded, tags }: StartOptions): StartInit {
+  #startMessage(runId: string, input: In, options: ChildOptions): StartInit {
+    checkOptions(options, "delayMs", "fairnessKey", "ifRunning", "ifEnded", "tags", "detached");
+    const { delayMs, fairnessKey, ifRunning, ifEnded, tags } = options;
     const others = { ifRunning: policyOf(ifRunning), ifEnded: policyOf(ifEnded), tags: tagsOf(tags) };
     return { runId, workflow: this.name, input: encode(this.input, input), delayMs: millis("delayMs", delayMs), fairnessKey, ...others };
   }

@@ -1,0 +1,98 @@
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { test } from "node:test";
+import { counters, json, keys, queue, signal, streams, workflow } from "keelson";
+import { open } from "./fixture.js";
+
+const refusal = { code: "invalid", outcomeUnknown: false };
+
+test("a bulk action with an empty or unknown condition treats no run", async (t) => {
+  const [client, booking] = [await open(t), workflow("booking")];
+  const started = await booking.start(client, "other/1", undefined);
+  const empty: any[] = [{ idPrefix: null }, { workflow: null }, { status: null }, { awaitedSignal: null }, { createdBefore: null }];
+  for (const filter of [...empty, { tags: {} }, { tags: null }, { failing: null }, { prefix: "mine/" }, { signal: "paid" }]) {
+    await assert.rejects(client.bulks.terminate(randomUUID(), { unfinished: true, ...filter }), refusal, JSON.stringify(filter));
+  }
+  assert.equal((await client.runs.describe("other/1", started)).status, "ready");
+});
+
+test("a write with a misspelled or null option does not apply", async (t) => {
+  const client = await open(t, { namespace: `{${randomUUID()}}` });
+  const [numbers, jobs, log] = [counters("n/"), queue<number>("jobs"), streams<number>("log/")];
+  const writes: ((scope: any, options: any) => Promise<unknown>)[] = [
+    (scope, options) => keys<number>("n/").put(scope, "a", 1, options),
+    (scope, options) => numbers.delete(scope, "a", options),
+    (scope, options) => numbers.add(scope, "a", 1, options),
+    (scope, options) => jobs.push(scope, 1, options),
+    (scope, options) => log.append(scope, "a", 1, options),
+    (scope, options) => workflow("w").start(scope, "r", undefined, options),
+    (scope, options) => signal("s").send(scope, "r", undefined, { beforeStart: true, ...options }),
+  ];
+  for (const options of [{ if_version: 7 }, { idempotency_key: "k" }, { idempotencyKey: null }, { key: null }, { ttl: 5 }]) {
+    for (const write of writes) {
+      await assert.rejects(write(client, options), refusal);
+      await assert.rejects(
+        client.transact((tx) => write(tx, options).catch(() => {})),
+        refusal,
+      );
+    }
+  }
+  await assert.rejects(
+    client.transact((tx) => numbers.add(tx, "a", 1), { idempotencyKey: "k" } as any),
+    refusal,
+  );
+  assert.deepEqual([await numbers.get(client, "a"), (await jobs.describe(client)).ready, await log.end(client, "a")], [undefined, 0, 0]);
+});
+
+test("nothing counts as handled by a generator", async (t) => {
+  const [client, jobs, log] = [await open(t), queue<number>("jobs"), streams<number>("log/")];
+  async function* generator() {}
+  await jobs.push(client, 1, { maxAttempts: 1 });
+  await log.append(client, "a", 1);
+  for (const handle of [generator, async () => generator()]) {
+    await assert.rejects(jobs.consume(client, handle), /is a generator/);
+    await assert.rejects(log.consume(client, "group", handle, { streams: ["a"] }), /is a generator/);
+    await assert.rejects(client.transact<unknown>(handle), /is a generator/);
+    await assert.rejects(client.transactOnce("{a}/once", handle), /is a generator/);
+  }
+  assert.equal((await jobs.pop(client)).attempt, 1);
+  assert.equal((await log.describeGroup(client, "group"))[0]!.next, 0);
+});
+
+test("an object is not stored without data that it keeps out of JSON's sight", () => {
+  const hidden = new WeakMap<object, number>();
+  class Price {
+    currency = "EUR";
+    #cents = 250;
+    total() {
+      return this.#cents;
+    }
+  }
+  class Compiled {
+    currency = "EUR";
+    constructor() {
+      hidden.set(this, 250);
+    }
+    get cents() {
+      return hidden.get(this);
+    }
+  }
+  class Derived {
+    cents = 250;
+    #divide(by: number) {
+      return this.cents / by;
+    }
+    get euros() {
+      return this.#divide(100);
+    }
+  }
+  for (const value of [
+    new Price(),
+    new (class extends Price {})(),
+    new Compiled(),
+    Object.assign(Object.create({ cents: 250 }), { a: 1 }),
+  ]) {
+    assert.throws(() => json.encode({ value }), /would be stored without/);
+  }
+  assert.deepEqual(json.decode(json.encode(new Derived())), { cents: 250 });
+});
