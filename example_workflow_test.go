@@ -183,7 +183,12 @@ func ExampleRun_Compensate() {
 			if err := add(run, "withdraw", "{ada}", -amount); err != nil {
 				return false, err
 			}
-			run.Compensate(func(run *keelson.Run) error { return add(run, "refund", "{ada}", amount) })
+			run.Compensate(func(run *keelson.Run) error {
+				return run.Commit("refund", func(tx *keelson.Tx) error {
+					_, err := balances.AddTx(tx, "{ada}", amount) // It has no bound, since Ada may have been paid meanwhile.
+					return err
+				})
+			})
 			return true, add(run, "deposit", "{bob}", amount)
 		})
 	})

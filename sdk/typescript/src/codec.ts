@@ -95,12 +95,18 @@ export function checked<T>(parse: (value: unknown) => T): Codec<T> {
 /** Throws if valid JSON has, at any depth, a whole number that would not be written back with the same digits. */
 function refuseRounding(written: string): void {
   if (!hasLongDigits(written)) return;
-  // Without the escapes, each quote begins or ends a string, whose digits are of no concern.
-  for (const [token] of written.replace(/\\./g, "").matchAll(/"[^"]*"|[-\d][-+.\deE]*/g)) {
+  for (const token of numbersIn(written)) {
     if (/^-?\d{16,}$/.test(token) && String(Number(token)) !== token) {
       throw new Error(`a number cannot hold ${token}: have it written as a string, or decode it to a BigInt with a codec of your own`);
     }
   }
+}
+
+/** @internal The numbers of valid JSON, as they are spelled. */
+export function numbersIn(written: string): string[] {
+  // Without the escapes, each quote begins or ends a string, whose digits are of no concern.
+  const tokens = written.replace(/\\./g, "").match(/"[^"]*"|[-\d][-+.\deE]*/g) ?? [];
+  return tokens.filter((token) => !token.startsWith('"'));
 }
 
 /** Whether a text has 16 digits in a row. After any other character it can skip 16, which a regular expression does not. */

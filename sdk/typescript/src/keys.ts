@@ -5,7 +5,7 @@ import { partOf } from "./driver/driver.js";
 import { UNCOMMITTED } from "./driver/guess.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { Watcher } from "./driver/watch.js";
-import { droppedPart, keepsAll, mayDropParts } from "./dropped.js";
+import { droppedPart, keepsAll, mayDropParts, roundedNumber } from "./dropped.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
@@ -140,9 +140,13 @@ export class Keys<T> {
       checkOptions(options, "ttlMs", "ifVersion", "ifValue", "dropping");
       return { case: "put", value: put() } as const;
     };
-    if (keepsAll(this.#codec) || options.plain) return write<S, number>(scope, make, options);
-    const check = (old: KeyValue): void => {
-      const part = droppedPart(this.#codec, (scope as ReadScope).sealer.open(old.value), options.dropping);
+    if ((keepsAll(this.#codec) && !(this.#codec === json && "replace" in scope)) || options.plain)
+      return write<S, number>(scope, make, options);
+    const check = (old: KeyValue, written: Uint8Array): void => {
+      const stored = (scope as ReadScope).sealer.open(old.value);
+      const number = roundedNumber(stored, written);
+      if (number) throw invalid(`writing the key "${old.key}" would round its ${number}: have that written as a string, or give a codec`);
+      const part = droppedPart(this.#codec, stored, options.dropping);
       if (part === undefined) return;
       const advice = 'deploy code that has that field, or if it is no longer wanted, name it in the option "dropping"';
       throw invalid(`writing the key "${old.key}" would erase its field "${part}": ${advice}`);
@@ -155,7 +159,7 @@ export class Keys<T> {
       const effect = make();
       if (mayDropParts(this.#codec, effect.value.value)) {
         const old = await scope.readKey(effect.value.key, true, { signal: options.signal });
-        if (old.version === effect.value.ifVersion) check(old);
+        if (old.version === effect.value.ifVersion) check(old, effect.value.value);
       }
       return write<S, number>(scope, () => effect, options);
     };

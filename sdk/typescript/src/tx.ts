@@ -388,11 +388,12 @@ export class Tx {
   }
 
   /** @internal A put that `check` may refuse. That is given the value which the put replaces, if the Tx has read the key. */
-  replace(make: () => EffectInit, options: WriteOptions, check: (old: KeyValue) => void): Promise<Pending<unknown>> {
+  replace(make: () => EffectInit, options: WriteOptions, check: (old: KeyValue, written: Uint8Array) => void): Promise<Pending<unknown>> {
     return this.#collect(make, options, async (effect) => {
       if (hasCondition(effect)) await this.#judge(effect);
       const { kind } = effect;
-      if (kind.case === "put" && this.#keys.has(kind.value.key)) check(await this.#keyAfter(kind.value.key, this.#effects.length));
+      if (kind.case === "put" && this.#keys.has(kind.value.key))
+        check(await this.#keyAfter(kind.value.key, this.#effects.length), kind.value.value);
       return this.#add(effect, options);
     });
   }
@@ -419,7 +420,7 @@ export class Tx {
   #collect<T>(make: () => EffectInit, options: WriteOptions | undefined, keep: (effect: Effect) => T | Promise<T>): Promise<T> {
     let result: T | Promise<T>;
     try {
-      if (typeof options?.idempotencyKey === "string")
+      if (options?.idempotencyKey !== undefined)
         throw invalid("a write in a Tx can have no idempotency key of its own: use Client.transactOnce");
       const effect = create(EffectSchema, { kind: make() });
       result = this.#inOrder(() => keep(effect));

@@ -74,3 +74,16 @@ test("a pop that is alone in a transaction needs a route, unless its namespace h
   await assert.rejects(pop(await open(t)), /needs a route/);
   for (let i = 0; i < 4; i++) assert.ok(await pop(await open(t, { namespace: `{${randomUUID()}}` })));
 });
+
+test("a job whose lease ran out on its way loses no attempt", async (t) => {
+  const [way, other] = [await slowWay(t), await open(t)];
+  const slow = await open(t, { addr: way.addr, namespace: other.namespace, oneConnection: true });
+  await jobs.push(other, payload, { route: "r", maxAttempts: 1 });
+  way.hold();
+  const popping = jobs.pop(slow, { route: "r", leaseMs: 1000, signal: AbortSignal.timeout(60_000) });
+  let answered = false;
+  void popping.catch(ignore).then(() => (answered = true));
+  await eventually(async () => answered || (await jobs.describe(other)).dead === 1);
+  way.release();
+  assert.equal((await popping).attempt, 1);
+});

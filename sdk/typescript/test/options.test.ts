@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
-import { counters, json, keys, queue, signal, streams, workflow } from "keelson";
-import { open } from "./fixture.js";
+import { checkHistory, counters, json, keys, queue, signal, streams, text, workflow } from "keelson";
+import { open, serve, until } from "./fixture.js";
 
 const refusal = { code: "invalid", outcomeUnknown: false };
 
@@ -95,4 +95,64 @@ test("an object is not stored without data that it keeps out of JSON's sight", (
     assert.throws(() => json.encode({ value }), /would be stored without/);
   }
   assert.deepEqual(json.decode(json.encode(new Derived())), { cents: 250 });
+});
+
+test("a key that is no string does not pass for one that makes a write apply once", async (t) => {
+  const client = await open(t, { namespace: `{${randomUUID()}}` });
+  await assert.rejects(
+    client.transactOnce({} as any, () => {}),
+    refusal,
+  );
+  await assert.rejects(
+    client.transact((tx) => counters("n/").add(tx, "a", 1, { idempotencyKey: 7 as any })),
+    refusal,
+  );
+});
+
+test("a transaction rounds no number that it only passes on", async (t) => {
+  const [client, accounts] = [await open(t), keys<{ amount: number; visits: number }>("accounts/")];
+  const visit = () => client.transact(async (tx) => accounts.put(tx, "a", { ...(await accounts.get(tx, "a"))!, visits: 2 }));
+  await keys("accounts/", text).put(client, "a", '{"amount":12345678901.123456789012345678,"visits":1}');
+  await assert.rejects(visit(), /would round/);
+  await keys("accounts/", text).put(client, "a", '{"amount":0.10000000000000001,"fee":1.500000000000000000,"visits":1}');
+  await visit();
+});
+
+test("a mistake that shows only when a step is sent blocks its run", async (t) => {
+  const parent = workflow("parent", async (run) => void (await run.startChild("child", workflow("child"), 17 as any, undefined)));
+  const client = await serve(t, [parent]);
+  await parent.start(client, "r", undefined);
+  assert.equal((await until(client, "r", (run) => run.failure)).failure!.kind, "panic");
+});
+
+test("a history does not match code that fails after a branch's last step", async (t) => {
+  const quoting = (use: (quote: any) => unknown) =>
+    workflow("quoting", async (run) => {
+      await run.parallel("both", [(run) => run.wait(signal("go")), async (run) => use(await run.call("quote", () => 7))]);
+    });
+  const client = await serve(t, [quoting(String)]);
+  await quoting(String).start(client, "r", undefined);
+  await until(client, "r", (run) => run.steps === 1 && run.status === "waiting");
+  const history = (await client.runs.history("r")).toJSON();
+  await checkHistory(quoting(String), history);
+  await assert.rejects(
+    checkHistory(
+      quoting((quote) => quote.price.cents),
+      history,
+    ),
+    /TypeError/,
+  );
+});
+
+test("a worker's logger may use the client", async (t) => {
+  const failing = workflow("failing", (run) =>
+    run.call("call", () => Promise.reject(new Error("down")), { maxAttempts: 4, firstDelayMs: 1 }),
+  );
+  const log = (): void =>
+    void counters("alerts/")
+      .add(client, "all", 1)
+      .catch(() => {});
+  const client = await serve(t, [failing], { logger: { warn: log, error: log } });
+  await failing.start(client, "r", undefined);
+  assert.equal((await until(client, "r", (run) => run.failure)).failure!.kind, "application");
 });

@@ -555,8 +555,9 @@ async function serve(r: Request): Promise<unknown> {
   const [name, abort] = [JSON.stringify(r.client), new AbortController()];
   aborts.set(r.id, abort);
   if (r.timeoutMs) setTimeout(() => abort.abort(), r.timeoutMs);
-  const key = r.client.secret && Buffer.from(r.client.secret);
-  if (!clients.has(name)) clients.set(name, connect({ ...r.client, codec: key ? encryption(new Map([[1, key]]), 1, key) : undefined }));
+  const { secret, ...options } = r.client;
+  const key = secret && Buffer.from(secret);
+  if (!clients.has(name)) clients.set(name, connect({ ...options, codec: key ? encryption(new Map([[1, key]]), 1, key) : undefined }));
   const client = await clients.get(name)!;
   return r.op === "close" ? client.close() : perform(client, r, abort.signal);
 }

@@ -167,12 +167,14 @@ export class Popper {
     return { jobs: leases.jobs, since: leases.since, repeated, taken };
   }
 
-  /** Leaves out the jobs whose leases are lost. */
+  /** Leaves out the jobs whose leases are lost. No code has seen those, so they get their attempts back. */
   async #extendAll(leases: Leases, signal?: AbortSignal): Promise<void> {
     leases.since = leaseClock();
     leases.trustedMs = Number(leases.leaseMs);
     const kept = await Promise.all(leases.jobs.map((job) => this.#extend(job, leases.leaseMs, signal)));
+    const lost = leases.jobs.filter((_, i) => !kept[i]);
     leases.jobs = leases.jobs.filter((_, i) => kept[i]);
+    if (lost.length > 0) await this.#driver.giveBack(lost);
   }
 
   async #extend({ lease }: Job, leaseMs: bigint, signal?: AbortSignal): Promise<boolean> {

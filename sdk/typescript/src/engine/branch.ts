@@ -285,8 +285,9 @@ export class Branch {
   async #goLive(step: Step, live: (step: Step) => Promise<Event>): Promise<Event> {
     const { run } = this;
     run.asked = step;
-    // A Promise.all or a missing await shows here, before the step has done anything.
-    await (run.history.unmatched > 0 ? run.stall() : drained());
+    // A Promise.all, a missing await, or a branch that fails on its last recorded result shows here, before the step has done anything.
+    if (run.history.unmatched > 0) await run.stall();
+    await drained();
     const check = run.lease && this.popped.checkShared(step, run.lease.config.driver);
     if (check) await check;
     if (run.stopped || !run.lease) return run.leave(HAND_BACK);

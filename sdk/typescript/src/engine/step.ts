@@ -6,7 +6,7 @@ import { MAX_WAIT_MS, storable } from "../driver/limits.js";
 import { conditionRoute, nameSlot, routeOf, routeSlot, siteOf } from "../driver/route.js";
 import { isTooNew } from "../driver/too-new.js";
 import type { Turn } from "../driver/turn.js";
-import { codeOf, type KeelsonError } from "../errors.js";
+import { codeOf, Misuse, type KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
 import { CommandSchema, Consistency, type Command, type Condition, type Effect, type StepSchema } from "../gen/api/command_pb.js";
 import { Code, ErrorSchema, type Error as Refusal } from "../gen/api/errors_pb.js";
@@ -596,6 +596,7 @@ export class Step {
         const outcome = partOf(await this.#lease.config.driver.apply(command, undefined, this.#turn), "step");
         if (!outcome.tooEarly) return outcome;
       } catch (error) {
+        if (error instanceof Misuse) return this.#run.panic(`the step "${this.name}": ${error.message}`);
         const { refusal } = error as KeelsonError;
         if (refusal && isTooNew(refusal)) return this.#run.leave(awaitingUpgrade(refusal));
         return refusal && isFinal(refusal) ? create(StepOutcomeSchema, { refusal }) : this.#run.leave(HAND_BACK);

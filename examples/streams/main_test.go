@@ -1,0 +1,29 @@
+package main
+
+import (
+	"testing"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/keelsontest"
+)
+
+// After a recovery, a group may be ahead of the bookings that have survived.
+func TestBookingCatchesUpAtAGap(t *testing.T) {
+	ctx, client := t.Context(), keelsontest.New(t, keelsontest.Options{}).Client
+	if _, err := payments.Append(ctx, client, "{ada}", []int{1, 20, 300}); err != nil {
+		t.Fatal(err)
+	}
+	for _, from := range []uint64{2, 1} {
+		for record, err := range payments.Read(ctx, client, "{ada}", keelson.ReadOptions{Offset: &from}) {
+			if err == nil {
+				err = book(ctx, client, record)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, err := balances.Get(ctx, client, "{ada}"); got != (Balance{Cents: 321, Next: 3}) || err != nil {
+			t.Errorf("after the records from %d, got %+v, %v", from, got, err)
+		}
+	}
+}

@@ -1,0 +1,9 @@
+# CB1: a TypeScript transaction rounded a decimal that it never touched
+
+An independent test of the clients found it. An amount of 32 digits was left with 17.
+
+**Cause.** Only whole numbers were checked.
+
+**Fix.** A put in a Tx is refused if it has the rounded form of a stored number. To refuse the read would block live runs. A swap by version outside a Tx, and a run's next input, are not checked yet.
+
+**Test.** `sdk/typescript/test/options.test.ts`.
