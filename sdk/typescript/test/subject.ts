@@ -108,12 +108,13 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
       });
     case "slowJobs":
     case "slowRecords": {
-      const options = { streams: r.values, stopTimeoutMs: r.ms || undefined, signal };
+      const options = { stopTimeoutMs: r.ms || undefined, signal };
       const handle = (_: unknown, context: { signal: AbortSignal }) => (
         say({ event: "called slow", worker: r.id }),
         takeTime(r.takesMs, undefined, context)
       );
-      return r.op === "slowJobs" ? jobs.consume(client, handle, options) : records.consume(client, r.name, handle, options);
+      if (r.op === "slowJobs") return jobs.consume(client, handle, options);
+      return records.consume(client, r.name, handle, { ...options, streams: r.values });
     }
     case "count":
       return jobs.describe(client);
@@ -248,7 +249,7 @@ async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<un
     case "expires":
       return !!(await texts.lookup(reader, r.key))?.expiresAt;
     case "delete":
-      return texts.delete(scope, r.key, { ...options, ...conditionsOf(r) });
+      return texts.delete(scope, r.key, r.ifVersion === undefined ? options : { ...options, ifVersion: r.ifVersion });
     case "add":
       return numbers.add(scope, r.key, r.by, { ...options, min: r.min, max: r.max, ttlMs: r.ms });
     case "swap": {
