@@ -9,16 +9,23 @@ import (
 )
 
 // A cart's run collects items until it is told to check out, or nothing has been added for an hour.
+// A further click starts the next run with that id, so the order goes into a queue, where that cannot hide it.
 func ExampleSignalOptions_start() {
 	cart, added := keelson.NewWorkflow[string, []string]("cart"), keelson.NewSignal[string]("added")
+	orders := keelson.NewQueue[[]string]("orders")
 	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
 		cart.Handle(w, func(run *keelson.Run, _ string) (items []string, _ error) {
 			for {
 				item, err := added.Wait(run, time.Hour)
-				if item == "check out" || errors.Is(err, keelson.ErrTimeout) {
-					return items, nil
+				if errors.Is(err, keelson.ErrTimeout) {
+					return nil, nil
 				} else if err != nil {
 					return nil, err
+				} else if item == "check out" {
+					return items, run.Commit("order", func(tx *keelson.Tx) error {
+						_, err := orders.PushTx(tx, items)
+						return err
+					})
 				}
 				items = append(items, item)
 			}
@@ -33,16 +40,13 @@ func ExampleSignalOptions_start() {
 	}
 	accepted, err := added.Send(ctx, client, "cart-7", "check out", keelson.SignalOptions{Key: "click-2"})
 	fmt.Println(accepted, err)
-	fmt.Println(cart.Await(ctx, client, "cart-7"))
-
-	_, err = added.Send(ctx, client, "cart-7", "desk")
-	fmt.Println(errors.Is(err, keelson.ErrRunEnded))
+	order, err := orders.Pop(ctx, client)
+	fmt.Println(order.Payload, err)
 	// Output:
 	// true <nil>
 	// false <nil>
 	// true <nil>
 	// [lamp] <nil>
-	// true
 }
 
 func ExampleIDPolicy() {

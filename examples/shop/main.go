@@ -39,6 +39,10 @@ func order(run *keelson.Run, b Basket) (string, error) {
 		return "", err
 	}
 
+	run.Compensate(func(run *keelson.Run) error {
+		// A real shop would have its carrier stop this order's parcel, if there is one.
+		return run.Call("recall", func(ctx context.Context, key string) error { return nil })
+	})
 	return keelson.Call(run, "ship", func(ctx context.Context, key string) (string, error) {
 		// A real shop would call its carrier here, with key as the idempotency key.
 		return fmt.Sprintf("%d %s shipped to %s", b.Count, b.Item, payer), nil
@@ -48,10 +52,11 @@ func order(run *keelson.Run, b Basket) (string, error) {
 func changeStock(run *keelson.Run, step, item string, change int) error {
 	name, entry := "{"+item+"}", fmt.Sprintf("%+d for %s", change, run.ID())
 	_, err := keelson.Commit(run, step, func(tx *keelson.Tx) (left int, err error) {
-		if left, err = Stock.GetTx(tx, name); err != nil {
+		stock, err := Stock.LookupTx(tx, name) // A key that is absent has the value 0.
+		if err != nil {
 			return 0, err
 		}
-		if left += change; left < 0 {
+		if left = stock.Value + change; left < 0 {
 			return 0, keelson.Permanent(errSoldOut)
 		}
 		if _, err := Ledger.AppendTx(tx, name, entry); err != nil {

@@ -128,6 +128,13 @@ func (s *Service) pay(run *keelson.Run, o Order) error {
 	if s.Pay != nil {
 		return s.Pay(run, o)
 	}
+	// A charge that is canceled may have been made all the same, so the refund is registered first.
+	run.Compensate(func(run *keelson.Run) error {
+		_, err := keelson.Call(run, "refund", func(ctx context.Context, key string) (struct{}, error) {
+			return struct{}{}, s.Gateway.Refund(ctx, key, o.ID)
+		}, patiently)
+		return err
+	})
 	_, err := keelson.Call(run, "charge", func(ctx context.Context, key string) (struct{}, error) {
 		err := s.Gateway.Charge(ctx, key, o.ID)
 		if errors.Is(err, gateway.ErrDeclined) {

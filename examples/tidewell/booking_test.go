@@ -19,8 +19,8 @@ func check(t *testing.T, errs ...error) {
 	}
 }
 
-func startGateway(t *testing.T, behavior gateway.Behavior) *gateway.Client {
-	server, err := gateway.Open(filepath.Join(t.TempDir(), "ledger"), 1, func() gateway.Behavior { return behavior })
+func startGateway(t *testing.T, behavior func() gateway.Behavior) *gateway.Client {
+	server, err := gateway.Open(filepath.Join(t.TempDir(), "ledger"), 1, behavior)
 	check(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -50,7 +50,9 @@ func TestBooking(t *testing.T) {
 			env := keelsontest.New(t, keelsontest.Options{CrashAtEveryStep: true})
 			ctx, client, id := t.Context(), env.Client, RunID("first", "o1")
 			service := Service{
-				Gateway: startGateway(t, gateway.Behavior{FailBefore: 0.3, FailAfter: 0.3, Decline: story.decline}),
+				Gateway: startGateway(t, func() gateway.Behavior {
+					return gateway.Behavior{FailBefore: 0.3, FailAfter: 0.3, Decline: story.decline}
+				}),
 				Notices: func(o Order) [][]byte { return [][]byte{o.Manifest} },
 			}
 			service.Register(env.Worker)

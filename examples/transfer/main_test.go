@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/examples/internal/upset"
 	"keelson.dev/keelson/keelsontest"
 )
 
@@ -50,4 +51,24 @@ func TestATransferIsWholeWhereverItIsTerminated(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATransferIsWholeWhereverItIsCanceled(t *testing.T) {
+	upset.AtEachStep(t, "transfer-1", func(t *testing.T, env *keelsontest.Env) {
+		ctx := t.Context()
+		transfer.Handle(env.Worker, send)
+		if err := errors.Join(balances.Put(ctx, env.Client, "{ada}", 50), balances.Put(ctx, env.Client, "{bob}", 0)); err != nil {
+			t.Fatal(err)
+		}
+		var moved int64
+		if _, err := transfer.Execute(ctx, env.Client, "transfer-1", Payment{"ada", "bob", 20}); upset.Completed(t, err) {
+			moved = 20
+		}
+		env.Sleep(0)
+		for name, want := range map[string]int64{"{ada}": 50 - moved, "{bob}": moved} {
+			if got, err := balances.Get(ctx, env.Client, name); got != want || err != nil {
+				t.Errorf("%s has %d, want %d: %v", name, got, want, err)
+			}
+		}
+	})
 }

@@ -38,14 +38,23 @@ func NewClient(addr string) *Client {
 
 // Charge pays for something, at most once for each key.
 func (c *Client) Charge(ctx context.Context, key, reference string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/charges", strings.NewReader(reference))
+	return c.post(ctx, "charge", "/charges", key, reference)
+}
+
+// Refund gives back what has been charged for something, if anything, and has later charges for it declined.
+func (c *Client) Refund(ctx context.Context, key, reference string) error {
+	return c.post(ctx, "refund", "/refunds", key, reference)
+}
+
+func (c *Client) post(ctx context.Context, what, path, key, reference string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+path, strings.NewReader(reference))
 	if err != nil {
 		return err
 	}
 	request.Header.Set(keyHeader, key)
 	response, err := c.http.Do(request)
 	if err != nil {
-		return fmt.Errorf("charge: %w", err)
+		return fmt.Errorf("%s: %w", what, err)
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {
@@ -55,7 +64,7 @@ func (c *Client) Charge(ctx context.Context, key, reference string) error {
 		return ErrDeclined
 	default:
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes)) // the status says enough without it
-		return fmt.Errorf("charge: %s %s", response.Status, reason)
+		return fmt.Errorf("%s: %s %s", what, response.Status, reason)
 	}
 }
 

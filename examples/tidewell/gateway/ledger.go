@@ -18,9 +18,11 @@ const (
 	Charged                    // money moved
 	Declined
 	Repeated // nothing: its key was decided before
+	Refunded // the money of one charge went back
+	Voided   // a refund found nothing to give back
 )
 
-var outcomeNames = []string{"unavailable", "charged", "declined", "repeated"}
+var outcomeNames = []string{"unavailable", "charged", "declined", "repeated", "refunded", "voided"}
 
 // Entry is one request. In the ledger it is a line: KEY REFERENCE OUTCOME MICROSECONDS.
 type Entry struct {

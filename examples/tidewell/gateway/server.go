@@ -3,6 +3,7 @@
 //
 //	POST /charges   with an Idempotency-Key header, and what is paid for as the body:
 //	                200 charged, 402 declined, 503 try again, or a dropped connection
+//	POST /refunds   the same, but it gives back what was charged for the body, and declines later charges for it
 //	GET  /ledger    one line for each request that it has handled
 package gateway
 
@@ -50,7 +51,8 @@ type Server struct {
 	mu       sync.Mutex
 	ledger   *os.File
 	line     []byte
-	payments map[digest]payment
+	payments map[digest]payment // by key
+	bills    map[digest]bill    // by reference
 }
 
 // digest stands for a key, so that the garbage collector need not walk millions of them.
@@ -61,17 +63,22 @@ type payment struct {
 	decision Outcome // Unavailable while there is none
 }
 
+type bill struct {
+	charges uint32 // that have not been refunded
+	closed  bool   // by a refund
+}
+
 // Open reads the ledger in a file, or creates it. Each request asks behavior how to behave.
 func Open(ledger string, seed uint64, behavior func() Behavior) (*Server, error) {
 	file, err := os.OpenFile(ledger, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{seed: seed, behavior: behavior, ledger: file, payments: map[digest]payment{}}
+	s := &Server{seed: seed, behavior: behavior, ledger: file, payments: map[digest]payment{}, bills: map[digest]bill{}}
 	s.http = fasthttp.Server{
 		Handler: s.handle, Concurrency: maxServed, NoDefaultServerHeader: true, NoDefaultDate: true, ReadBufferSize: 1024, WriteBufferSize: 1024,
 	}
-	if err := readLedger(file, func(e Entry) { s.note(digestOf(e.Key), e.Outcome) }); err != nil {
+	if err := readLedger(file, func(e Entry) { s.note(digestOf(e.Key), digestOf(e.Reference), e.Outcome) }); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return s, nil
@@ -86,15 +93,18 @@ func (s *Server) Close() error { return errors.Join(s.http.Shutdown(), s.ledger.
 func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 	switch path := string(ctx.RequestURI()); {
 	case path == "/charges" && ctx.IsPost():
-		s.charge(ctx)
+		s.move(ctx, Charged)
+	case path == "/refunds" && ctx.IsPost():
+		s.move(ctx, Refunded)
 	case path == "/ledger" && ctx.IsGet():
 		s.sendLedger(ctx)
 	default:
-		ctx.Error("use POST /charges or GET /ledger", fasthttp.StatusNotFound)
+		ctx.Error("use POST /charges, POST /refunds or GET /ledger", fasthttp.StatusNotFound)
 	}
 }
 
-func (s *Server) charge(ctx *fasthttp.RequestCtx) {
+// move handles a charge or a refund.
+func (s *Server) move(ctx *fasthttp.RequestCtx, wanted Outcome) {
 	entry := Entry{Key: string(ctx.Request.Header.Peek(keyHeader)), Reference: string(ctx.PostBody())}
 	if !isWord(entry.Key) || !isWord(entry.Reference) {
 		ctx.Error(fmt.Sprintf("the %s header and the body must each be one word of up to %d bytes", keyHeader, maxWordBytes), fasthttp.StatusBadRequest)
@@ -109,10 +119,10 @@ func (s *Server) charge(ctx *fasthttp.RequestCtx) {
 	switch {
 	case dice.Float64() < behavior.FailBefore:
 		entry.Outcome = Unavailable
-	case s.dice(entry.Reference, 0).Float64() < behavior.Decline:
+	case wanted == Charged && s.dice(entry.Reference, 0).Float64() < behavior.Decline:
 		entry.Outcome = Declined
 	default:
-		entry.Outcome = Charged
+		entry.Outcome = wanted
 	}
 	entry.Took = time.Since(ctx.Time())
 	decision, err := s.record(key, entry)
@@ -141,24 +151,46 @@ func (s *Server) dice(reference string, request uint32) *rand.Rand {
 func (s *Server) record(key digest, entry Entry) (Outcome, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if entry.Outcome != Unavailable && s.payments[key].decision != Unavailable {
+	reference := digestOf(entry.Reference)
+	bill, lines := s.bills[reference], uint32(1)
+	switch {
+	case entry.Outcome == Unavailable:
+	case s.payments[key].decision != Unavailable:
 		entry.Outcome = Repeated
+	case entry.Outcome == Refunded && bill.charges == 0:
+		entry.Outcome = Voided
+	case entry.Outcome == Refunded:
+		lines = bill.charges
+	case bill.closed:
+		entry.Outcome = Declined
 	}
-	s.line = entry.appendLine(s.line[:0])
+	s.line = s.line[:0]
+	for range lines {
+		s.line = entry.appendLine(s.line)
+	}
 	if _, err := s.ledger.Write(s.line); err != nil {
 		return 0, err
 	}
-	return s.note(key, entry.Outcome), nil
+	for range lines {
+		s.note(key, reference, entry.Outcome)
+	}
+	return s.payments[key].decision, nil
 }
 
-func (s *Server) note(key digest, outcome Outcome) (decision Outcome) {
+func (s *Server) note(key, reference digest, outcome Outcome) {
 	p := s.payments[key]
 	p.requests++
-	if outcome == Charged || outcome == Declined {
+	if outcome != Unavailable && outcome != Repeated {
 		p.decision = outcome
 	}
 	s.payments[key] = p
-	return p.decision
+	switch outcome {
+	case Charged:
+		s.bills[reference] = bill{charges: s.bills[reference].charges + 1}
+	case Refunded, Voided:
+		s.bills[reference] = bill{closed: true}
+	default:
+	}
 }
 
 func (s *Server) sendLedger(ctx *fasthttp.RequestCtx) {

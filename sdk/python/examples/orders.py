@@ -23,6 +23,7 @@ async def fulfil(run: keelson.Run, basket: Basket) -> str:
     await run.commit("reserve", change_stock, basket.item, -basket.count, run.id)
     run.compensate(lambda run: run.commit("give back", change_stock, basket.item, basket.count, run.id))
     payer = await run.wait(paid, timedelta(days=1))
+    run.compensate(lambda run: run.call("recall", recall, run.id))  # A call that is canceled may have had its effect.
     return await run.call("ship", ship, basket, payer)
 
 
@@ -39,6 +40,10 @@ async def change_stock(tx: keelson.Tx, item: str, change: int, order_id: str) ->
 def ship(key: str, basket: Basket, payer: str) -> str:
     # A real shop would call its carrier here, with key as the idempotency key.
     return f"{basket.count} {basket.item} shipped to {payer}"
+
+
+def recall(key: str, order_id: str) -> None:
+    """A real shop would have its carrier stop this order's parcel, if there is one."""
 
 
 async def main() -> None:

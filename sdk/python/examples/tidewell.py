@@ -48,6 +48,8 @@ async def adjust(tx: keelson.Tx, truck: str, pallets: int) -> None:
 class Service:
     charge: Callable[[str, str], Awaitable[None]]
     """Pays for an order, at most once for each key. A final refusal has the code "declined"."""
+    refund: Callable[[str, str], Awaitable[None]]
+    """Gives back what has been charged for an order, if anything, and has later charges for it declined."""
     notices: Callable[[Order], list[bytes]]
 
     async def announce(self, tx: keelson.Tx, order: Order) -> None:
@@ -74,6 +76,8 @@ class Service:
                 receipt.carrier = await run.wait(accepted, order.deadline)
             except keelson.Timeout:
                 run.logger.debug("Tidewell carries %s itself", order.id)
+            # A charge that is canceled may have been made all the same, so the refund is registered first.
+            run.compensate(lambda run: run.call("refund", self.refund, order.id, first_delay=0.001, max_delay=5))
             # The gateway's failures are mostly brief, so the first retry is quick.
             await run.call("charge", self.charge, order.id, first_delay=0.001, max_delay=5)
         except keelson.Failure as failure:

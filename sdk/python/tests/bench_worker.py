@@ -57,11 +57,17 @@ class Gateway:
         self.addr, self.idle = addr, []
 
     async def charge(self, key, reference) -> None:
+        await self.post("charge", key, reference)
+
+    async def refund(self, key, reference) -> None:
+        await self.post("refund", key, reference)
+
+    async def post(self, what, key, reference) -> None:
         async with asyncio.timeout(30):
             reader, writer = self.idle.pop() if self.idle else await asyncio.open_connection(*self.addr.rsplit(":", 1))
             with contextlib.ExitStack() as unless_answered:
                 unless_answered.callback(writer.close)
-                head = f"POST /charges HTTP/1.1\r\nHost: {self.addr}\r\nIdempotency-Key: {key}\r\nContent-Length: {len(reference)}"
+                head = f"POST /{what}s HTTP/1.1\r\nHost: {self.addr}\r\nIdempotency-Key: {key}\r\nContent-Length: {len(reference)}"
                 writer.write(f"{head}\r\n\r\n{reference}".encode())
                 answer = await reader.readuntil(b"\r\n\r\n")
                 await reader.readexactly(int(answer.lower().partition(b"content-length:")[2].split()[0]))
@@ -70,7 +76,7 @@ class Gateway:
         if (status := int(answer.split()[1])) == 402:
             raise keelson.PermanentError("the charge was declined", code="declined")
         if status != 200:
-            raise ConnectionError(f"charge: {status}")
+            raise ConnectionError(f"{what}: {status}")
 
 
 async def work(assignment, name, observations, ready):
@@ -83,7 +89,8 @@ async def work(assignment, name, observations, ready):
         observations.append({"Kind": KINDS.index("inspected"), "Number": number_of(order.id), "Checksum": zlib.crc32(order.manifest)})
         return service.book(run, order)
 
-    service = tidewell.Service(Gateway(assignment["Gateway"]).charge, lambda order: events_of(number_of(order.id), assignment["Workload"]))
+    gateway = Gateway(assignment["Gateway"])
+    service = tidewell.Service(gateway.charge, gateway.refund, lambda order: events_of(number_of(order.id), assignment["Workload"]))
     async with keelson.connect(",".join(assignment["Addrs"]), namespace=assignment["Namespace"]) as client:
         worker = keelson.Worker(client, name=name, observe=observe)
         worker.handle(tidewell.booking, book, queue=tidewell.orders)

@@ -126,7 +126,8 @@ function inspect({ id, manifest }: Order): void {
 // One that starts during an outage sits it out.
 const client = await connect({ addr: assignment.Addrs[0], namespace: assignment.Namespace, signal: finish.signal });
 const implementation = book({
-  charge: gateway(assignment.Gateway),
+  charge: gateway(assignment.Gateway, "charge"),
+  refund: gateway(assignment.Gateway, "refund"),
   notices: (order) => eventsOf(bookingOf(order.id), seed, assignment.Workload),
   inspect,
   guardedAdd: assignment.Workload.reserve === "add",

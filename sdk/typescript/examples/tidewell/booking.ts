@@ -15,9 +15,13 @@ export const events = streams("shipper/", bytes);
 
 const LEGS = ["reserve", "second_leg"];
 const FULL = "truck_full";
+/** The gateway's failures are mostly brief, so the first retry is quick. */
+const PATIENTLY = { firstDelayMs: 1, maxDelayMs: 5000 };
 
 export interface Service {
   charge(key: string, reference: string): Promise<void>;
+  /** Gives back what has been charged for an order, if anything, and has later charges for it declined. */
+  refund(key: string, reference: string): Promise<void>;
   /** What the shipper is told about an order. */
   notices(order: Order): Uint8Array[];
   /** Is shown the order each time that a worker begins or resumes its booking. */
@@ -32,7 +36,7 @@ export interface Service {
   guardedAdd: boolean;
 }
 
-export function book({ charge, notices, inspect, guardedAdd }: Service) {
+export function book({ charge, refund, notices, inspect, guardedAdd }: Service) {
   /** A step that changes a truck's free pallets, but never to below zero. */
   const adjust = (run: Run, step: string, truck: string, pallets: number) =>
     run.commit(step, async (tx) => {
@@ -59,8 +63,9 @@ export function book({ charge, notices, inspect, guardedAdd }: Service) {
       // With no carrier by the deadline, Tidewell carries the load itself.
       carrier = await run.wait(accepted, { until: new Date(order.deadline) });
 
-      // The gateway's failures are mostly brief, so the first retry is quick.
-      await run.call("charge", ({ idempotencyKey }) => charge(idempotencyKey, order.id), { firstDelayMs: 1, maxDelayMs: 5000 });
+      // A charge that is canceled may have been made all the same, so the refund is registered first.
+      run.compensate((run) => run.call("refund", ({ idempotencyKey }) => refund(idempotencyKey, order.id), PATIENTLY));
+      await run.call("charge", ({ idempotencyKey }) => charge(idempotencyKey, order.id), PATIENTLY);
       return { status: "paid", reserved, carrier };
     } catch (error) {
       if (!(error instanceof Failure && (error.is(FULL) || error.code === "out_of_bounds" || error.is(DECLINED)))) throw error;
