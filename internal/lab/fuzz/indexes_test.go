@@ -25,6 +25,8 @@ func (w *trial) checkRows(p *partition, quiet bool) {
 	for _, r := range p.Runs() {
 		take("run", r.Ticket)
 		w.checkRun(r, onAgenda, quiet)
+	}
+	for _, r := range p.listedRuns() {
 		if r.Live() {
 			live[r.Workflow]++
 		}
@@ -54,6 +56,7 @@ func (w *trial) checkRows(p *partition, quiet bool) {
 		}
 	}
 	w.checkSearch(p)
+	w.checkReaders(p)
 	if !p.machine.Sweeping() {
 		w.checkCounts(p, jobs, live)
 	}

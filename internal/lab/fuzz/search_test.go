@@ -15,16 +15,9 @@ func (w *trial) checkSearch(p *partition) {
 	if p.Head().Format < api.SearchSince {
 		return
 	}
-	ask := func(q *api.Query) *api.Reply {
-		q.Namespace, q.Slot, q.SlotEnd = rows.Namespace, p.From, p.End
-		q.Address()
-		reply, _ := p.machine.Query(q)
-		return reply
-	}
 	filter := w.commands.Filter()
-	matching := slices.DeleteFunc(p.Runs(), func(r rows.Run) bool {
-		describe := &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.ID, Uid: r.UID()}}
-		return r.Workflow == "" || !meets(r, ask(&api.Query{Kind: describe}).GetRun(), filter)
+	matching := slices.DeleteFunc(p.listedRuns(), func(r rows.Run) bool {
+		return r.Workflow == "" || !meets(r, p.describe(r.ID, r.UID()), filter)
 	})
 	if !filter.ByID() {
 		slices.SortStableFunc(matching, func(a, b rows.Run) int { return cmp.Compare(b.CreatedAtMs, a.CreatedAtMs) })
@@ -34,7 +27,7 @@ func (w *trial) checkSearch(p *partition) {
 	for _, filter.CountOnly = range []bool{false, true} {
 		for more := true; more; more = len(filter.Page) > 0 {
 			filter.Limit = 2
-			page := ask(&api.Query{Kind: &api.Query_ListRuns{ListRuns: filter}}).GetListRuns()
+			page := p.ask(&api.Query{Kind: &api.Query_ListRuns{ListRuns: filter}}).GetListRuns()
 			found, count, filter.Page = append(found, page.GetRuns()...), count+int(page.GetCount()), page.GetNextPage()
 		}
 	}

@@ -27,7 +27,9 @@ func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply
 		}
 	}
 	hadRule := p.Has(rows.Key("limits").Bytes((&api.LimitScope{Workflow: "x"}).AppendKey(nil)...).In(state.WholePartition))
+	checkPauses := w.watchPauses(p, cmds)
 	applied := w.apply(p, e)
+	checkPauses()
 	if done := len(applied.Commands); done < len(logged) {
 		w.tally["left out"]++
 		p.wait, logged = append(p.wait, logged[done:]...), logged[:done]
@@ -41,6 +43,7 @@ func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply
 		whole := p.twin.CompleteReply(c, answers[i])
 		rows.Must(r.UnmarshalVT(whole))
 		replies = append(replies, r)
+		w.checkClaimed(p, r)
 		w.note("p%d t%d %v\n      -> %.700v", p.id, w.now-startMs, c, r)
 		if code := r.Error.GetCode(); code == api.Code_CODE_MOVED || code == api.Code_CODE_TOO_OLD {
 			continue

@@ -4,6 +4,7 @@ import (
 	"keelson.dev/keelson/internal/base/invariant"
 	"keelson.dev/keelson/internal/core/view/ready"
 	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // A split sweeps none of the tables that grow with history or with sleeping runs.
@@ -17,6 +18,9 @@ func (r *run) count(counts *state.Recount, key state.Key, value []byte) {
 	*r = run{}
 	r.prepare()
 	state.Decode(value, &r.Run)
+	if next := r.Successor; next.GetCreatedAtMs() != 0 { // This is as much of listed as a count needs.
+		r.Run = pb.Run{Workflow: next.Start.Workflow, CreatedAtMs: next.CreatedAtMs, Paused: next.Meanwhile.GetPaused()}
+	}
 	if columns := r.columns(); columns != 0 {
 		namespace := key.Namespace()
 		counts.Count(state.Subject{Table: Runs, Namespace: namespace, Name: r.Workflow}, columns)
