@@ -313,7 +313,7 @@ func TestASignalWithAStartRacesARunThatEndsWithAStepOut(t *testing.T) {
 	c, w, h := story(t)
 	h.step("0", commit("remote", add(in(site, "n"))))
 	c.control(h.id(), terminate)
-	want(t, "answers", c.send(keyed(h.id(), "a"))+" "+c.send(withStart(h.id(), "b")), "run_ended accepted")
+	want(t, "answers", c.send(keyed(h.id(), "a"))+" "+c.send(withStart(h.id(), "b")), "run_ended started")
 	c.settle()
 	want(t, "read", w.take().read("0"), "b")
 }
