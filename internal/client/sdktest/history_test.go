@@ -136,7 +136,8 @@ func TestParallelWaitsForSignalsThatOverrunTheHistoryBlockTheirRun(t *testing.T)
 			f.ok(errorOf(survey.Start(f.ctx, f.client, "r", 0)))
 			f.cluster.Await("all to wait", func() bool {
 				info, _ := f.client.DescribeRun(f.ctx, "r")
-				return len(info.OpenSteps) == waits && calls.Load() > 0
+				open := slices.DeleteFunc(info.OpenSteps, func(step keelson.OpenStep) bool { return step.Name == "remind" })
+				return len(open) == waits && calls.Load() > 0
 			})
 			for range waits {
 				f.ok(errorOf(scan.Send(f.ctx, f.client, "r", make([]byte, 1_000_000))))

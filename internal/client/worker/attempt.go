@@ -121,13 +121,13 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	s.announce(policy)
 	var attempt Attempt
 	for {
-		mayBegin := s.awaitClearance()
-		if mayBegin && r.worker.Observe != nil {
+		verdict := s.awaitClearance()
+		if verdict == cleared && r.worker.Observe != nil {
 			s.observe(Starting, nil)
-			mayBegin = s.awaitClearance() // The observer is the user's code, and may have taken long.
+			verdict = s.awaitClearance() // The observer is the user's code, and may have taken long.
 		}
-		if !mayBegin {
-			return Attempt{Failure: s.cancellation(), Permanent: true}
+		if verdict != cleared {
+			return Attempt{Failure: s.cancellation(), Permanent: true, heldUp: verdict == homeIsSilent}
 		}
 		if attempt = s.execute(policy, code); !attempt.Late {
 			break
@@ -143,23 +143,6 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	return attempt
 }
 
-// awaitClearance returns at a moment when the lease is sure to be live and, for a call, home has spoken lately.
-// It gives false for a call that a cancel stops.
-func (s *step) awaitClearance() bool {
-	for r := s.run; ; {
-		s.checked = time.Now()
-		if !r.lease.awaitLive(r.ctx) {
-			r.leave(nil)
-		}
-		if s.kind != api.StepKind_STEP_KIND_CALL {
-			return true
-		}
-		if !s.checkWithHome() {
-			return s.cancellation() == nil
-		}
-	}
-}
-
 // execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.
 func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attempt Attempt) {
 	if policy.TimeoutGrows && s.failures > 0 {
@@ -170,6 +153,9 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 	e.within, e.timerCanWait = s.callScope(), policy.Timeout >= surelyWatchedAfter
 	if !s.run.worker.executions.add(e) {
 		s.standDown()
+	}
+	if s.kind == api.StepKind_STEP_KIND_CALL {
+		s.noteCalled()
 	}
 	defer func() { e.end(recover(), &attempt) }()
 	attempt = e.callListed(code)

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
@@ -38,10 +37,8 @@ type Branch struct {
 	lastMs int64
 	used   usage
 	popped poppedJobs
-	// answeredBySite is the place of the last step, if the answer came from its site and nothing has come from home since.
-	answeredBySite *api.Place
-	// heard is when home last said that the run was held, and whether it was canceled.
-	heard time.Time
+	// digesting says that the code has been given a recorded event, and has yet to come to its next step or its end.
+	digesting bool
 	// arms has this branch and its siblings. It is nil for the main line.
 	arms *arms
 	// race is the innermost whose loss would stop this branch, or nil.
@@ -192,7 +189,8 @@ func (b *Branch) replay(s *step) *api.Event {
 	if len(t.events) > 0 {
 		event := t.events[0]
 		t.events = t.events[1:]
-		b.run.matched()
+		b.digested()
+		b.digesting = true
 		s.observeReplayed(event)
 		return event
 	}
@@ -214,6 +212,15 @@ func (b *Branch) end() {
 	}
 	if left := b.track.describeNext(); left != "" {
 		b.Mismatch(left + ", but the code has ended")
+	}
+	b.digested()
+}
+
+// digested counts the last replayed event as matched. Until the code has gone on from it, it may yet fail to decode it, or panic.
+func (b *Branch) digested() {
+	if b.digesting {
+		b.digesting = false
+		b.run.matched()
 	}
 }
 

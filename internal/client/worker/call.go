@@ -2,20 +2,23 @@ package worker
 
 import (
 	"context"
-	"strings"
-	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/base/invariant"
 	"keelson.dev/keelson/internal/client/worker/steps"
 )
+
+// Every call is opened at its run's home before its code starts. So a history shows all the calls that may have had an effect,
+// and no worker has to guess what a former holder did. Only a history that was lost, or a worker of an earlier release, leaves a doubt.
+
+// openedCallsSince is the first format with Claim.opens_calls and Retry.not_begun.
+const openedCallsSince = 10
 
 // Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
 func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) Outcome {
 	s := newStep(api.StepKind_STEP_KIND_CALL, name)
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
-		s.checkWithHome()
 		if b.run.historyFull.Load() && !s.MayHaveCalled() && !b.compensating {
 			return s.record(s.failed(api.Errorf(api.Code_CODE_TOO_LARGE,
 				"the call %q of run %q was not made, since it would take its history over %d steps or over %d bytes: "+
@@ -31,10 +34,11 @@ func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string)
 	if failure := s.confirmJobs(); failure != nil {
 		return s.failed(failure)
 	}
-	if cmd := s.openFirst(); cmd != nil {
-		return cmd
+	if s.opening == nil { // Each activation opens it, since that is where home holds a call back.
+		return s.commandToOpen()
 	}
-	if !s.beginCall() {
+	s.run.versions.noteRecorded(s.opening.NeedsVersion) // The step is only tried again once that command has been accepted.
+	if s.awaitClearance() != cleared || !s.beginCall() {
 		if cancel := s.cancellation(); cancel != nil {
 			return s.failed(cancel)
 		}
@@ -43,37 +47,22 @@ func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string)
 	defer s.run.worker.calls.give(s.name)
 	defer s.endCall()
 	defer s.keepJobs()()
-	if !s.called {
-		s.called = true
-		s.run.unrecordedCalls.Add(1)
-	}
 	attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) })
 	return s.commandFor(policy, attempt)
 }
 
-// MayHaveCalled tells whether the step is a call whose code has been run, or may have been by a former holder.
-func (s *step) MayHaveCalled() bool {
-	return s.kind == api.StepKind_STEP_KIND_CALL && (s.called || !s.advanced && (s.open != nil || !s.run.RefuseNewCalls))
+// noteCalled is for a call whose code is about to start.
+func (s *step) noteCalled() {
+	invariant.Assert(s.opening != nil, "a call is opened before its code starts")
+	s.called = true
 }
 
-// openFirst gives a command that only opens the call, if that must come before its code. It must if the activation asks
-// for it, or if the code has taken a new version's path that the partition has not heard of: an older worker could
-// otherwise take the run over, and never learn of the call. It must also if it is the first step of an arm of a nested
-// parallel step, which the next holder could refuse for lack of branches unless the history shows that it has begun.
-// And a compensation is opened, or a fork could count on what it has undone. So is the first call for a popped job, whose
-// lease the call itself may end.
-func (s *step) openFirst() *api.Command {
-	v := &s.run.versions
-	if s.opening != nil { // The step is only tried again once that command has been accepted.
-		v.noteRecorded(s.opening.NeedsVersion)
-		return nil
-	}
-	beginsNestedArm := s.place.Number == 0 && s.open == nil && strings.Count(s.path, "/") > 1
-	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst && !beginsNestedArm && !s.compensating &&
-		!s.popped.areNeeded() {
-		return nil
-	}
-	return s.commandToOpen()
+// hasBegun tells whether a call's code has started, as far as the history shows.
+func (s *step) hasBegun() bool { return s.called || s.open != nil && !s.open.NotBegun }
+
+// MayHaveCalled tells whether the step is a call whose code has been run, or may have been by anybody.
+func (s *step) MayHaveCalled() bool {
+	return s.kind == api.StepKind_STEP_KIND_CALL && (s.hasBegun() || !s.advanced && !s.run.RefuseNewCalls)
 }
 
 // commandToOpen gives a command that only opens the step.
@@ -108,26 +97,4 @@ func (s *step) endCall() {
 		r.lease.credit.add(-1)
 	}
 	s.calling = false
-}
-
-// checkWithHome asks home whether the run is canceled, and leaves it if it was paused or terminated. Any other step finds out as it
-// reaches home, but a call goes there only after its code has run. It asks only if home has not spoken lately, or if the branch's
-// last step was answered by its site, which cannot know. It tells whether it has asked.
-func (s *step) checkWithHome() bool {
-	bySite := s.answeredBySite != nil && !s.compensating
-	if !bySite && driver.Since(s.heard) <= newsLife {
-		return false
-	}
-	question := api.AwaitStep{Hold: s.run.Hold, Place: s.answeredBySite}
-	if !bySite {
-		question.Place, question.Early = &s.place, true // That may be asked of a place that is not open.
-	}
-	r := s.run
-	reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{Namespace: r.worker.Namespace, Kind: &api.Query_AwaitStep{AwaitStep: &question}})
-	if err != nil {
-		r.leave(r.handBack())
-	}
-	s.answeredBySite, s.heard = nil, time.Now()
-	r.noteNews(reply.GetStep())
-	return true
 }

@@ -24,7 +24,7 @@ func (l *lease) keepClaiming(most int, extra bool) {
 		}
 		claim := &api.Claim{
 			Lease: l.id, Sources: l.Sources, Limit: uint32(limit), Prefetch: *l.prefetcher.asked.Load(),
-			Busy: l.Driver.Zone() != "" && l.calls.areScarce(),
+			Busy: l.Driver.Zone() != "" && l.calls.areScarce(), OpensCalls: l.Driver.HasFormat(openedCallsSince),
 		}
 		wait := l.untilOwnMoment(dozeTime, claimLag)
 		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, wait)
@@ -73,7 +73,6 @@ func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, cl
 	stack.Grow() // A step needs about half, which leaves the rest for the user's code.
 	r := newRun(&l.held, l.worker, l, activation)
 	r.firstReads.keys, r.firstReads.claimed = keys, claimed
-	r.main.heard = claimed
 	defer func() { r.main.unwound(recover()) }()
 	if l.Remote != nil {
 		defer r.admit()()
@@ -108,7 +107,7 @@ func (l *lease) release(r *run) {
 	if finish := r.exit.GetFinish(); finish != nil {
 		err = l.finish(r, finish)
 	} else {
-		r.exit.GetYield().Settled = r.unrecordedCalls.Load() == 0
+		r.exit.GetYield().Settled = true // Each call that it has begun is open.
 		err = l.tell(r.exit)
 	}
 	if err != nil && !steps.IsGone(driver.Refusal(err)) {

@@ -13,7 +13,7 @@ import (
 type history struct {
 	main     track
 	branches map[string]*track
-	// unmatched counts the steps that the code has not yet asked for.
+	// unmatched counts the steps that the code has not yet got past.
 	unmatched int
 }
 
@@ -85,6 +85,7 @@ type recorded interface {
 	GetPlace() *api.Place
 	GetName() string
 	GetKind() api.StepKind
+	GetCompensating() bool
 }
 
 // next is the first step that has not been matched, or nil.

@@ -81,9 +81,6 @@ func (s *step) backOff(first bool) {
 func (s *step) recorded(event *api.Event) {
 	s.closeAttempt(s.machine.Refusal())
 	s.endFirstReads(&Attempt{}) // It may have been canceled before its first attempt.
-	if s.called {
-		s.run.unrecordedCalls.Add(-1)
-	}
 	s.advanced = true
 	s.observe(Acknowledged, event)
 	s.run.crashPoint(s, afterRecord)
@@ -122,17 +119,15 @@ func (s *step) apply(cmd *api.Command) (*api.StepOutcome, *api.Error) {
 		refusal = driver.Refusal(err)
 	}
 	outcome := reply.GetStep()
-	if step.AtSite && (outcome.GetEvent() != nil || refusal.GetCode() == api.Code_CODE_CONFLICT) {
-		s.answeredBySite = &api.Place{Branch: s.place.Branch, Number: s.place.Number}
-	} else if !step.AtSite && err == nil && !outcome.GetTooEarly() {
+	if !step.AtSite && err == nil && !outcome.GetTooEarly() {
 		s.takenByHome(step, outcome, sent)
 	}
 	return outcome, refusal
 }
 
 func (s *step) takenByHome(step *api.Step, outcome *api.StepOutcome, sent time.Time) {
-	s.answer, s.answeredBySite, s.heard = outcome, nil, sent
-	s.run.noteNews(outcome)
+	s.answer = outcome
+	s.hear(outcome, sent)
 	if s.path == "" && !step.Retry.GetPostponed() {
 		s.run.endProbation()
 	}
@@ -196,6 +191,5 @@ func (s *step) poll(ctx context.Context, query *api.Query, wait time.Duration) (
 	outcome, refusal := s.run.ask(ctx, query)
 	s.run.leaveIfStopped()
 	s.run.noteNews(outcome)
-	s.heard = time.Now()
 	return outcome, refusal
 }

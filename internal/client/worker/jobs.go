@@ -23,6 +23,8 @@ type poppedJobs struct {
 	jobs []*api.Job
 	// passedOn is set once a step may have given a lease to someone else, who may rightly have ended it.
 	passedOn bool
+	// lostRace is set in a race's loser, on whose jobs the code after the race does not act.
+	lostRace bool
 	// extended is when the last extension before a call was sent.
 	extended time.Time
 	// shared is set in the arms of a parallel step that came after the pop.
@@ -74,8 +76,11 @@ func (s *step) checkSharedJobs() {
 
 // note takes account of a step's event.
 func (p *poppedJobs) note(event *api.Event) {
-	if event.Kind == api.StepKind_STEP_KIND_CALL || event.Failure.GetKind() == api.Failure_KIND_REFUSED {
+	if event.Kind == api.StepKind_STEP_KIND_CALL || saysLeaseLost(event.Failure) {
 		p.passedOn = true // After a refused ack or extension the code knows of the loss.
+	}
+	if event.Kind == api.StepKind_STEP_KIND_WIN && event.Failure != nil {
+		p.lostRace = true
 	}
 	var popped *poppedJobs
 	for _, effect := range event.Effects {
@@ -97,9 +102,24 @@ func (p *poppedJobs) note(event *api.Event) {
 	}
 }
 
-// join takes account of an arm that has ended.
-func (p *poppedJobs) join(arm *poppedJobs) {
-	p.passedOn = p.passedOn || arm.passedOn || !slices.Equal(p.jobs, arm.jobs)
+func saysLeaseLost(f *api.Failure) bool {
+	var refusal api.Error
+	return f.GetKind() == api.Failure_KIND_REFUSED && refusal.UnmarshalVT(f.Details) == nil && refusal.Code == api.Code_CODE_LEASE_LOST
+}
+
+// join takes account of the arms of a parallel step, which have ended. Their last pops together count as one.
+func (p *poppedJobs) join(arms []*Branch) {
+	var theirs poppedJobs
+	for _, arm := range arms {
+		held := &arm.popped
+		p.passedOn = p.passedOn || held.passedOn || !slices.Equal(p.jobs, held.jobs)
+		if len(held.jobs) > 0 && !held.lostRace && !slices.Contains(p.jobs, held.jobs[0]) {
+			theirs.jobs, theirs.passedOn = append(theirs.jobs, held.jobs...), theirs.passedOn || held.passedOn
+		}
+	}
+	if len(theirs.jobs) > 0 {
+		*p = theirs
+	}
 }
 
 // areNeeded tells whether a call may begin only while the leases are live.
@@ -107,7 +127,7 @@ func (p *poppedJobs) areNeeded() bool { return len(p.jobs) > 0 && !p.passedOn }
 
 // confirmJobs returns once a call could begin at once, and most of each lease is left. It gives the failure of a call that must not.
 func (s *step) confirmJobs() *api.Failure {
-	for len(s.popped.jobs) > 0 && s.awaitClearance() && (s.popped.extended.IsZero() || driver.Since(s.popped.extended) > jobsTrust) {
+	for len(s.popped.jobs) > 0 && s.awaitClearance() == cleared && (s.popped.extended.IsZero() || driver.Since(s.popped.extended) > jobsTrust) {
 		if failure := s.extendJobs(); failure != nil {
 			return failure
 		}
@@ -124,12 +144,20 @@ func (s *step) extendJobs() *api.Failure {
 	}
 	defer func() { p.jobs = kept }()
 	lost := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) })
-	if begun := s.called || s.open != nil || p.shared != nil && p.shared.inUse; lost < 0 || p.passedOn || begun || s.compensating {
+	if lost < 0 || p.passedOn || s.compensating || s.hasBegun() || p.shared != nil && p.shared.inUse || r.lostHistoryHad(p.jobs[lost]) {
 		return nil
 	}
 	return api.Errorf(api.Code_CODE_LEASE_LOST,
 		"the call %q was not made, since the lease of the job %s, which the run has popped, has ended: another consumer may have that job",
 		s.name, p.jobs[lost].Id).AsFailure()
+}
+
+// lostHistoryHad tells whether a history that was lost may have made calls for a job.
+func (r *run) lostHistoryHad(job *api.Job) bool {
+	popped := func(effect *api.EffectRecord) bool { return slices.Contains(effect.Jobs, job) }
+	return r.CallsInDoubt || slices.ContainsFunc(r.History[:min(int(r.EventsInDoubt), len(r.History))], func(e *api.Event) bool {
+		return slices.ContainsFunc(e.Effects, popped)
+	})
 }
 
 // keepJobs extends the leases until stop is called, or the run stops.

@@ -101,6 +101,7 @@ func (b *Branch) fork(s *step, n int, race *race, code func(i int, arm *Branch))
 		race.begin(s, n)
 		defer race.calls.End(context.Canceled)
 	}
+	b.digested()
 	joined := b.joined || b.track.next() != nil
 	r.mu.Lock()
 	r.live += max(n-1, 0)
@@ -113,7 +114,7 @@ func (b *Branch) fork(s *step, n int, race *race, code func(i int, arm *Branch))
 		path := armPath(&s.place, i)
 		arm := &Branch{
 			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs, used: b.used,
-			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: popped, race: race,
+			advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: popped, race: race,
 		}
 		all[i] = arm
 		go func() {
@@ -128,7 +129,8 @@ func (b *Branch) fork(s *step, n int, race *race, code func(i int, arm *Branch))
 	for _, arm := range all {
 		b.used.steps += arm.used.steps - before.steps
 		b.used.bytes += arm.used.bytes - before.bytes
+		b.used.storedBytes += arm.used.storedBytes - before.storedBytes
 		b.used.warned = b.used.warned || arm.used.warned
-		b.popped.join(&arm.popped)
 	}
+	b.popped.join(all)
 }

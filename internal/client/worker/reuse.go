@@ -74,6 +74,7 @@ type Outcome struct {
 	Effects            []*api.EffectRecord
 	TimeMs, DeadlineMs int64
 	Source             *api.Source
+	NoSource           bool
 	UpdateID           string
 
 	branch string
@@ -83,7 +84,7 @@ type Outcome struct {
 func outcomeOf(event *api.Event) Outcome {
 	return Outcome{
 		Kind: event.Kind, Name: event.Name, Result: event.Result, Failure: event.Failure, Effects: event.Effects,
-		TimeMs: event.TimeMs, DeadlineMs: event.DeadlineMs, Source: event.Source, UpdateID: event.UpdateId,
+		TimeMs: event.TimeMs, DeadlineMs: event.DeadlineMs, Source: event.Source, NoSource: event.NoSource, UpdateID: event.UpdateId,
 		branch: event.Place.GetBranch(), number: event.Place.GetNumber(),
 	}
 }

@@ -36,10 +36,8 @@ type run struct {
 	// historyFull is set once home has said so.
 	historyFull atomic.Bool
 	// calling counts the outside calls in progress.
-	calling atomic.Int32
-	// unrecordedCalls counts the calls whose code has been run, and whose outcome is not known to be recorded.
-	unrecordedCalls atomic.Int32
-	versions        versions
+	calling  atomic.Int32
+	versions versions
 	// standingDown is set once a branch waits for the others to finish their steps, so that the run can be handed back.
 	standingDown atomic.Bool
 	// probation is set before the code begins, if the activation asks for one.
@@ -172,21 +170,24 @@ func (r *run) panicked(cause any) *api.Effect {
 // failure is the panic or mismatch that stopped the run, if one did.
 func (r *run) failure() *api.Failure { return r.exit.GetYield().GetBlocked() }
 
-// matched notes that the code has asked for one more step of the history.
+// matched notes that one more step of the history fits the code.
 func (r *run) matched() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.history.unmatched--
-	if r.history.unmatched == 0 && r.replayed != nil {
+	if !r.isReplayingLocked() && r.replayed != nil {
 		close(r.replayed)
 	}
 }
+
+// isReplayingLocked is true for good if the history is only being checked, so that every branch gets as far as it can.
+func (r *run) isReplayingLocked() bool { return r.history.unmatched > 0 || r.lease == nil }
 
 // awaitReplay holds back a step that is not recorded until the whole history has been matched.
 func (r *run) awaitReplay(s *step) {
 	r.mu.Lock()
 	r.asked = s.identity
-	if r.history.unmatched > 0 {
+	if r.isReplayingLocked() {
 		if r.replayed == nil {
 			r.replayed = make(chan struct{})
 		}
@@ -202,9 +203,6 @@ func (r *run) awaitReplay(s *step) {
 	}
 	r.mu.Unlock()
 	r.leaveIfStopped()
-	if r.lease == nil {
-		r.leave(r.handBack())
-	}
 }
 
 // markIdle marks a branch as idle, having taken news into account.
@@ -236,6 +234,8 @@ func (r *run) stopIfBlockedLocked() {
 	case r.stopped:
 	case r.stalled == r.live && r.history.unmatched > 0:
 		r.stopLocked(r.mismatch(r.history.firstUnmatched() + ", code asked for " + r.asked.String()))
+	case r.isReplayingLocked() && r.stalled+len(r.idle) >= r.live:
+		r.stopLocked(r.handBack())
 	case len(r.idle) < r.live:
 	case r.worker.isStopping() || r.standingDown.Load():
 		r.stopLocked(r.handBack())

@@ -167,7 +167,7 @@ func (s *step) awaitSlot() (admitted bool) {
 	if len(s.popped.jobs) > 0 {
 		return false
 	}
-	w := slots.join(s.name, len(r.Input)+s.used.bytes+s.used.steps*decodedEventBytes)
+	w := slots.join(s.name, s.bytesInMemory())
 	if w == nil {
 		return false
 	}
@@ -184,7 +184,9 @@ func (s *step) awaitSlot() (admitted bool) {
 		select {
 		case <-w.admitted:
 			s.leaveIfStopping()
-			s.checkWithHome()
+			if s.awaitClearance() != cleared {
+				return false
+			}
 			slots.resumed()
 			return true
 		case <-s.callScope().Done():
@@ -198,7 +200,7 @@ func (s *step) awaitSlot() (admitted bool) {
 		if s.leaveIfStopping(); time.Until(until) <= 0 {
 			return false
 		}
-		if s.checkWithHome(); s.cancellation() != nil {
+		if s.awaitClearance() != cleared {
 			return false
 		}
 	}

@@ -100,8 +100,7 @@ func (s *step) stay(action *steps.Action, left time.Duration) (outcome *api.Step
 	ctx, evict := context.WithCancel(r.ctx)
 	defer evict()
 	if left > 0 {
-		size := len(r.Input) + s.used.bytes + s.used.steps*decodedEventBytes
-		defer r.worker.stays.remove(r.worker.stays.add(stayer{since: s.ready, bytes: size, evict: evict}))
+		defer r.worker.stays.remove(r.worker.stays.add(stayer{since: s.ready, bytes: s.bytesInMemory(), evict: evict}))
 		outcome, refusal = s.poll(ctx, action.Query, left)
 	}
 	if left <= 0 || refusal != nil && ctx.Err() != nil {
@@ -109,6 +108,11 @@ func (s *step) stay(action *steps.Action, left time.Duration) (outcome *api.Step
 	}
 	s.leaveIfStopping()
 	return outcome, refusal
+}
+
+// bytesInMemory is about what the run's input and history take.
+func (b *Branch) bytesInMemory() int {
+	return len(b.run.Input) + max(b.used.bytes, b.used.storedBytes) + b.used.steps*decodedEventBytes
 }
 
 // stayer is a run that stays.

@@ -31,6 +31,9 @@ type step struct {
 	ready time.Time
 	// checked is when the last check of the lease began.
 	checked time.Time
+	// heardUntil is until when a call may begin on home's last word. lateAnswers counts those that came too late for that.
+	heardUntil  time.Time
+	lateAnswers uint8
 	// failures counts failed attempts, also those of earlier activations.
 	failures uint32
 	// conflicts counts the lost attempts of this activation.
@@ -84,6 +87,9 @@ func (b *Branch) Wait(name string, wait *api.Wait) Outcome {
 	if event.Source != nil && len(wait.Sources) == 0 {
 		b.Mismatch(fmt.Sprintf("step %s: the select %q was ended by %s, for which the code has no case", event.Place(), name, event.Source.Describe()))
 	}
+	if event.NoSource && len(wait.Sources) == 0 && (wait.Signal != "" || wait.ChildRunId != "") {
+		b.Mismatch(fmt.Sprintf("step %s: history has the select %q, code asked for a plain wait", event.Place(), name))
+	}
 	return event
 }
 
@@ -93,6 +99,7 @@ func (s *step) goLive() {
 	if panicking() {
 		s.run.leave(s.run.panicked(fmt.Sprintf("the step %q was started in a deferred function, during a panic", s.name)))
 	}
+	s.digested()
 	s.run.awaitReplay(s)
 	s.ready = time.Now()
 	s.beginFirstReads()

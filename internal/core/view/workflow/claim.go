@@ -109,6 +109,8 @@ type claim struct {
 	lease  uint64
 	result api.ClaimResult
 	runs   [usualClaim]*api.Activation
+	// opensCalls is the request's, from format 10 on.
+	opensCalls bool
 	// skipped counts what it has taken that gave it no run.
 	skipped int
 	// began is Tx.Work at its beginning.
@@ -131,6 +133,7 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	}
 	c, wasIdle := state.Borrow[claim](tx), isIdle(tx, req.Lease)
 	c.tx, c.lease, c.began, c.result.Runs = tx, req.Lease, tx.Work(), c.runs[:0]
+	c.opensCalls = req.OpensCalls && tx.Mended()
 	room := int(min(max(req.Limit, 1), api.MaxPage))
 	blocked, _ := blockedSupplies(tx, req)
 	all := append(supplies(tx, req), blocked...)
@@ -276,6 +279,7 @@ func (c *claim) give(r *run, source *api.Claim_Source) {
 	r.Lease, r.Epoch = c.lease, c.tx.Next()
 	r.Wanted, r.Begun, r.FromBacklog = false, true, false
 	r.adoptVersion(source.Version)
+	r.HolderOpensCalls = c.opensCalls
 	r.EarlierOverflowBytes = r.Overflow.GetChunkBytes()
 	r.forgetAnswers()
 	r.obeyRelease()
@@ -360,7 +364,8 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		// A revoked hold is handed over too, since only its worker can yield it. The opening of a call then tells of the pause.
 		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() || r.Revoked && tx.Mended()
 		a.RefuseNewCalls = r.isFull() && r.isSettled() && !r.repeatsLostSteps() && !r.CallInDoubt
-		a.Settled = r.Steps > 0 && r.isSettled()
+		a.Settled = r.Steps > 0 && !r.Unsettled
+		a.CallsInDoubt, a.EventsInDoubt = r.repeatsLostSteps() || r.CallInDoubt, r.EventsInDoubt
 		a.OpenCommitsFirst = r.mustShowAttempts()
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace

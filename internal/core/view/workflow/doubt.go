@@ -56,7 +56,15 @@ func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
 	return true
 }
 
+// rememberDoubt is for when a doubt over the run's calls ends. Those calls may have been made all the same.
+func (r *run) rememberDoubt() {
+	if r.tx.Mended() {
+		r.EventsInDoubt = r.Steps
+	}
+}
+
 func (r *run) endDoubt() {
+	r.rememberDoubt()
 	r.LossSeen, r.StartedAgain, r.MayHaveDiverged = r.tx.LastLoss(), false, false
 }
 

@@ -120,7 +120,7 @@ func (r *run) mayHaveUnrecordedCall() bool {
 			return false // The main line waits alone, and no holder has got past it.
 		}
 	}
-	return r.Unsettled || r.Lease != 0 && r.Blocks == 0
+	return r.Unsettled || r.Lease != 0 && r.holderMayHideCalls()
 }
 
 // pauseIfCallInDoubt holds a fork before its first call, once, if its source may have made one that no history shows. The fork
@@ -133,6 +133,7 @@ func (r *run) pauseIfCallInDoubt(step *api.Step) (paused bool) {
 	r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: the run that this one was forked from may have begun a call that its history "+
 		"does not show, and step %q and those after it have new keys: ask the outside service, and then resume this run or terminate it",
 		api.CallInDoubt, step.Name)))
+	r.rememberDoubt()
 	r.CallInDoubt = false // Whoever resumes the run has decided.
 	r.save()
 	return true

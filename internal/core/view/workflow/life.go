@@ -147,7 +147,7 @@ func (r *run) continueAsNew() {
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
 	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
-	r.UnheldSteps, r.SeenByNewer = 0, nil
+	r.UnheldSteps, r.SeenByNewer, r.EventsInDoubt = 0, nil, 0
 	r.NeedsVersion, r.Unsettled, r.InputVersion = 0, false, new(r.HolderVersion)
 	r.Ending, r.Wanted = nil, true
 }

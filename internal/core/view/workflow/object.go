@@ -41,7 +41,7 @@ type runObject struct {
 	indexed indexState
 }
 
-type runFlags uint8
+type runFlags uint32
 
 const (
 	isWanted runFlags = 1 << iota
@@ -53,6 +53,9 @@ const (
 	stepIsRemote
 	stepIsRelative
 )
+
+// holderOpensCalls lies above the status, with which the flags share a word of the sum.
+const holderOpensCalls runFlags = 1 << 16
 
 func (f runFlags) when(set bool) runFlags {
 	if set {
@@ -96,7 +99,7 @@ type openStep struct {
 
 func isPlain(o *pb.Open) bool {
 	s := o.Step
-	return s.Place.Branch == "" && s.ChildRunId == "" && s.ChildUid == "" && len(s.Sources) == 0 && !s.Compensating &&
+	return s.Place.Branch == "" && s.ChildRunId == "" && s.ChildUid == "" && len(s.Sources) == 0 && !s.Compensating && !s.NotBegun &&
 		o.Refusal == nil && o.Doubt == nil && !o.Compensating && !o.Doubtful && o.NeededBytes == 0 &&
 		o.Probe|o.LostUnder|o.LostAt == 0 && o.BeganMs|o.UndecidedUntilMs == 0
 }
@@ -160,6 +163,7 @@ func (v *runObject) openHeader(r *pb.Run) {
 	r.Steps, r.Next = v.steps, v.next
 	r.Version, r.NewestVersion, r.HolderVersion = v.version, v.newestVersion, v.holderVersion
 	r.Wanted, r.Begun, r.FromBacklog, r.NamedOrigins = v.has(isWanted), v.has(hasBegun), v.has(isFromBacklog), v.has(hasNamedOrigins)
+	r.HolderOpensCalls = v.has(holderOpensCalls)
 	r.Workflow, r.FairnessKey = v.workflow, v.fairnessKey
 	r.Incarnation, r.InputDigest, r.Ticket = v.incarnation, v.inputDigest, v.ticket
 }
@@ -172,7 +176,8 @@ func (v *runObject) keep(tx *state.Tx, r *pb.Run) state.Sum {
 	v.news, v.lease, v.epoch, v.lossSeen = r.News, r.Lease, r.Epoch, r.LossSeen
 	v.steps, v.next = r.Steps, r.Next
 	v.version, v.newestVersion, v.holderVersion = r.Version, r.NewestVersion, r.HolderVersion
-	v.flags = isWanted.when(r.Wanted) | hasBegun.when(r.Begun) | isFromBacklog.when(r.FromBacklog) | hasNamedOrigins.when(r.NamedOrigins)
+	v.flags = isWanted.when(r.Wanted) | hasBegun.when(r.Begun) | isFromBacklog.when(r.FromBacklog) | hasNamedOrigins.when(r.NamedOrigins) |
+		holderOpensCalls.when(r.HolderOpensCalls)
 	k.text(&v.workflow, r.Workflow)
 	k.text(&v.fairnessKey, r.FairnessKey)
 	k.bytes(&v.incarnation, r.Incarnation)

@@ -12,7 +12,7 @@ import (
 
 // These are the most that the numbers, tags and lengths of a runObject, of its openStep and of a tape's chunks take in a row.
 const (
-	maxHeaderBytes = 240
+	maxHeaderBytes = 243
 	maxStepBytes   = 136
 	maxChunksBytes = 34
 )
@@ -72,6 +72,7 @@ func (v *runObject) MarshalToSizedBufferVT(data []byte) (int, error) {
 	w.number(110, v.lossSeen)
 	w.number(143, uint64(v.holderVersion))
 	w.flag(205, v.has(hasNamedOrigins))
+	w.flag(440, v.has(holderOpensCalls))
 	w.copyOthersBefore(noField)
 	return len(w.data), nil
 }
@@ -203,6 +204,8 @@ func (v *runObject) readNumber(number, n uint64) bool {
 		v.holderVersion = uint32(n)
 	case 205:
 		v.flags |= hasNamedOrigins.when(n != 0)
+	case 440:
+		v.flags |= holderOpensCalls.when(n != 0)
 	default:
 		return false
 	}

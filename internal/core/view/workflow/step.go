@@ -112,6 +112,7 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		o.Step.WakeAtMs, o.Doubt = tx.Delay(step.Retry.AfterMs)
 		if step.Retry.Postponed {
 			o.Step.LastError = cmp.Or(step.Retry.Error, "the step was put off") // isShown goes by it.
+			o.Step.NotBegun = step.Retry.NotBegun && tx.Mended()
 		} else {
 			o.Step.Attempts++
 		}

@@ -13,7 +13,7 @@ import (
 //
 //   - Version is what each step is stamped with when it begins. The code's question is answered by the next step's stamp,
 //     or by Version if that is lower.
-//   - Unsettled is set when a holder goes without saying that all of its calls are recorded. While it is set, a claim
+//   - Unsettled is set when a holder that does not open its calls goes without saying that all are recorded. While it is set, a claim
 //     does not raise Version, so the next holder follows the old path until it has written the places in doubt.
 //   - NeedsVersion rises when the code has taken a new path, before any call on that path is made. No claim with a
 //     lower version gets the run. Until then it may go back to older code, as after a rollback.
@@ -39,7 +39,10 @@ func (r *run) adoptVersion(version uint32) {
 // unsettle is for a holder that goes without saying that all of its calls are recorded. The holder of a run that is still
 // blocked has opened each call before making it, so there is no doubt. If there were, the run would be kept on the old
 // path, which may be just the one that is broken.
-func (r *run) unsettle() { r.Unsettled = r.Unsettled || r.Blocks == 0 }
+func (r *run) unsettle() { r.Unsettled = r.Unsettled || r.holderMayHideCalls() }
+
+// holderMayHideCalls tells whether the holder may begin a call without opening it, as the workers of earlier releases do.
+func (r *run) holderMayHideCalls() bool { return !r.HolderOpensCalls && r.Blocks == 0 }
 
 // onlyOpens tells whether a step says no more than that a call is about to be made.
 func onlyOpens(step *api.Step) bool { return step.Retry.GetPostponed() && step.Retry.AfterMs == 0 }
