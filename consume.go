@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -149,7 +148,7 @@ func (k *consumer[T]) work(ctx, handling context.Context, raw *api.Job, asked ti
 			giveBack()
 			return
 		}
-		failure = k.callHandler(leased, job)
+		failure = runHandler(func() error { return k.handle(leased, job) })
 	}
 	keeper.stop()
 	// A handler may use the consumer's context in place of its own, and is then cut short at once.
@@ -186,13 +185,4 @@ func (k *consumer[T]) report(ctx context.Context, job Job[T], failure error) {
 	if err != nil && !errors.Is(err, ErrLeaseLost) {
 		k.opts.Logger.Warn("a job's outcome was not recorded, so it may run again", "queue", k.queue.name, "job", job.ID, "error", err)
 	}
-}
-
-func (k *consumer[T]) callHandler(ctx context.Context, job Job[T]) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic: %v", cause)
-		}
-	}()
-	return k.handle(ctx, job)
 }

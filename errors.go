@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"errors"
+	"fmt"
 	"math"
 
 	"keelson.dev/keelson/api"
@@ -119,6 +120,14 @@ func (e *Error) outcome() error {
 		return ErrOutcomeUnknown
 	}
 	return ErrNotApplied
+}
+
+// withOutcome makes an error that is no [Error] match ErrNotApplied or ErrOutcomeUnknown, unless it matches one already.
+func withOutcome(err, outcome error) error {
+	if err == nil || errors.Is(err, ErrNotApplied) || errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w (%w)", err, outcome)
 }
 
 // errMisuse matches the errors of invalidf.

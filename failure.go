@@ -28,7 +28,8 @@ var (
 	// ErrTerminated means that the run was ended from outside, without running any more code.
 	ErrTerminated = ownError("terminated", "the run was terminated")
 	// ErrRefused means that Keelson would not accept the step, and that none of its effects applied.
-	// The error also matches the reason, such as [ErrOutOfBounds] or [ErrTooLarge].
+	// The error also matches the reason, such as [ErrOutOfBounds] or [ErrTooLarge]. The error of a run
+	// matches it if the run has passed on such an error, which says nothing of its other steps.
 	ErrRefused = ownError("refused", "the step was refused")
 )
 
@@ -107,6 +108,8 @@ var contextErrors = map[string]error{
 	ownPrefix + "deadline_exceeded": context.DeadlineExceeded,
 	ownPrefix + "aborted":           context.Canceled,
 }
+
+var contextCodes = slices.Sorted(maps.Keys(contextErrors))
 
 // Failure is an error as it was recorded. Steps and runs hand back their errors in this form, also
 // the first time, so that code takes the same path at a replay and in another process.
@@ -199,11 +202,6 @@ func (r *recorder) causeOf(err error) *api.Cause {
 	case Coded:
 		code, details = checkedCode(e.FailureCode()), e
 	default:
-		for code, known := range contextErrors {
-			if err == known { //nolint:errorlint // as above
-				return &api.Cause{Code: code}
-			}
-		}
 		return nil
 	}
 	if i := slices.IndexFunc(r.known, func(k knownDetails) bool { return reflect.DeepEqual(k.of, details) }); i >= 0 {
@@ -334,6 +332,11 @@ func (r *recorder) appendCauses(causes []*api.Cause, err error) []*api.Cause {
 			causes = append(causes, cause)
 		}
 	}
+	for _, code := range contextCodes {
+		if linkIs(err, contextErrors[code]) && isNew(code) {
+			causes = append(causes, &api.Cause{Code: code})
+		}
+	}
 	switch e := err.(type) { //nolint:errorlint // this is the walk along the chain
 	case interface{ Unwrap() error }:
 		causes = r.appendCauses(causes, e.Unwrap())
@@ -345,7 +348,41 @@ func (r *recorder) appendCauses(causes []*api.Cause, err error) []*api.Cause {
 	return causes
 }
 
-func encodeFailure(err error) *api.Failure { return new(recorder).encode(err) }
+// linkIs is errors.Is for one link of a chain. The time-outs of net and net/http wrap no error, and match through a method.
+func linkIs(link, target error) bool {
+	matcher, ok := link.(interface{ Is(error) bool })
+	return link == target || ok && matcher.Is(target) //nolint:errorlint // the caller walks the chain
+}
+
+// encodeFailure keeps as many causes as a failure may have: all of Keelson's own, which are few, and the first of the user's.
+func encodeFailure(err error) *api.Failure {
+	failure := new(recorder).encode(err)
+	for i := len(failure.Causes) - 1; i >= 0 && len(failure.Causes) > api.MaxCauses; i-- {
+		if !isOwnCode(failure.Causes[i].Code) {
+			failure.Causes = slices.Delete(failure.Causes, i, i+1)
+		}
+	}
+	return failure
+}
+
+// withoutRefusal is for the failure of a step's own code. That may pass on another run's ErrRefused, which would say that the code has not run.
+func withoutRefusal(failure *api.Failure) *api.Failure {
+	failure.Causes = slices.DeleteFunc(failure.Causes, func(c *api.Cause) bool { return c.Code == ownPrefix+"refused" })
+	return failure
+}
+
+// openWholeFailure is openFailure for those who act on a failure, and so must not get its message in its encoded form.
+func (s sealer) openWholeFailure(stored *api.Failure) (failure, problem error) {
+	// Other messages have not been through a codec, and may be an operator's words, whatever they look like.
+	if stored != nil && (stored.Kind == api.Failure_KIND_APPLICATION || len(stored.Causes) > 0) {
+		message, err := s.openText(stored.Message)
+		if err != nil {
+			return nil, err
+		}
+		stored = &api.Failure{Kind: stored.Kind, Message: message, Details: stored.Details, Causes: stored.Causes}
+	}
+	return s.openFailure(stored)
+}
 
 func (r *recorder) encode(err error) *api.Failure {
 	failure := worker.NewFailure(api.Failure_KIND_APPLICATION, err.Error())

@@ -38,7 +38,7 @@ type GroupOptions struct {
 }
 
 // Consume makes this call a member of a consumer group, until ctx ends, when it returns nil, or
-// handle fails. The members share out the group's streams, and the group remembers how far each
+// handle fails or panics. The members share out the group's streams, and the group remembers how far each
 // has been read. handle gets one stream's records in order, and different streams' at the same time.
 //
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
@@ -60,13 +60,23 @@ func (st Streams[T]) Consume(
 	} else if err != nil {
 		return err
 	}
+	// Members that have lapsed or died keep their places until their leases end, so a group may be full only for now.
+	wasMember, fullSince := false, time.Time{}
 	for {
 		m := &member[T]{
 			streams: st, client: c, group: group, name: rand.Text(), opts: opts, handle: handle,
 			readers: map[string]*reader{}, syncSoon: make(chan struct{}, 1),
 		}
-		if err := m.serve(ctx); !errors.Is(err, errLapsed) {
+		switch err := m.serve(ctx); {
+		case errors.Is(err, errLapsed):
+			wasMember, fullSince = wasMember || m.joined, time.Time{}
+		case m.joined || !errors.Is(err, ErrTooLarge):
 			return err
+		default:
+			if fullSince = cmp.Or(fullSince, time.Now()); !wasMember && time.Since(fullSince) > 2*opts.Lease {
+				return err
+			}
+			m.pause(ctx)
 		}
 	}
 }
@@ -81,10 +91,19 @@ func (st Streams[T]) checkGroup(ctx context.Context, c *Client, group string, op
 	if len(known) == 0 && len(opts.Streams) == 0 {
 		return invalidf("the group %q has no streams: name them in GroupOptions.Streams", group)
 	}
+	all := map[string]bool{}
 	for _, s := range known {
 		if err := st.checkPrefix(group, s.Stream); err != nil {
 			return err
 		}
+		all[s.Stream] = true
+	}
+	for _, stream := range opts.Streams {
+		all[st.prefix+stream] = true
+	}
+	if len(all) > api.MaxGroupStreams {
+		return publicError(api.Errorf(api.Code_CODE_TOO_LARGE,
+			"the group %q would have %d streams, and the limit is %d: split it in two", group, len(all), api.MaxGroupStreams))
 	}
 	return nil
 }
@@ -108,6 +127,7 @@ type member[T any] struct {
 	opts        GroupOptions
 	handle      func(context.Context, Record[T]) error
 
+	joined   bool
 	leaseEnd atomic.Pointer[time.Time]
 	readers  map[string]*reader // by the stream's full name
 	reading  sync.WaitGroup
@@ -151,6 +171,7 @@ func (m *member[T]) serve(ctx context.Context) error {
 		if assigned, err := m.renew(life, request); err != nil {
 			end(err)
 		} else {
+			m.joined = true
 			m.follow(life, end, assigned)
 		}
 		m.pause(life)
@@ -348,7 +369,7 @@ func (m *member[T]) read(ctx, handling context.Context, stream string, r *reader
 				return errLapsed
 			}
 			record.Stream = strings.TrimPrefix(stream, m.streams.prefix)
-			if err := m.handle(handling, record); err != nil {
+			if err := runHandler(func() error { return m.handle(handling, record) }); err != nil {
 				return err
 			}
 			r.moveTo(record.Offset+1, record.Epoch, record.Provenance)

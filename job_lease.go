@@ -3,6 +3,7 @@ package keelson
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -20,6 +21,8 @@ type leaseKeeper struct {
 	mu sync.Mutex
 	// since is when the pop, or the last extension that was granted, was sent.
 	since time.Time
+	// inUse is set once somebody may work under the lease.
+	inUse atomic.Bool
 }
 
 // keepLease keeps a lease that began no earlier than asked, also after ctx has ended. It calls lost if it cannot.
@@ -43,15 +46,25 @@ func (k *leaseKeeper) age() time.Duration {
 
 // confirm makes sure that most of the lease is left. The pop's answer may have been long on its way, or the process frozen.
 func (k *leaseKeeper) confirm(ctx context.Context) error {
-	if k.age() <= k.length/3 {
-		return nil
+	if k.age() > k.length/3 {
+		if err := k.extend(ctx, k.length); err != nil {
+			return err
+		}
 	}
-	return k.extend(ctx, k.length)
+	k.inUse.Store(true)
+	if k.age() >= k.length { // The answer had long arrived.
+		return publicError(api.Errorf(api.Code_CODE_LEASE_LOST, "the job's lease has run out before it could be used"))
+	}
+	return nil
 }
 
-// keep returns when an extension fails, or ctx ends. Each is sent with two thirds of the lease left, and may take that long.
+// keep returns when an extension fails, or ctx ends. Each may take as long as the lease is sure to last.
 func (k *leaseKeeper) keep(ctx context.Context) error {
-	for left := k.length * 2 / 3; ; left = k.length - k.age() {
+	for {
+		left := k.length * 2 / 3 // A pop that has waited for its job does not know when the lease began.
+		if k.inUse.Load() {
+			left = k.length - k.age()
+		}
 		if err := k.extend(ctx, left); err != nil {
 			return err
 		}
@@ -85,7 +98,7 @@ func openPopped[T any](ctx context.Context, c *Client, raw *api.Job, length time
 	}
 	keeper := keepLease(ctx, c, raw, length, time.Now(), func(error) {})
 	defer keeper.stop()
-	err = job.fill(c.sealer, raw)
+	err = withOutcome(job.fill(c.sealer, raw), ErrOutcomeUnknown) // The job is leased all the same.
 	if unsure := keeper.confirm(ctx); unsure != nil {
 		c.driver.GiveBack(c.namespace, raw)
 		return Job[T]{}, unsure

@@ -91,7 +91,11 @@ func (q Queue[T]) PushTx(w Writer, payload T, options ...PushOptions) (Pending[s
 }
 
 func (q Queue[T]) push(payload T, opts PushOptions) write {
-	data, err := encode(payload)
+	store := encode[T]
+	if opts.RunID != "" { // The cluster compares it with the input of other starts of that run.
+		store = encodeForRun[T]
+	}
+	data, err := store(payload)
 	push := &api.Push{Queue: q.name, Payload: data, Route: opts.Route, DelayMs: api.Millis(opts.Delay), Priority: uint32(opts.Priority),
 		OrderKey: opts.OrderKey, FairnessKey: opts.FairnessKey, MaxAttempts: uint32(opts.MaxAttempts), RunId: opts.RunID}
 	return write{effect: &api.Effect{Kind: &api.Effect_Push{Push: push}}, err: cmp.Or(err, checkCount("MaxAttempts", opts.MaxAttempts))}
@@ -144,7 +148,7 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 		return job, err
 	}
 	if len(jobs) == 0 {
-		return job, ErrNoJob
+		return job, withOutcome(ErrNoJob, ErrNotApplied)
 	}
 	return openPopped[T](ctx, c, jobs[0], opts.Lease)
 }
@@ -247,7 +251,7 @@ func (q Queue[T]) DeadLetters(ctx context.Context, c *Client) iter.Seq2[Job[T], 
 		for raw, err := range c.cluster().DeadLetters(ctx, c.namespace, &api.ListDead{Queue: q.name}) {
 			var job Job[T]
 			if err == nil {
-				err = job.fill(c.sealer, raw)
+				err = withOutcome(job.fill(c.sealer, raw), ErrNotApplied)
 			}
 			if !yield(job, publicError(err)) {
 				return

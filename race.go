@@ -24,8 +24,7 @@ func Race(run *Run, name string, branches ...func(run *Run) error) (winner int, 
 	errs, verdicts := make([]error, len(branches)), make([]error, len(branches))
 	join := run.branch.Race(name, len(branches), func(i int, branch *worker.Branch) {
 		arms[i] = Run{branch: branch, worker: run.worker}
-		err := branches[i](&arms[i])
-		arms[i].blockIfMisuse(err)
+		err := arms[i].decided(branches[i](&arms[i]))
 		if verdicts[i] = decodeFailure(branch.Win(name).Failure); verdicts[i] == nil {
 			errs[i] = err
 		} else if !inCompensation { // There, every step of a loser is canceled, so its compensations have to wait for the join.

@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/worker"
 )
@@ -108,12 +106,7 @@ func (r *Run) openText(stored string) string {
 }
 
 func (r *Run) openFailure(stored *api.Failure) error {
-	// Other messages have not been through a codec, and may be an operator's words, whatever they look like.
-	if stored != nil && (stored.Kind == api.Failure_KIND_APPLICATION || len(stored.Causes) > 0) {
-		stored = proto.CloneOf(stored)
-		stored.Message = r.openText(stored.Message)
-	}
-	failure, err := r.worker.sealer.openFailure(stored)
+	failure, err := r.worker.sealer.openWholeFailure(stored)
 	if err != nil {
 		r.branch.Mismatch(err.Error())
 	}
@@ -148,7 +141,7 @@ func (r *Run) compensate(cause error) error {
 		last := len(r.undo) - 1
 		undo := r.undo[last]
 		r.undo = r.undo[:last]
-		if err := undo(r); err != nil {
+		if err := r.decided(undo(r)); err != nil {
 			cause = errors.Join(cause, fmt.Errorf("compensation: %w", err))
 		}
 	}
@@ -168,7 +161,9 @@ func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
 	errs := make([]error, len(branches))
 	join := run.branch.Parallel(name, len(branches), func(i int, arm *worker.Branch) {
 		arms[i] = Run{branch: arm, worker: run.worker}
-		errs[i] = branches[i](&arms[i])
+		if errs[i] = branches[i](&arms[i]); !arm.Replaying() { // Earlier releases joined a branch whatever it returned.
+			errs[i] = arms[i].decided(errs[i])
+		}
 	})
 	if join.Failure != nil { // No branch has run.
 		return decodeFailure(join.Failure)

@@ -353,7 +353,7 @@ func (tx *Tx) expectKey(key string, version *uint64, value []byte) error {
 	if value != nil {
 		plain, err := tx.client.sealer.open(kv.Value)
 		if err != nil {
-			return tx.fail(err)
+			return tx.fail(withOutcome(err, ErrNotApplied))
 		}
 		wrongValue = kv.Version == 0 || !bytes.Equal(plain, value)
 	}

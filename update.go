@@ -46,11 +46,7 @@ func (u Update[In, Out]) Ask(ctx context.Context, c *Client, runID string, input
 	if err != nil {
 		return out, err
 	}
-	if outcome.Failure != nil {
-		failure, problem := c.sealer.openFailure(outcome.Failure)
-		return out, cmp.Or(problem, failure)
-	}
-	return decode[Out](c.sealer, outcome.Result)
+	return openOutcome[Out](c.sealer, outcome.Result, outcome.Failure)
 }
 
 func (c *Client) awaitUpdate(ctx context.Context, update *api.Signal) (*api.UpdateOutcome, error) {

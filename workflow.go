@@ -51,34 +51,43 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 		}
 		// With the same version, nothing tells a field that newer code has added from one that this code has given up.
 		version := main.InputVersion()
-		mayBeNewer := version != nil && *version >= opts.Version
-		if mayBeNewer {
+		if version != nil && *version >= opts.Version {
 			if part := codec.DroppedPart(data, in); part != "" {
 				main.Mismatch(fmt.Sprintf("version %d has made its input, of which this code would drop %s: "+
 					"deploy code that has it, or if it is no longer wanted, code with a higher Version", *version, part))
 			}
 		}
 		result, err := encodeResult(fn(run, in))
-		if next, again := continuationOf(err); again && mayBeNewer && codec.HasFields[In](next.input) {
-			// The fields that this code lacks are zeros, but newer code may tell a zero from a missing field.
-			if kept, _, unreadable := codec.KeepUnknown[In](data, next.input, codec.FieldSet{}); unreadable == nil {
-				err = continuation{next.workflow, kept}
+		if next, again := continuationOf(err); again && (version == nil || *version >= opts.Version) && codec.HasFields[In](next.input) {
+			next.input = keepUnknownInput[In](run, data, next.input)
+			if version == nil {
+				kept, _ := codec.Decode[In](next.input) // If it cannot be read, the next generation says so.
+				next.passesOnFields = codec.DroppedPart(next.input, kept) != ""
 			}
+			err = next
 		}
 		return run.finish(wf.name, result, err)
 	})
 }
 
-// blockIfMisuse does not return if the code has returned an error that only other code can mend.
-func (r *Run) blockIfMisuse(err error) {
-	if errors.Is(err, errMisuse) || errors.Is(err, ErrCodec) {
-		r.branch.Bug(err.Error())
+// keepUnknownInput gives a run's next input the fields of its present one that an In lacks, or blocks the run.
+// That goes for zeros too, since newer code may tell a zero from a missing field.
+func keepUnknownInput[In any](run *Run, present, next []byte) []byte {
+	kept, lost, err := codec.KeepUnknown[In](present, next, codec.FieldSet{})
+	if run.branch.Canceled() && len(run.undo) > 0 { // It ends here instead.
+		return next
 	}
+	if lost != "" {
+		run.branch.Mismatch("continuing as new would erase " + lost + " of its input: deploy code that has that field")
+	}
+	if err != nil {
+		run.branch.Mismatch("its next input cannot be compared with its present one: " + err.Error())
+	}
+	return kept
 }
 
 func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
-	r.blockIfMisuse(err)
-	next, again := continuationOf(err)
+	next, again := continuationOf(r.decided(err))
 	if again {
 		if next.workflow != workflow {
 			r.branch.Bug(fmt.Sprintf("a run of %q cannot continue as the workflow %q: start that as a child", workflow, next.workflow))
@@ -105,7 +114,9 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 		}
 		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}}
 	case again:
-		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0}
+		return &api.Finish{
+			Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0, PassesOnFields: next.passesOnFields,
+		}
 	}
 	return &api.Finish{Outcome: &api.Finish_Result{Result: result}}
 }
@@ -119,12 +130,14 @@ func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 	if err != nil {
 		return err
 	}
-	return continuation{wf.name, data}
+	return continuation{workflow: wf.name, input: data}
 }
 
 type continuation struct {
 	workflow string
 	input    []byte
+	// passesOnFields is as in api.Finish.
+	passesOnFields bool
 }
 
 func (continuation) Error() string { return "the run continues as new" }
@@ -259,11 +272,17 @@ func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string, opt
 		return out, endUnseen(id, err)
 	case info.Workflow != wf.name:
 		return out, invalidf("run %q is of the workflow %q, not %q", id, info.Workflow, wf.name)
-	case info.Failure != nil:
-		failure, problem := c.sealer.openFailure(info.Failure)
-		return out, cmp.Or(problem, failure)
 	}
-	return decode[Out](c.sealer, info.Result)
+	return openOutcome[Out](c.sealer, info.Result, info.Failure)
+}
+
+// openOutcome gives the result or the failure of a run or an update. If that cannot be read, what came of the request is unknown.
+func openOutcome[T any](s sealer, result []byte, stored *api.Failure) (value T, err error) {
+	failure, problem := s.openWholeFailure(stored)
+	if stored == nil {
+		value, problem = decode[T](s, result)
+	}
+	return value, cmp.Or(withOutcome(problem, ErrOutcomeUnknown), failure)
 }
 
 func (c *Client) awaitRun(ctx context.Context, id, uid string) (*api.RunInfo, error) {

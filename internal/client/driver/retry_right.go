@@ -43,6 +43,7 @@ type RetryRight struct {
 
 // AwaitRetryRight waits for a right, and returns nil if ctx ends first. The caller must have no other.
 func (d *Driver) AwaitRetryRight(ctx context.Context, namespace, key string) *RetryRight {
+	defer d.beginWait(ctx).endWait()
 	r := &RetryRight{all: &d.retryRights, name: keyName{namespace, key}}
 	r.key = r.all.enter(r.name)
 	if r.key.free.Acquire(ctx, 1) != nil {
@@ -96,4 +97,10 @@ func (r *retryRights) exit(name keyName) {
 	if rights.users == 0 {
 		delete(r.keys, name)
 	}
+}
+
+// AwaitBackoff is a back-off after a conflict, which is no part of a step's own time.
+func (d *Driver) AwaitBackoff(ctx context.Context, backoff *Backoff) {
+	defer d.beginWait(ctx).endWait()
+	_ = backoff.Wait(ctx) // If ctx has ended, the next request says so.
 }

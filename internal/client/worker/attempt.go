@@ -79,7 +79,7 @@ type Attempt struct {
 	NeedsVersions, ReadLargeValue bool
 	// Conflict is set if the attempt is known to have lost: it has given way on a busy key, or has panicked on a stale read.
 	Conflict *api.Error
-	// Late says that remote code has not begun while its clearance held. It then gets another.
+	// Late says that the code has not begun while its clearance held. It then gets another.
 	Late bool
 	// NoRoom says that the node of remote code had no memory for a read. The step is then put off.
 	NoRoom bool
@@ -120,22 +120,23 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
 	s.announce(policy)
 	var attempt Attempt
-	for {
+	for observed := false; ; observed = r.worker.Remote == nil {
 		verdict := s.awaitClearance()
-		if verdict == cleared && r.worker.Observe != nil {
+		if verdict == cleared && r.worker.Observe != nil && !observed {
 			s.observe(Starting, nil)
 			verdict = s.awaitClearance() // The observer is the user's code, and may have taken long.
 		}
 		if verdict != cleared {
 			return Attempt{Failure: s.cancellation(), Permanent: true, heldUp: verdict == homeIsSilent}
 		}
-		if attempt = s.execute(policy, code); !attempt.Late {
+		if attempt = s.executeInTurn(policy, code); !attempt.Late {
 			break
 		}
 		if s.leaveIfStopping(); s.cancellation() != nil {
 			return Attempt{Failure: s.cancellation(), Permanent: true}
 		}
 	}
+	attempt = s.orLateSuccess(attempt)
 	s.attempted(attempt)
 	s.turn = attempt.Turn
 	s.endFirstReads(&attempt)
@@ -160,6 +161,7 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 	defer func() { e.end(recover(), &attempt) }()
 	attempt = e.callListed(code)
 	attempt.heldUp = attempt.Failure != nil && e.wasHeldUp()
+	e.succeeded = attempt.Failure == nil && !attempt.Late && !attempt.NoRoom
 	return attempt
 }
 

@@ -18,19 +18,23 @@ const openedCallsSince = 10
 func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) Outcome {
 	s := newStep(api.StepKind_STEP_KIND_CALL, name)
 	return b.doStep(s, func() *api.Event {
-		key := s.idempotencyKey()
+		s.key = s.idempotencyKey()
 		if b.run.historyFull.Load() && !s.MayHaveCalled() && !b.compensating {
 			return s.record(s.failed(api.Errorf(api.Code_CODE_TOO_LARGE,
 				"the call %q of run %q was not made, since it would take its history over %d steps or over %d bytes: "+
 					"keep large values in keys, or continue as new",
 				name, b.RunID(), api.MaxHistorySteps, api.MaxHistoryBytes).AsFailure()))
 		}
-		return s.attemptUntilRecorded(func(*api.Error) steps.Action { return s.submit(s.tryCall(policy, code, key), false) })
+		return s.attemptUntilRecorded(func(*api.Error) steps.Action { return s.submit(s.tryCall(policy, code), false) })
 	})
 }
 
 // tryCall makes one attempt at a call, if it may begin, and gives the command that is to follow.
-func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string) Attempt, key string) *api.Command {
+func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string) Attempt) *api.Command {
+	if result, ok := s.run.worker.late.take(s.key); ok {
+		s.called = true
+		return s.commandFor(policy, Attempt{Result: result})
+	}
 	if failure := s.confirmJobs(); failure != nil {
 		return s.failed(failure)
 	}
@@ -47,7 +51,7 @@ func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string)
 	defer s.run.worker.calls.give(s.name)
 	defer s.endCall()
 	defer s.keepJobs()()
-	attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) })
+	attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, s.key) })
 	return s.commandFor(policy, attempt)
 }
 
@@ -85,16 +89,14 @@ func (s *step) beginCall() bool {
 // lendCredit is undone by endCall.
 func (s *step) lendCredit() {
 	s.calling = true
-	if r := s.run; r.calling.Add(1) == 1 {
-		r.lease.credit.add(1)
-	}
+	s.run.lend()
 }
 
 // endCall takes the run's credit again, if the step has lent it. The slot is kept until the call's code returns,
 // which for an abandoned call is later.
 func (s *step) endCall() {
-	if r := s.run; s.calling && r.calling.Add(-1) == 0 {
-		r.lease.credit.add(-1)
+	if s.calling {
+		s.run.reclaim()
 	}
 	s.calling = false
 }

@@ -18,6 +18,7 @@ func (l *lease) keepClaiming(most int, extra bool) {
 	}
 	for {
 		l.isolation.awaitOver(l.ctx)
+		l.pace.awaitRoom(l.ctx)
 		limit := l.credit.reserve(l.ctx, most)
 		if limit == 0 || l.isStopping() || isClosed(l.split) {
 			return

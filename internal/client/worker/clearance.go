@@ -47,6 +47,13 @@ func (s *step) awaitClearance() clearance {
 	}
 }
 
+// isCleared tells whether a clearance still holds.
+func (s *step) isCleared() bool {
+	r := s.run
+	return r.ctx.Err() == nil && r.lease.timeLeft() > 0 &&
+		(s.kind != api.StepKind_STEP_KIND_CALL || s.cancellation() == nil && driver.Until(s.heardUntil) > 0)
+}
+
 // askHome asks whether the run is canceled, and leaves it if it was paused or terminated. It gives up once the lease may have ended.
 func (s *step) askHome() {
 	r, sent := s.run, time.Now()

@@ -6,11 +6,13 @@ import (
 )
 
 // credit counts how many more runs a lease may take in. Each lease has its own, so that a partition
-// that is down cannot use up the others'. A run lends its credit back during an outside call, and
-// takes it again without asking, so free can fall below zero by at most the bound on calls.
+// that is down cannot use up the others'. A run lends its credit back during an outside call or a stalled read, and
+// takes it again without asking, so free can fall below zero by at most the bounds on those.
 type credit struct {
 	total int64
 	free  atomic.Int64
+	// stalled counts the commits that have lent their run's credit back, since the cluster holds up their reads.
+	stalled atomic.Int64
 	// freed holds a token if free may have risen above zero.
 	freed chan struct{}
 }
@@ -43,6 +45,33 @@ func (c *credit) reserve(ctx context.Context, most int) int {
 func (c *credit) add(n int) {
 	if c.free.Add(int64(n)) > 0 {
 		nudge(c.freed)
+	}
+}
+
+// stalledPerCredit bounds the runs that stay in memory with a stalled commit.
+const stalledPerCredit = 4
+
+// beginStall tells whether there is room for one more such commit. If so, endStall must follow.
+func (c *credit) beginStall() bool {
+	if c.stalled.Add(1) > stalledPerCredit*c.total {
+		c.stalled.Add(-1)
+		return false
+	}
+	return true
+}
+
+func (c *credit) endStall() { c.stalled.Add(-1) }
+
+// lend gives the run's credit back while any of its steps waits for something outside of the worker. reclaim undoes it.
+func (r *run) lend() {
+	if r.lenders.Add(1) == 1 {
+		r.lease.credit.add(1)
+	}
+}
+
+func (r *run) reclaim() {
+	if r.lenders.Add(-1) == 0 {
+		r.lease.credit.add(-1)
 	}
 }
 

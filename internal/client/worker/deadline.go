@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -47,6 +48,34 @@ type attemptClock struct {
 	// expiredAt is when the time was up, if it is. stalled says that a stall was why.
 	expiredAt time.Time
 	stalled   bool
+	// returnedAt is when the user's code has returned, if it has. The clock has stood still since.
+	returnedAt time.Time
+}
+
+type clockKey struct{}
+
+// CodeReturned stops the clock of the attempt that was given ctx. What the SDK does after that, as to encode the result, cannot time out.
+func CodeReturned(ctx context.Context) {
+	c := ctx.Value(clockKey{}).(*attemptClock)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.returnedAt = cmp.Or(c.returnedAt, time.Now())
+}
+
+func (c *attemptClock) hasReturned() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.returnedAt.IsZero()
+}
+
+// expire ends the attempt's time now, because of a stall or since it is no longer needed.
+func (c *attemptClock) expire(stalled bool) {
+	c.mu.Lock()
+	if c.expiredAt.IsZero() && c.returnedAt.IsZero() {
+		c.expiredAt, c.stalled = time.Now(), stalled
+	}
+	c.mu.Unlock()
+	c.context().End(context.DeadlineExceeded)
 }
 
 // Deadline is hidden from context.WithDeadline, http.Client and net.Dialer, which set no timer of their own if the context's
@@ -108,8 +137,11 @@ func (c *attemptClock) Err() error { return c.context().Err() }
 func (c *attemptClock) AfterFunc(f func()) (stop func() bool) { return c.context().AfterFunc(f) }
 
 func (c *attemptClock) Value(key any) any {
-	if key == (driver.StopwatchKey{}) {
+	switch key {
+	case driver.StopwatchKey{}:
 		return &c.stopwatch
+	case clockKey{}:
+		return c
 	}
 	return c.parent.Value(key)
 }
@@ -126,10 +158,12 @@ func (c *attemptClock) read() (deadline time.Time, soonest time.Duration, stalle
 			held, stall = held+more, max(stall, other)
 		}
 		deadline = c.began.Add(c.timeout).Add(held)
-		left, patience := deadline.Sub(now), max(c.timeout, minStallPatience)-stall
+		left, patience := deadline.Sub(cmp.Or(c.returnedAt, now)), max(c.timeout, minStallPatience)-stall
 		switch {
 		case left <= 0:
 			c.expiredAt = deadline
+		case !c.returnedAt.IsZero():
+			return deadline, max(left, stallCheckEvery), false
 		case patience <= 0:
 			c.expiredAt, c.stalled = now, true
 		case stall > 0:

@@ -22,11 +22,13 @@ const surelyWatchedAfter = 20 * joinEvery
 // Go cannot stop code that ignores its context. Once such code has outlasted its time-out, the watcher abandons it,
 // and becomes the branch's goroutine in its place: it records the failed attempt, and hands the run back, since the
 // rest of the workflow's code is stuck behind the call. The next activation goes on from that record. If the
-// code ever returns, its goroutine ends, and its result is dropped.
+// code ever returns, its goroutine ends. Only a call's success is then still of use: see late.go.
 type execution struct {
 	attemptClock
 	step   *step
 	policy Policy
+	// succeeded is set once the code has returned a result.
+	succeeded bool
 
 	// The mutex of executions guards these.
 	prev, next *execution
@@ -93,7 +95,7 @@ func (x *executions) returned(e *execution) (abandoned bool) {
 func (x *executions) abandon(e *execution) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if isClosed(e.left) {
+	if isClosed(e.left) || e.hasReturned() {
 		return false
 	}
 	x.unlinkLocked(e)
@@ -159,6 +161,9 @@ func (e *execution) end(cause any, attempt *Attempt) {
 		defer attempt.Turn.Pass()
 	}
 	if r.worker.executions.returned(e) {
+		if e.succeeded && s.kind == api.StepKind_STEP_KIND_CALL {
+			r.worker.succeededLate(s.key, attempt.Result)
+		}
 		<-e.replaced // The functions that this goroutine has deferred use the step too.
 		runtime.Goexit()
 	}
@@ -188,6 +193,9 @@ func (e *execution) wasHeldUpAtDeadline() bool {
 
 // untilAbandoned is how soon the code may have to be abandoned.
 func (e *execution) untilAbandoned() time.Duration {
+	if e.hasReturned() {
+		return leaseTime
+	}
 	_, soonest, _ := e.read()
 	return soonest + stopGrace
 }
@@ -198,6 +206,9 @@ func (e *execution) untilAbandoned() time.Duration {
 func (e *execution) watch() {
 	s, r := e.step, e.step.run
 	e.startTimer()
+	if s.kind == api.StepKind_STEP_KIND_COMMIT {
+		go e.watchStalls()
+	}
 	for check := e.began.Add(holdCheckEvery); e.untilAbandoned() > 0; check = time.Now().Add(holdCheckEvery) {
 		select {
 		case <-e.left:
@@ -223,6 +234,30 @@ func (e *execution) watch() {
 	}
 }
 
+// watchStalls keeps the commits that read a partition which is down from filling the worker. Such a commit lends its run's
+// credit back. If too many have done so, it is put off without waiting for its whole time-out.
+func (e *execution) watchStalls() {
+	const longStall = 500 * time.Millisecond
+	for r := e.step.run; ; {
+		switch _, stall := e.stopwatch.Read(time.Now()); {
+		case stall >= longStall && r.lease.credit.beginStall():
+			r.lend()
+			<-e.left
+			r.reclaim()
+			r.lease.credit.endStall()
+			return
+		case stall >= minStallPatience:
+			e.expire(true)
+			return
+		}
+		select {
+		case <-e.left:
+			return
+		case <-time.After(longStall):
+		}
+	}
+}
+
 // replaceBranch does what the branch's goroutine would, had the code returned an error at its time-out. It does not return.
 func (e *execution) replaceBranch() {
 	s, r := e.step, e.step.run
@@ -237,6 +272,7 @@ func (e *execution) replaceBranch() {
 	attempt := Attempt{Failure: r.worker.EncodeFailure(fmt.Errorf(
 		"the attempt took longer than %v, and its code did not return when its context ended: %w", e.policy.Timeout, context.DeadlineExceeded))}
 	attempt.heldUp = e.wasHeldUpAtDeadline()
+	attempt = s.orLateSuccess(attempt)
 	s.attempted(attempt)
 	if s.confirm() != nil {
 		s.standDown() // The attempt does not count, and the next activation makes another.

@@ -35,8 +35,8 @@ type run struct {
 	canceled atomic.Bool
 	// historyFull is set once home has said so.
 	historyFull atomic.Bool
-	// calling counts the outside calls in progress.
-	calling  atomic.Int32
+	// lenders counts the steps that have lent the run's credit back.
+	lenders  atomic.Int32
 	versions versions
 	// standingDown is set once a branch waits for the others to finish their steps, so that the run can be handed back.
 	standingDown atomic.Bool

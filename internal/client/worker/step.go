@@ -22,6 +22,8 @@ type step struct {
 	occurrence uint32
 	// wait is what a wait is for.
 	wait *api.Wait
+	// key is a call's idempotency key.
+	key string
 	// called is set once a call's code has been run in this activation.
 	called bool
 	// opening is what has opened the step ahead of its code, if anything.

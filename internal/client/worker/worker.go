@@ -11,6 +11,7 @@
 //     attempt.go runs the code of a step that has some, which is a commit (commit.go) or a call (call.go).
 //   - stay.go decides which runs wait in memory, and bounds them. slots.go bounds the calls, and has the others wait.
 //     window.go does the same for the visits to a busy key.
+//     pace.go lets code begin no faster than the processors get it done, and clearance.go only while the run is sure to be held.
 //   - reuse.go lets one step after another have the same memory.
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
 //   - prefetch.go and ahead.go are short cuts: for a run's first reads, and for a call before a wait or the end.
@@ -108,6 +109,8 @@ type worker struct {
 	isolation  isolation
 	prefetcher prefetcher
 	stays      stays
+	late       lateSuccesses
+	pace       pace
 	// postponements says when the steps that are put off come back.
 	postponements postponements
 	windows       windows
@@ -129,6 +132,7 @@ func Run(ctx context.Context, config Config) error {
 	w.calls.init(config.MaxCalls)
 	w.executions.abandoned = map[string]int{}
 	w.isolation.init()
+	w.pace.init()
 	w.prefetcher.init(config.Handlers)
 	w.stays.most = config.MaxRuns / 4
 	context.AfterFunc(ctx, w.stays.close)

@@ -235,10 +235,21 @@ func (j *job) fail(tx *state.Tx, delayMs int64) {
 	j.save(tx)
 }
 
-// giveBack ends a lease that nobody has seen, and does not count it as an attempt.
+// giveBack ends a lease that nobody has seen, and does not count it as an attempt. It may have run out meanwhile.
 func (j *job) giveBack(tx *state.Tx) {
 	j.Attempts-- // which also keeps the job from becoming a dead letter
-	j.fail(tx, 0)
+	if tx.Mended() {
+		j.Secret = 0 // It cannot be given back again.
+	}
+	if j.State == stateLeased {
+		j.fail(tx, 0)
+		return
+	}
+	if j.State == stateDead {
+		j.leave(tx)
+		j.admit(tx)
+	}
+	j.save(tx)
 }
 
 // finish removes a job that has left its last state.

@@ -55,7 +55,10 @@ func (j *job) scheduleLeaseEnd(tx *state.Tx, key state.Key) {
 // Release gives a leased job back.
 func Release(tx *state.Tx, release *api.Release) *api.Error {
 	j, err := loadLeased(tx, release.Lease)
-	if err != nil {
+	if j == nil && release.Unseen {
+		j = loadLapsed(tx, release.Lease)
+	}
+	if j == nil {
 		return err
 	}
 	if release.Unseen {
@@ -95,7 +98,11 @@ func Deliver(tx *state.Tx, body []byte) {
 }
 
 func abandonLease(tx *state.Tx, lease string) {
-	if j, err := loadLeased(tx, lease); err == nil && !j.Extended {
+	j, _ := loadLeased(tx, lease)
+	if j == nil {
+		j = loadLapsed(tx, lease)
+	}
+	if j != nil && !j.Extended {
 		j.giveBack(tx)
 	}
 }
@@ -187,6 +194,19 @@ func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
 		return j, nil
 	}
 	return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "the lease %q is not live: %s", lease, why)
+}
+
+// loadLapsed loads the job of a lease that is over, if that was its last and has not been given back.
+func loadLapsed(tx *state.Tx, lease string) *job {
+	if !tx.Mended() {
+		return nil
+	}
+	shown, number, route, _ := api.ParseLease(lease)
+	j, ok := load(tx, number, api.RouteSlot(tx.Namespace, route))
+	if !ok || j.Route != route || j.Secret != shown || shown == 0 || j.Attempts == 0 {
+		return nil
+	}
+	return j
 }
 
 // secret is the same on every replica, and as hard to guess as the random session id that every origin comes from.

@@ -83,6 +83,7 @@ func (r *run) finish(f *api.Finish) {
 		ending.Status, ending.Failure = api.RunStatus_RUN_STATUS_FAILED, outcome.Failure
 	case *api.Finish_ContinueAsNew:
 		ending.Result, ending.HasCompensations = outcome.ContinueAsNew, f.HasCompensations
+		r.PassesOnFields = f.PassesOnFields && r.tx.Mended()
 	default:
 		return
 	}
@@ -149,6 +150,9 @@ func (r *run) continueAsNew() {
 	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
 	r.UnheldSteps, r.SeenByNewer, r.EventsInDoubt = 0, nil, 0
 	r.NeedsVersion, r.Unsettled, r.InputVersion = 0, false, new(r.HolderVersion)
+	if r.PassesOnFields {
+		r.InputVersion, r.PassesOnFields = nil, false
+	}
 	r.Ending, r.Wanted = nil, true
 }
 

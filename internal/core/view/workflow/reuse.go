@@ -141,13 +141,15 @@ func sameDigest(a, b []byte) bool { return len(a) > 0 && bytes.Equal(a, b) }
 
 // beganWith tells whether a start has the run's first input.
 func (r *run) beganWith(s *api.Start) bool {
-	switch {
-	case sameDigest(r.InputDigest, s.InputDigest):
-		return true
-	case r.Generation > 0:
-		return bytes.Equal(r.FirstInputHash, hash(s.Input, ""))
+	return sameDigest(r.InputDigest, s.InputDigest) || r.hasFirstInput(s.Input) ||
+		r.tx.Mended() && slices.ContainsFunc(otherSpellings(s.Input), r.hasFirstInput)
+}
+
+func (r *run) hasFirstInput(input []byte) bool {
+	if r.Generation > 0 {
+		return bytes.Equal(r.FirstInputHash, hash(input, ""))
 	}
-	return tapeSize(r.Input) == len(s.Input) && bytes.Equal(r.readTape(r.Input), s.Input)
+	return tapeSize(r.Input) == len(input) && bytes.Equal(r.readTape(r.Input), input)
 }
 
 // rememberBeginning keeps what identifies a run, before it first continues as new.

@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"keelson.dev/keelson/api"
+)
+
+// maxLateBytes bounds the results in lateSuccesses. The oldest make room.
+const maxLateBytes = 32 << 20
+
+// lateSuccesses has the results of calls that succeeded after they had been abandoned. The run has been let go by then. If the
+// worker has it again while the call is still open, it records such a result, and does not make the call once more.
+type lateSuccesses struct {
+	mu      sync.Mutex
+	results []lateSuccess
+	bytes   int
+}
+
+type lateSuccess struct {
+	key    string
+	result []byte
+}
+
+func (l *lateSuccesses) add(key string, result []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.results, l.bytes = append(l.results, lateSuccess{key, bytes.Clone(result)}), l.bytes+len(result)
+	for len(l.results) > api.MaxAbandonedAttempts || l.bytes > maxLateBytes {
+		l.removeLocked(0)
+	}
+}
+
+func (l *lateSuccesses) take(key string) (result []byte, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.IndexFunc(l.results, func(s lateSuccess) bool { return s.key == key }); i >= 0 {
+		return l.removeLocked(i), true
+	}
+	return nil, false
+}
+
+func (l *lateSuccesses) removeLocked(i int) []byte {
+	result := l.results[i].result
+	l.results, l.bytes = slices.Delete(l.results, i, i+1), l.bytes-len(result)
+	return result
+}
+
+// succeededLate keeps the result of an abandoned call, and cuts short the next attempt if that has begun.
+func (w *worker) succeededLate(key string, result []byte) {
+	w.late.add(key, result)
+	w.executions.mu.Lock()
+	var next *execution
+	for next = w.executions.first; next != nil && next.step.key != key; {
+		next = next.next
+	}
+	w.executions.mu.Unlock()
+	if next != nil {
+		next.expire(false)
+	}
+}
+
+// orLateSuccess gives an earlier attempt's success in place of a failure, if there has been one.
+func (s *step) orLateSuccess(attempt Attempt) Attempt {
+	if attempt.Failure != nil {
+		if result, ok := s.run.worker.late.take(s.key); ok {
+			return Attempt{Result: result}
+		}
+	}
+	return attempt
+}

@@ -1,0 +1,137 @@
+package worker
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxSchedulingDelay is how long a goroutine may have to wait for a processor before no more code begins.
+// A renewal passes through several goroutines, and must do so well within the lease.
+const maxSchedulingDelay = 60 * time.Millisecond
+
+// pace keeps steps that compute from starving the worker's renewals. Go has no priorities, and nothing tells code that computes from
+// code that waits. So code begins a batch at a time, and the next batch only once a goroutine has soon got a processor.
+type pace struct {
+	batch int
+
+	mu sync.Mutex
+	// running counts the code that has begun and not returned, and recent the part of it that has begun since the last good measurement.
+	running, recent int
+	// line is served from its end, since those who have just come need not ask their home again. No claim adds to it meanwhile.
+	line      []chan struct{}
+	measuring bool
+	// drained is made at a bad measurement, and closed once the line is empty.
+	drained chan struct{}
+}
+
+func (p *pace) init() { p.batch = 2 * runtime.GOMAXPROCS(0) }
+
+// begin returns true once code may begin, and end must then follow. It gives up when either channel is closed.
+func (p *pace) begin(stopped, stopping <-chan struct{}) bool {
+	admitted := p.join()
+	if admitted == nil {
+		return true
+	}
+	select {
+	case <-admitted:
+		return true
+	case <-stopped:
+	case <-stopping:
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.line = slices.DeleteFunc(p.line, func(c chan struct{}) bool { return c == admitted })
+	return isClosed(admitted)
+}
+
+// join gives nil if there is no need to wait.
+func (p *pace) join() (admitted chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.recent < p.batch {
+		p.running, p.recent = p.running+1, p.recent+1
+		return nil
+	}
+	admitted = make(chan struct{})
+	if p.line = append(p.line, admitted); !p.measuring {
+		p.measuring = true
+		go p.measure()
+	}
+	return admitted
+}
+
+// end is told whether the code has begun after all. If not, it keeps its place in the batch, since it will soon be back.
+func (p *pace) end(begun bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.running--; begun {
+		p.recent = min(p.recent, p.running)
+		p.admitLocked()
+	}
+}
+
+func (p *pace) admitLocked() {
+	for ; p.recent < p.batch && len(p.line) > 0; p.line = p.line[:len(p.line)-1] {
+		p.running, p.recent = p.running+1, p.recent+1
+		close(p.line[len(p.line)-1])
+	}
+}
+
+// measure goes on until the line is empty.
+func (p *pace) measure() {
+	for waiting := true; waiting; {
+		began := time.Now()
+		runtime.Gosched()
+		runtime.Gosched() // Now and then the scheduler lets a goroutine jump its queue.
+		waiting = p.noteDelay(time.Since(began) / 2)
+	}
+}
+
+func (p *pace) noteDelay(delay time.Duration) (waiting bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.recent = min(p.recent, p.running); delay <= maxSchedulingDelay {
+		p.recent = 0
+	} else if p.drained == nil {
+		p.drained = make(chan struct{})
+	}
+	p.admitLocked()
+	if p.measuring = len(p.line) > 0; !p.measuring && p.drained != nil {
+		close(p.drained)
+		p.drained = nil
+	}
+	return p.measuring
+}
+
+// awaitRoom returns once the worker may take in more runs, or ctx has ended.
+func (p *pace) awaitRoom(ctx context.Context) {
+	p.mu.Lock()
+	drained := p.drained
+	p.mu.Unlock()
+	if drained != nil {
+		select {
+		case <-drained:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// executeInTurn is execute at the worker's pace. The attempt is late if the step's clearance has run out meanwhile.
+func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) Attempt {
+	w := s.run.worker
+	if w.Remote != nil {
+		return s.execute(policy, code)
+	}
+	if !w.pace.begin(s.run.lease.ctx.Done(), w.stopping) {
+		return Attempt{Late: true}
+	}
+	inTime := s.isCleared()
+	defer w.pace.end(inTime)
+	if !inTime {
+		return Attempt{Late: true}
+	}
+	return s.execute(policy, code)
+}

@@ -1,0 +1,27 @@
+package workflow
+
+import "strings"
+
+// A text is stored bare, or as a string in JSON, and the SDKs and their releases differ in which they choose. These replacers
+// are written out, since no change in a library may change what an entry does.
+var (
+	escapeText   = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`, "\r", `\r`, "\t", `\t`)
+	unescapeText = strings.NewReplacer(`\\`, `\`, `\"`, `"`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
+)
+
+// otherSpellings gives the other forms in which an input may be stored, if it is a text.
+func otherSpellings(input []byte) [][]byte {
+	text := string(input)
+	if !isQuoted(text) {
+		return [][]byte{[]byte(quoteText(text))}
+	}
+	// A text in quotes is never stored bare.
+	if bare := unescapeText.Replace(text[1 : len(text)-1]); quoteText(bare) == text && !isQuoted(bare) {
+		return [][]byte{[]byte(bare)}
+	}
+	return nil
+}
+
+func isQuoted(text string) bool { return len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' }
+
+func quoteText(text string) string { return `"` + escapeText.Replace(text) + `"` }
