@@ -41,3 +41,49 @@ func TestOlderCodePassesOnAnUnknownFalseInAContinuedInput(t *testing.T) {
 	check(t, err)
 	want(t, "opted out", got, true)
 }
+
+func TestOlderCodePassesOnAnUnknownFieldOfAFirstInput(t *testing.T) {
+	t.Parallel()
+	type older struct{ Month int }
+	type newer struct{ Month, Discount int }
+	env := keelsontest.New(t)
+	before, after := keelson.NewWorkflow[older, int]("subscription"), keelson.NewWorkflow[newer, newer]("subscription")
+	before.Handle(env.Worker, func(run *keelson.Run, in older) (int, error) {
+		if in.Month == 3 {
+			return 0, nap(run)
+		}
+		return 0, before.ContinueAsNew(older{in.Month + 1})
+	})
+	check(t, errorOf(after.Start(t.Context(), env.Client, "r", newer{Discount: 20})))
+	env.Sleep(0)
+	after.Handle(env.Deploy(), func(run *keelson.Run, in newer) (newer, error) { return in, nap(run) })
+	got, err := after.Await(t.Context(), env.Client, "r")
+	check(t, err)
+	want(t, "the input", got, newer{3, 20})
+}
+
+func TestOlderCodeThatCannotPassOnAFieldOfItsInputBlocksItsRun(t *testing.T) {
+	t.Parallel()
+	type older []struct{ Name string }
+	type newer []struct {
+		Name    string
+		Allowed *bool
+	}
+	env := keelsontest.New(t)
+	before, after := keelson.NewWorkflow[older, int]("batch"), keelson.NewWorkflow[newer, int]("batch")
+	after.Handle(env.Worker, func(run *keelson.Run, in newer) (int, error) {
+		if len(in) == 0 {
+			return 0, after.ContinueAsNew(newer{{"a", new(false)}, {"b", new(false)}})
+		}
+		return 0, nap(run)
+	})
+	check(t, errorOf(after.Start(t.Context(), env.Client, "r", nil)))
+	env.Sleep(0)
+	before.Handle(env.Deploy(), func(run *keelson.Run, in older) (int, error) {
+		if err := nap(run); err != nil || len(in) == 1 {
+			return 0, err
+		}
+		return 0, before.ContinueAsNew(older{{"b, sorted"}})
+	})
+	wantError(t, errorOf(before.Await(t.Context(), env.Client, "r")), keelson.ErrMismatch, "Allowed")
+}

@@ -141,6 +141,11 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return "", nil
 	case "again":
 		return "", script.ContinueAsNew(step.Steps)
+	case "advised":
+		if run.ShouldContinueAsNew() {
+			return "", script.ContinueAsNew(step.Steps)
+		}
+		return "", nil
 	case "decline":
 		return "", run.Call(step.Name, func(context.Context, string) error {
 			if step.Value == "" {
