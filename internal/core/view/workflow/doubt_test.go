@@ -80,3 +80,15 @@ func TestARunThatStartsAfterALossIsNotHeld(t *testing.T) {
 	want(t, "calls are opened first", h.OpenCallsFirst, false)
 	want(t, "the call may begin", h.step("1", opening("charge")).RetryNow, true)
 }
+
+func TestAnActivationTellsOfCallsThatALostHistoryMayHaveMadeAlsoOnceTheDoubtHasEnded(t *testing.T) {
+	c, w, h := afterLoss(t)
+	want(t, "calls are in doubt", h.CallsInDoubt, true)
+	h.step("0", commit("pop"))
+	h.step("1", opening("charge"))
+	c.ok(h.handBack())
+	c.control(h.id(), api.Control_ACTION_RESUME)
+	h = w.take()
+	want(t, "calls are in doubt", h.CallsInDoubt, false)
+	want(t, "the events in doubt", h.EventsInDoubt, 1)
+}

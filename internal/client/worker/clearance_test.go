@@ -1,0 +1,117 @@
+package worker
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// callOf is a call of a run whose lease is sure for so long.
+func callOf(t *testing.T, sureFor time.Duration) *step {
+	l := &lease{ctx: t.Context()}
+	l.credit.init(1)
+	l.renewed.Store(new(make(chan struct{})))
+	l.countOn(time.Now().Add(sureFor))
+	r := newRun(t.Context(), new(worker), l, &api.Activation{Hold: new(api.Hold)})
+	return &step{Branch: &r.main, identity: identity{kind: api.StepKind_STEP_KIND_CALL}}
+}
+
+func TestHomesWordIsAsOldAsItsRequestAndASlowLinkStillLetsACallBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := callOf(t, time.Hour)
+		for i, answer := range []struct {
+			takes  time.Duration
+			clears bool
+		}{{newsLife / 2, true}, {time.Second, false}, {time.Second, false}, {time.Second, true}, {0, true}, {2 * newsLife, false}} {
+			sent := time.Now()
+			time.Sleep(answer.takes)
+			if s.hear(nil, sent); s.isCleared() != answer.clears {
+				t.Errorf("answer %d has taken %v, and whether it clears the call should be %v", i, answer.takes, answer.clears)
+			}
+		}
+	})
+}
+
+func TestACallGivesItsSlotBackOnceItsHomeIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := callOf(t, 0)
+		slots := &s.run.worker.calls
+		slots.init(2)
+		slots.take(s.name)
+		admitted := make(chan bool)
+		go func() { admitted <- s.awaitSlot() }()
+		synctest.Wait()
+		slots.give(s.name)
+		if <-admitted || !slots.take(s.name) {
+			t.Error("a call whose lease is in doubt has kept the slot")
+		}
+	})
+}
+
+func TestCommitsWhoseReadsStallMakeRoomForOtherRunsWithinABound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := callOf(t, time.Hour).run.lease
+		var all []*execution
+		left := make(chan struct{})
+		for range stalledPerCredit + 1 {
+			r := newRun(t.Context(), new(worker), l, &api.Activation{Hold: new(api.Hold)})
+			e := &execution{step: &step{Branch: &r.main, identity: identity{kind: api.StepKind_STEP_KIND_COMMIT}}, left: left}
+			e.parent, e.began, e.timeout = t.Context(), time.Now(), time.Hour
+			l.credit.reserve(t.Context(), 1) // It returns once the last run has lent its own.
+			e.stopwatch.Wait()
+			all = append(all, e)
+			go e.watch()
+		}
+		last := all[stalledPerCredit]
+		if <-last.Done(); !last.wasHeldUp() || all[0].wasHeldUp() {
+			t.Error("the commit beyond the bound should be put off, and no other")
+		}
+		close(left)
+		synctest.Wait()
+		if l.credit.add(len(all)); l.credit.free.Load() != l.credit.total || l.credit.stalled.Load() != 0 {
+			t.Errorf("%d of %d credits are free, and %d commits count as stalled", l.credit.free.Load(), l.credit.total, l.credit.stalled.Load())
+		}
+	})
+}
+
+func TestCodeThatWaitsBeginsWithoutBound(t *testing.T) {
+	t.Parallel()
+	var p pace
+	p.init()
+	for range 10 * p.batch {
+		if !p.begin(t.Context().Done(), nil) {
+			t.Fatal("code was not let in")
+		}
+	}
+}
+
+func TestNoCodeBeginsAndNoRunIsClaimedWhileTheProcessorsAreBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := callOf(t, time.Hour)
+		p := &s.run.worker.pace
+		p.batch, p.measuring = 2, true // The test gives the measurements.
+		var begun atomic.Int32
+		var claimed atomic.Bool
+		for range 3 * p.batch {
+			commit := &step{Branch: s.Branch, identity: identity{kind: api.StepKind_STEP_KIND_COMMIT}}
+			go commit.executeInTurn(Policy{Timeout: time.Hour}, func(context.Context) Attempt {
+				begun.Add(1)
+				<-t.Context().Done()
+				return Attempt{}
+			})
+		}
+		synctest.Wait()
+		p.noteDelay(2 * maxSchedulingDelay)
+		go func() { p.awaitRoom(t.Context()); claimed.Store(true) }()
+		for batches := 1; batches <= 3; batches++ {
+			if synctest.Wait(); int(begun.Load()) != batches*p.batch || claimed.Load() != (batches == 3) {
+				t.Errorf("after %d good measurements, %d have begun, and claiming is %v", batches-1, begun.Load(), claimed.Load())
+			}
+			p.noteDelay(0)
+		}
+	})
+}
