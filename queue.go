@@ -159,7 +159,8 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 // and Get returns ErrLeaseLost.
 //
 // In a workflow step the answer is the recorded one, whose lease may be over. The next [Call] then fails with ErrLeaseLost
-// and is not made, unless a step between could have passed the lease on. During calls the worker extends the lease.
+// and is not made, unless a step between has written something that could pass the lease on, or a call has ended it.
+// During calls the worker extends the lease.
 func (q Queue[T]) PopTx(tx *Tx, options ...PopOptions) (Pending[Job[T]], error) {
 	return pendingOf[Job[T]](tx, q.popFrom(optionsOf(options)))
 }

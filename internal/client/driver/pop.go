@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -145,28 +144,37 @@ func newLeases(pop *api.Pop, jobs []*api.Job, asked time.Time, doubtful bool) le
 
 func (l leases) doubtful() bool { return len(l.jobs) > 0 && Since(l.since) >= l.trustedFor }
 
-// extendAll leaves out the jobs whose leases are lost.
+// extendAll leaves out the jobs whose leases are lost, and gives them their attempts back.
 func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (err error) {
 	l.since, l.trustedFor = time.Now(), l.length
-	l.jobs, err = d.Extend(ctx, namespace, l.jobs, l.length.Milliseconds())
+	jobs := l.jobs
+	l.jobs = nil
+	var lost []*api.Job
+	for i, failure := range d.ExtendEach(ctx, namespace, jobs, l.length.Milliseconds()) {
+		if isLate(failure) {
+			lost = append(lost, jobs[i])
+		} else {
+			l.jobs, err = append(l.jobs, jobs[i]), cmp.Or(err, failure)
+		}
+	}
+	if len(lost) > 0 {
+		d.GiveBack(namespace, lost...)
+	}
 	return err
 }
 
-// Extend extends the leases of jobs, and keeps in the slice those that are not known to be lost.
-func (d *Driver) Extend(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) ([]*api.Job, error) {
+// ExtendEach extends the leases of jobs, and gives the error of each.
+func (d *Driver) ExtendEach(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) []error {
 	errs := make([]error, len(jobs))
 	var extending sync.WaitGroup
 	for i, job := range jobs {
 		extending.Go(func() {
 			extend := &api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: job.Lease, LeaseMs: leaseMs}}}
 			_, errs[i] = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{extend}})
-			if Refusal(errs[i]).GetCode() == api.Code_CODE_LEASE_LOST {
-				jobs[i], errs[i] = nil, nil
-			}
 		})
 	}
 	extending.Wait()
-	return slices.DeleteFunc(jobs, func(job *api.Job) bool { return job == nil }), cmp.Or(errs...)
+	return errs
 }
 
 // popParked waits at the one leader that can have jobs, so that a push and its pop share an entry.

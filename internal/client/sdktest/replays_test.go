@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -203,4 +205,21 @@ func TestNoBranchTakesANewStepWhileAnotherMayYetFailToMatch(t *testing.T) {
 	f.serveCourier(0, misfit)
 	f.fails(f.blockedOrEnded("r").Err, keelson.ErrPanic)
 	f.gives(false)(booked.Load(), nil)
+}
+
+func TestNoLaterCallBeginsForAJobThatAnotherConsumerHasHadMeanwhile(t *testing.T) {
+	f := newFixture(t, inMemory)
+	var id atomic.Pointer[string]
+	f.startCourier(time.Hour, func(run *keelson.Run, job parcel) error {
+		id.Store(&job.ID)
+		return run.Call("quote", func(context.Context, string) error { return nil })
+	}, deliverParcel)
+	admin, err := driver.Connect(f.ctx, driver.Options{Addrs: f.cluster.Addrs})
+	f.ok(err)
+	defer admin.Close()
+	end := &api.Effect_EndLease{EndLease: &api.EndLease{Queue: "parcels", JobId: *id.Load()}}
+	f.ok(errorOf(admin.Do(f.ctx, &api.Command{Effects: []*api.Effect{{Kind: end}}})))
+	job, err := parcels.Pop(f.ctx, f.client)
+	f.ok(errors.Join(err, job.Ack(f.ctx, f.client)))
+	f.fails(f.finishCourier(), keelson.ErrLeaseLost)
 }

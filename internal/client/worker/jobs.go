@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -17,12 +18,16 @@ const jobsTrust = api.DefaultJobLease / 3
 // poppedJobs are the jobs of a branch's last step that popped, but for those that a later step has acked or released.
 //
 // A replay must give the recorded jobs, whose leases may have ended. So their leases are extended before a call and while it runs,
-// and the first call fails if one is lost. journal/bugs/a-call-for-a-job-that-the-run-has-lost.md says why only the first.
+// and a call fails if one has run out. The first also fails if one has ended in any other way, since nobody else can have had it.
 type poppedJobs struct {
 	// jobs is shared with other branches, and so is never changed in place.
 	jobs []*api.Job
 	// passedOn is set once a step may have given a lease to someone else, who may rightly have ended it.
 	passedOn bool
+	// called is set once a call has ended, whose code may have acked or released a job.
+	called bool
+	// ranOut is a job whose lease is known to have ended without an ack or a release.
+	ranOut *api.Job
 	// lostRace is set in a race's loser, on whose jobs the code after the race does not act.
 	lostRace bool
 	// extended is when the last extension before a call was sent.
@@ -68,7 +73,7 @@ func (s *step) checkSharedJobs() {
 	}
 	p.shared.check.Do(func() {
 		if !p.shared.inUse {
-			kept, _ := s.run.extend(s.run.ctx, p.jobs) // A call's own extension meets the same error.
+			kept, _, _ := s.run.extend(s.run.ctx, p.jobs) // A call's own extension meets the same error.
 			p.shared.inUse = len(kept) == len(p.jobs)
 		}
 	})
@@ -76,7 +81,8 @@ func (s *step) checkSharedJobs() {
 
 // note takes account of a step's event.
 func (p *poppedJobs) note(event *api.Event) {
-	if event.Kind == api.StepKind_STEP_KIND_CALL || saysLeaseLost(event.Failure) {
+	p.called = p.called || event.Kind == api.StepKind_STEP_KIND_CALL
+	if saysLeaseLost(event.Failure) {
 		p.passedOn = true // After a refused ack or extension the code knows of the loss.
 	}
 	if event.Kind == api.StepKind_STEP_KIND_WIN && event.Failure != nil {
@@ -113,8 +119,10 @@ func (p *poppedJobs) join(arms []*Branch) {
 	for _, arm := range arms {
 		held := &arm.popped
 		p.passedOn = p.passedOn || held.passedOn || !slices.Equal(p.jobs, held.jobs)
+		p.called = p.called || held.called
 		if len(held.jobs) > 0 && !held.lostRace && !slices.Contains(p.jobs, held.jobs[0]) {
 			theirs.jobs, theirs.passedOn = append(theirs.jobs, held.jobs...), theirs.passedOn || held.passedOn
+			theirs.called = theirs.called || held.called
 		}
 	}
 	if len(theirs.jobs) > 0 {
@@ -123,33 +131,46 @@ func (p *poppedJobs) join(arms []*Branch) {
 }
 
 // areNeeded tells whether a call may begin only while the leases are live.
-func (p *poppedJobs) areNeeded() bool { return len(p.jobs) > 0 && !p.passedOn }
+func (p *poppedJobs) areNeeded() bool { return len(p.jobs) > 0 && !p.passedOn && !p.called }
 
 // confirmJobs returns once a call could begin at once, and most of each lease is left. It gives the failure of a call that must not.
 func (s *step) confirmJobs() *api.Failure {
-	for len(s.popped.jobs) > 0 && s.awaitClearance() == cleared && (s.popped.extended.IsZero() || driver.Since(s.popped.extended) > jobsTrust) {
-		if failure := s.extendJobs(); failure != nil {
-			return failure
+	p := &s.popped
+	for len(p.jobs) > 0 && s.awaitClearance() == cleared && (p.extended.IsZero() || driver.Since(p.extended) > jobsTrust) {
+		if ended := s.extendJobs(); !p.called && (p.shared == nil || !p.shared.inUse) && s.mustDoWithout(ended) {
+			return s.notMadeFor(ended)
 		}
+	}
+	if s.mustDoWithout(p.ranOut) {
+		return s.notMadeFor(p.ranOut)
 	}
 	return nil
 }
 
-func (s *step) extendJobs() *api.Failure {
+// extendJobs gives one of the jobs whose leases have ended, or nil.
+func (s *step) extendJobs() (ended *api.Job) {
 	p, r := &s.popped, s.run
 	p.extended = time.Now()
-	kept, err := r.extend(r.ctx, p.jobs)
+	kept, ranOut, err := r.extend(r.ctx, p.jobs)
 	if err != nil {
 		r.leave(r.handBack())
 	}
-	defer func() { p.jobs = kept }()
-	lost := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) })
-	if lost < 0 || p.passedOn || s.compensating || s.hasBegun() || p.shared != nil && p.shared.inUse || r.lostHistoryHad(p.jobs[lost]) {
-		return nil
+	if i := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) }); i >= 0 {
+		ended = p.jobs[i]
 	}
+	p.jobs, p.ranOut = kept, cmp.Or(p.ranOut, ranOut)
+	return ended
+}
+
+// mustDoWithout tells whether the loss of a job, if there is one, keeps the call from being made. One that may have begun is made again.
+func (s *step) mustDoWithout(job *api.Job) bool {
+	return job != nil && !s.popped.passedOn && !s.compensating && !s.hasBegun() && !s.run.lostHistoryHad(job)
+}
+
+func (s *step) notMadeFor(job *api.Job) *api.Failure {
 	return api.Errorf(api.Code_CODE_LEASE_LOST,
 		"the call %q was not made, since the lease of the job %s, which the run has popped, has ended: another consumer may have that job",
-		s.name, p.jobs[lost].Id).AsFailure()
+		s.name, job.Id).AsFailure()
 }
 
 // lostHistoryHad tells whether a history that was lost may have made calls for a job.
@@ -175,13 +196,21 @@ func (r *run) keepExtending(ctx context.Context, jobs []*api.Job) {
 	for len(jobs) > 0 {
 		select {
 		case <-time.After(jobsTrust):
-			jobs, _ = r.extend(ctx, jobs) // If this fails, the next may not.
+			jobs, _, _ = r.extend(ctx, jobs) // If this fails, the next may not.
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (r *run) extend(ctx context.Context, jobs []*api.Job) ([]*api.Job, error) {
-	return r.worker.Driver.Extend(ctx, r.worker.Namespace, slices.Clone(jobs), api.DefaultJobLease.Milliseconds())
+// extend gives the jobs whose leases are not known to have ended, and one of those whose leases have run out.
+func (r *run) extend(ctx context.Context, jobs []*api.Job) (kept []*api.Job, ranOut *api.Job, err error) {
+	for i, failure := range r.worker.Driver.ExtendEach(ctx, r.worker.Namespace, jobs, api.DefaultJobLease.Milliseconds()) {
+		if refusal := driver.Refusal(failure); refusal.GetCode() != api.Code_CODE_LEASE_LOST {
+			kept, err = append(kept, jobs[i]), cmp.Or(err, failure)
+		} else if strings.HasSuffix(refusal.Message, "it has run out") { // The protocol fixes these words.
+			ranOut = jobs[i]
+		}
+	}
+	return kept, ranOut, err
 }

@@ -51,7 +51,7 @@ func (s *step) postponed(awaited, why string) *api.Command {
 	s.endFirstReads(&Attempt{})
 	delay := s.run.worker.postponements.delay(awaited, s.longestPostponement())
 	cmd.Step.Retry = &api.Retry{Error: api.CleanText(why), AfterMs: TimerMillis(delay), Postponed: true}
-	if s.kind == api.StepKind_STEP_KIND_CALL && s.popped.areNeeded() && !s.hasBegun() && s.run.worker.Driver.HasFormat(openedCallsSince) {
+	if s.kind == api.StepKind_STEP_KIND_CALL && len(s.popped.jobs) > 0 && !s.hasBegun() && s.run.worker.Driver.HasFormat(openedCallsSince) {
 		cmd.Step.Retry.NotBegun, s.opening = true, nil
 	}
 	return cmd

@@ -142,6 +142,8 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		return stream.GroupDue(tx, row, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
+	case queue.LapsedLeases:
+		tx.Delete(row)
 	case queue.Retired:
 		return queue.ClearRetired(tx, row)
 	case limit.Gates, limit.Reviews, limit.Reminders, limit.Retries:

@@ -115,7 +115,7 @@ func EndLease(tx *state.Tx, end *api.EndLease) *api.Error {
 		return api.Errorf(api.Code_CODE_NOT_FOUND, "the queue %q has no such lease of the job %q: it may have just ended", end.Queue, end.JobId)
 	}
 	j.LastError = "an admin ended its lease"
-	j.fail(tx, 0)
+	j.lapse(tx)
 	return nil
 }
 
@@ -169,7 +169,7 @@ func Due(tx *state.Tx, key state.Key, at int64) int {
 		j.scheduleLeaseEnd(tx, key)
 		j.save(tx)
 	default:
-		j.fail(tx, 0)
+		j.lapse(tx)
 	}
 	return 1
 }
@@ -177,6 +177,9 @@ func Due(tx *state.Tx, key state.Key, at int64) int {
 func leaseEnd(tx *state.Tx, ms int64) int64 {
 	return tx.LeaseEnd(cmp.Or(ms, api.DefaultJobLease.Milliseconds()))
 }
+
+// ranOut ends the refusal of a lease that its holder has not ended. The protocol fixes these words.
+const ranOut = "it has run out"
 
 // loadLeased loads the job of a live lease.
 func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
@@ -189,9 +192,12 @@ func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
 	case j.State != stateLeased || j.Secret != shown:
 		why = "it has ended, or was never given"
 	case tx.Steady >= j.LeaseEndMs:
-		why = "it has run out"
+		why = ranOut
 	default:
 		return j, nil
+	}
+	if j.hasLapsed(tx, shown) {
+		why = ranOut
 	}
 	return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "the lease %q is not live: %s", lease, why)
 }
