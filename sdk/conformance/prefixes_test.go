@@ -12,6 +12,9 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 )
 
+// opensCalls tells whether an SDK's workers open every call before its code starts.
+func opensCalls(sdk string) bool { return sdk != "typescript" }
+
 // prefixes has a worker lose its run just before each change to the history, so that the run is replayed from every prefix of that.
 type prefixes struct {
 	// abruptly keeps the worker from yielding the run, which then goes with its lease.
@@ -70,7 +73,7 @@ func TestARunTakesTheSameStepsUnderTheSameKeysFromEachPrefixOfItsHistory(t *test
 		var plays all
 		defer plays.Wait()
 		for name, story := range stories {
-			if name == "a loop" && fullSDKs[sdk] == nil { // Python gives no advice.
+			if name == "a loop" && sdk != "go" { // Python gives no advice, and TypeScript does not record it.
 				continue
 			}
 			for _, abruptly := range []bool{false, true} {

@@ -144,21 +144,15 @@ func newLeases(pop *api.Pop, jobs []*api.Job, asked time.Time, doubtful bool) le
 
 func (l leases) doubtful() bool { return len(l.jobs) > 0 && Since(l.since) >= l.trustedFor }
 
-// extendAll leaves out the jobs whose leases are lost, and gives them their attempts back.
+// extendAll leaves out the jobs whose leases are lost.
 func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (err error) {
 	l.since, l.trustedFor = time.Now(), l.length
 	jobs := l.jobs
 	l.jobs = nil
-	var lost []*api.Job
 	for i, failure := range d.ExtendEach(ctx, namespace, jobs, l.length.Milliseconds()) {
-		if isLate(failure) {
-			lost = append(lost, jobs[i])
-		} else {
+		if !isLate(failure) {
 			l.jobs, err = append(l.jobs, jobs[i]), cmp.Or(err, failure)
 		}
-	}
-	if len(lost) > 0 {
-		d.GiveBack(namespace, lost...)
 	}
 	return err
 }
