@@ -10,8 +10,8 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 	"sync"
+	"time"
 
 	"keelson.dev/keelson"
 )
