@@ -18,7 +18,7 @@ import (
 // stored as it is, and anything else as JSON.
 type Keys[T any] struct {
 	prefix string
-	ttl    *time.Duration
+	ttl    time.Duration
 	plain  bool // is set for Counters
 	// dropping has the fields that writes may remove.
 	dropping codec.FieldSet
@@ -28,21 +28,10 @@ type Keys[T any] struct {
 // A key's route is its full name, or the part of that in braces.
 func NewKeys[T any](prefix string) Keys[T] { return Keys[T]{prefix: prefix} }
 
-// WithTTL returns a handle whose puts and swaps make the key expire after ttl. They fail with [ErrInvalid] unless it is positive.
+// WithTTL returns a handle whose puts and swaps make the key expire after ttl. With 0, they do not expire.
 func (k Keys[T]) WithTTL(ttl time.Duration) Keys[T] {
-	k.ttl = &ttl
+	k.ttl = ttl
 	return k
-}
-
-func (k Keys[T]) ttlMs() (int64, error) {
-	switch {
-	case k.ttl == nil:
-		return 0, nil
-	case *k.ttl == 0: // On the wire, that means never.
-		return 0, publicError(api.Errorf(api.Code_CODE_INVALID,
-			"the TTL is 0, and must be positive: for a key that never expires, use a handle without WithTTL"))
-	}
-	return api.Millis(*k.ttl), nil
 }
 
 // Entry is a key with its value.
@@ -187,10 +176,8 @@ func (k Keys[T]) swapValue(key string, old, value T) write {
 }
 
 func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
-	put.Key = k.prefix + key
-	if put.TtlMs, w.err = k.ttlMs(); w.err == nil {
-		put.Value, w.err = encode(value)
-	}
+	put.Key, put.TtlMs = k.prefix+key, api.Millis(k.ttl)
+	put.Value, w.err = encode(value)
 	w.effect, w.plain = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain
 	return w
 }

@@ -32,11 +32,3 @@ func TestAJobThatIsGivenBackAfterItsLeaseGetsItsAttemptBackOnce(t *testing.T) {
 		t.Errorf("the next pop has the attempt %d, and the error %v", job.Attempt, err)
 	}
 }
-
-func TestATTLThatComesToZeroIsRefused(t *testing.T) {
-	_, client := newTestClient(t)
-	_, added := NewCounters("").WithTTL(0).Add(t.Context(), client, "n", 1)
-	if put := NewKeys[int]("").WithTTL(0).Put(t.Context(), client, "k", 1); !errors.Is(put, ErrInvalid) || !errors.Is(added, ErrInvalid) {
-		t.Errorf("the put gave %v, and the add %v", put, added)
-	}
-}

@@ -162,7 +162,7 @@ func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn fun
 		if applied = err == nil && used.Version == 0; !applied {
 			return err
 		}
-		if err := onceKeys.WithTTL(cmp.Or(keep, api.MaxDuration)).PutTx(tx, idempotencyKey, nil); err != nil {
+		if err := onceKeys.WithTTL(keep).PutTx(tx, idempotencyKey, nil); err != nil {
 			return err
 		}
 		return fn(tx)
