@@ -62,7 +62,7 @@ func (k Keys[T]) keepingInSwap(ctx context.Context, c *Client, w write, options 
 func (k Keys[T]) keepUnknown(s sealer, old *api.KeyValue, written []byte) ([]byte, error) {
 	stored, err := s.open(old.Value)
 	if err != nil {
-		return nil, err
+		return nil, withOutcome(err, ErrNotApplied)
 	}
 	kept, lost, err := codec.KeepUnknown[T](stored, written, k.dropping)
 	if lost != "" {

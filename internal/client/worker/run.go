@@ -124,6 +124,7 @@ func (r *run) leaveIfStopped() {
 }
 
 func (r *run) finish(finish *api.Finish) {
+	finish.PassesOnFields = finish.PassesOnFields && r.lease != nil && r.worker.Driver.HasFormat(openedCallsSince)
 	finish.Hold = r.Hold
 	r.stop(&api.Effect{Kind: &api.Effect_Finish{Finish: finish}})
 }

@@ -6,6 +6,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
@@ -47,7 +48,11 @@ func (w *trial) drain() {
 		lasting = append(lasting, "gates")
 	}
 	schemas := view.Schemas()
-	w.checkLeft(func(table state.Table) bool { return slices.Contains(lasting, schemas[table].Name) })
+	isLasting := func(table state.Table) bool { return slices.Contains(lasting, schemas[table].Name) }
+	w.checkLeft(func(table state.Table) bool { return isLasting(table) || table == queue.LapsedLeases })
+	w.pass(queue.LapseRetention.Milliseconds())
+	w.settle()
+	w.checkLeft(isLasting)
 }
 
 func (w *trial) checkLeft(mayHaveRows func(state.Table) bool) {

@@ -191,7 +191,7 @@ func TestEachReasonToBeStuckHasItsSentence(t *testing.T) {
 		"fail":      {"Failed", ": no such truck."},
 		"child":     {"Waiting for the child the child, with no deadline.", "start the child"},
 		"the child": {"Sleeping until", "Parent child"},
-		"call":      {"Running on the worker w1. Its last step, prepare, was recorded"},
+		"call":      {"Running on the worker w1. Step hang has begun."},
 		"later":     {"Waiting to start at"},
 		"lonely":    {"No worker serves unserved, so nothing can run it."},
 		"second":    {"Held back by the limit of 1 at once on limited."},

@@ -14,7 +14,8 @@ const (
 	// LapsedLeases has those marks. They come due.
 	LapsedLeases = loneJobs + 1
 
-	lapseRetention = 30 * 24 * time.Hour
+	// LapseRetention is how long a mark stays.
+	LapseRetention = 30 * 24 * time.Hour
 )
 
 func (j *job) lapseKey(tx *state.Tx, secret uint64) state.Key {
@@ -26,7 +27,7 @@ func (j *job) lapse(tx *state.Tx) {
 	if j.Extended && tx.Mended() {
 		key := j.lapseKey(tx, j.Secret)
 		tx.Insert(key, nil)
-		tx.Reschedule(state.Chores, key, 0, tx.Aging()+lapseRetention.Milliseconds())
+		tx.Reschedule(state.Chores, key, 0, tx.Aging()+LapseRetention.Milliseconds())
 	}
 	j.fail(tx, 0)
 }

@@ -12,9 +12,10 @@ import (
 
 // These are the most that the numbers, tags and lengths of a runObject, of its openStep and of a tape's chunks take in a row.
 const (
-	maxHeaderBytes = 243
+	maxHeaderBytes = 240
 	maxStepBytes   = 136
 	maxChunksBytes = 34
+	lateFlagBytes  = 3
 )
 
 // SizeVT is no less than the size of the row.
@@ -23,6 +24,9 @@ func (v *runObject) SizeVT() int {
 		v.input.size() + v.history.size() + v.signalKeys.size() + len(v.rare)
 	if v.has(hasPlainStep) {
 		size += maxStepBytes + len(v.step.name) + len(v.step.signal) + len(v.step.lastError)
+	}
+	if v.has(holderOpensCalls) { // The size counts as work, so that of a row of format 9 must stay what it was.
+		size += lateFlagBytes
 	}
 	return size
 }

@@ -59,10 +59,12 @@ export function verdict(run, last) {
   if (failing) return say("bad", ["Step ", name(failing.name), " ", awaited(failing)], unserved);
   if (status === "ready") return say("idle", "Ready, and in line for a worker.", "If this lasts, the workers are full: add more.");
   if (run.wakeAtMs) return say("idle", ["Waiting to start at ", when(run.wakeAtMs), "."], unserved);
+  const calling = run.worker && steps.find((step) => word(step.kind) === "call" && !step.wakeAtMs);
+  if (calling) return say("busy", ["Running on the worker ", name(run.worker), "."], awaited(calling));
   if (steps.length > 0) return say(unserved ? "warn" : "idle", awaited(steps[0]), unserved || (steps.length > 1 && "Other branches wait too: the timeline has them."));
   if (!run.worker) return say("busy", "Its worker has gone, and another is about to take over.");
   return say("busy", ["Running on the worker ", name(run.worker), "."],
-    last && ["Its last step, ", name(last.name), ", was recorded ", ago(last.timeMs), ". A call shows only once it has returned."]);
+    last && ["Its last step, ", name(last.name), ", was recorded ", ago(last.timeMs), "."]);
 }
 
 export function unfinishedChildren(run) {
