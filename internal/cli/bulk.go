@@ -42,7 +42,7 @@ func (g *globals) bulkStart(action api.Bulk_Action, short string) *cobra.Command
 	example += " --dry-run\n" + example + choose(action == api.Bulk_ACTION_TERMINATE, " --force", "")
 	cmd := g.verb(use, args, short, example, func(s *session, args []string) (err error) {
 		// An unset shell variable must not widen the action.
-		for _, name := range []string{"status", "id-prefix", "id", "waiting-for", "awaited-signal", "since", "before"} {
+		for _, name := range []string{"status", "id-prefix", "waiting-for", "awaited-signal", "before"} {
 			if flag := s.cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
 				return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
 			}

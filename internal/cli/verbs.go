@@ -29,6 +29,9 @@ func (g *globals) verb(use string, args cobra.PositionalArgs, short, example str
 	})
 }
 
+// guardFlags are refused if they are given and empty.
+var guardFlags = []string{"idempotency-key", "key", "uid", "namespace", "route", "workflow", "order-key", "run-id", "id", "start", "since"}
+
 // bareVerb is a verb whose session has no Driver.
 func (g *globals) bareVerb(use string, args cobra.PositionalArgs, short, example string, run func(s *session, args []string) error) *cobra.Command {
 	return &cobra.Command{
@@ -42,7 +45,7 @@ func (g *globals) bareVerb(use string, args cobra.PositionalArgs, short, example
 		},
 		RunE: func(cmd *cobra.Command, given []string) error {
 			// An unset shell variable would otherwise take away the very protection that the flag asks for.
-			for _, name := range []string{"idempotency-key", "key", "uid", "namespace", "route", "workflow", "order-key", "run-id"} {
+			for _, name := range guardFlags {
 				if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
 					return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
 				}

@@ -50,7 +50,8 @@ func (d *Driver) StopBulk(ctx context.Context, namespace, id string) (info *api.
 
 // perhapsApplied corrects the error of one of several requests, unless it is a refusal that all of them would get.
 func perhapsApplied(err error) error {
-	if code := Refusal(err).GetCode(); err == nil || code == api.Code_CODE_INVALID || code == api.Code_CODE_DENIED || code == api.Code_CODE_NOT_FOUND {
+	forAll := []api.Code{api.Code_CODE_INVALID, api.Code_CODE_TOO_LARGE, api.Code_CODE_DENIED, api.Code_CODE_NOT_FOUND}
+	if err == nil || slices.Contains(forAll, Refusal(err).GetCode()) {
 		return err
 	}
 	return giveUp(err, nil, true)

@@ -47,6 +47,8 @@ type call struct {
 	onSent func()
 	// room, if set, must admit a large reply.
 	room ReplyRoom
+	// standing, if set, ends with its caller's rights.
+	standing context.Context
 	// into, if set, is where the reply is decoded.
 	into *StepReply
 
@@ -130,6 +132,9 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 	var last *api.Error
 	_, c.hasDeadline = ctx.Deadline()
 	c.room = d.roomOf(ctx)
+	if d.opts.Standing != nil {
+		c.standing = d.opts.Standing(ctx)
+	}
 	for {
 		began := time.Now()
 		reply, err := d.attempt(ctx, lane, c)
@@ -188,6 +193,9 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	}
 	a := c.awaitEnd(ctx)
 	if a.interrupted {
+		if d.opts.OnCallerGone != nil {
+			d.opts.OnCallerGone()
+		}
 		c.maybeApplied = c.wire.Command != nil
 		return nil, ctx.Err()
 	}
@@ -199,6 +207,19 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 		}
 	}
 	return d.replyOf(lane, c, a), nil
+}
+
+// Awaits tells whether the attempt with a tag still has a caller. It is false as soon as that caller's rights
+// have ended, which is a moment before its request is canceled.
+func (d *Driver) Awaits(tag uint64) bool {
+	lane := d.routes.Load().lanes[laneOf(tag)]
+	if lane == nil {
+		return false
+	}
+	lane.mu.Lock()
+	defer lane.mu.Unlock()
+	c := lane.pending[tag]
+	return c != nil && (c.standing == nil || c.standing.Err() == nil)
 }
 
 // awaitEnd waits until the attempt or ctx ends. A scope ends the attempt itself, which spares it a channel.

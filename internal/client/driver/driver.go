@@ -53,6 +53,10 @@ type Options struct {
 	DoubtClock bool
 	// ReplyRoom is for a Driver that works for many clients, and gives the room of the one that a request is for, or nil.
 	ReplyRoom func(context.Context) ReplyRoom
+	// Standing, if set, gives the context that ends with the rights of a request's caller, or nil. See Awaits.
+	Standing func(context.Context) context.Context
+	// OnCallerGone, if set, is called when a caller has given up an attempt that was sent. It must not block.
+	OnCallerGone func()
 	// CallersStopwatch, if set, gives the Stopwatch for a request whose context has none, or nil.
 	CallersStopwatch func() *Stopwatch
 }
@@ -78,7 +82,7 @@ func (d *Driver) roomOf(ctx context.Context) ReplyRoom {
 	return d.opts.ReplyRoom(ctx)
 }
 
-// spread comes before a goroutine is started for each of some partitions.
+// spread comes before a goroutine is started for each of some partitions or jobs.
 func (d *Driver) spread(ctx context.Context, parts int) error {
 	if room := d.roomOf(ctx); room != nil && parts > 1 {
 		if err := room.Spread(ctx, parts); err != nil {

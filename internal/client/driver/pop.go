@@ -154,6 +154,9 @@ func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (er
 
 // Extend extends the leases of jobs, and keeps in the slice those that are not known to be lost.
 func (d *Driver) Extend(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) ([]*api.Job, error) {
+	if err := d.spread(ctx, len(jobs)); err != nil {
+		return jobs, err
+	}
 	errs := make([]error, len(jobs))
 	var extending sync.WaitGroup
 	for i, job := range jobs {

@@ -71,6 +71,12 @@ func (m *Mux) guard(need Need, next http.Handler) http.HandlerFunc {
 	}
 }
 
+// StandingOf is the Standing of the caller that ctx works for, or nil if it works for none.
+func StandingOf(ctx context.Context) context.Context {
+	caller, _ := ctx.Value(callerKey{}).(Caller)
+	return caller.Standing
+}
+
 // partingTime is how long a response may go on after its token has ended. That is time to say so, and
 // to finish the token's own revocation. It ends a stream whose reader has stopped reading.
 const partingTime = 10 * time.Second

@@ -61,6 +61,8 @@ type Gateway struct {
 	layout atomic.Pointer[api.Layout]
 	// lastClient numbers the clients' connections.
 	lastClient atomic.Uint64
+	// hasOrphans is set from NoteCallerGone until the look that it has asked for.
+	hasOrphans atomic.Bool
 
 	ctx     context.Context
 	cancel  context.CancelFunc

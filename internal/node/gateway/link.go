@@ -153,6 +153,7 @@ func (r *route) use(ctx context.Context, link Link, node uint32) {
 			pause(ctx, linkedLooks)
 		}
 	})
+	r.withdraw() // The leader may have granted this link only because this node has just heard of a revocation.
 	r.attach(link, node)
 	var scratch grouped[Sender, *api.Answer]
 	link.listen(func(answers []*api.Answer) { r.deliver(answers, node, &scratch) }, r.isEmpty)

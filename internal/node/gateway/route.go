@@ -129,7 +129,13 @@ func (p *pending) call(tag uint64) *api.Call {
 	return call
 }
 
-// settle is for a call that is about to be answered.
+// isOrphan tells whether the call's client has gone, or the caller that this client made it for.
+func (p *pending) isOrphan() bool {
+	client, ok := p.from.(*served)
+	return ok && (client.gone.Load() || client.Awaits != nil && !client.Awaits(p.tag))
+}
+
+// settle is for a call that is about to be answered or withdrawn.
 func (p *pending) settle() {
 	if client, ok := p.from.(*served); ok {
 		client.settled.Add(int64(costOf(p.weight)))
@@ -218,7 +224,7 @@ func (r *route) remove(pick func(tag uint64, p pending) bool) (removed []pending
 	return removed, r.link
 }
 
-// withdraw drops the calls of the clients that have gone, and tells the leader to drop those that are parked there.
+// withdraw drops the calls whose callers have gone, and tells the leader to drop those that are parked there.
 // A pop may have leased jobs already, whose answer will now reach nobody. So it is sent once more, as abandoned.
 //
 // It must look at every call, and holds up the route meanwhile. So when a crowd leaves, one look serves all who wait for it.
@@ -231,11 +237,12 @@ func (r *route) withdraw() {
 	}
 	var withdrawals []*api.Call
 	removed, link := r.remove(func(tag uint64, p pending) bool {
-		client, ok := p.from.(*served)
-		if ok = ok && client.gone.Load(); ok {
-			withdrawals = append(withdrawals, &api.Call{Tag: tag})
+		if !p.isOrphan() {
+			return false
 		}
-		return ok
+		p.settle()
+		withdrawals = append(withdrawals, &api.Call{Tag: tag})
+		return true
 	})
 	send(link, withdrawals)
 	var pops []*api.Call

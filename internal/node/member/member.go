@@ -200,7 +200,9 @@ func (m *Member) Close() {
 
 // connect makes a client of the node's own gateway.
 func (m *Member) connect(client gateway.Client) (*driver.Driver, error) {
-	return driver.Connect(m.life, driver.Options{
+	var connected atomic.Pointer[driver.Driver] // It is set before the first call.
+	client.Awaits = func(tag uint64) bool { return connected.Load().Awaits(tag) }
+	d, err := driver.Connect(m.life, driver.Options{
 		Addrs:         []string{m.cfg.Addr},
 		Shared:        true,
 		DoubtClock:    !client.Trusted,
@@ -216,7 +218,16 @@ func (m *Member) connect(client gateway.Client) (*driver.Driver, error) {
 			}
 			return nil
 		},
+		OnCallerGone: m.Gateway.NoteCallerGone,
+		Standing: func(ctx context.Context) context.Context {
+			if client.Trusted { // It must finish a token's revocation of itself.
+				return nil
+			}
+			return access.StandingOf(ctx)
+		},
 	})
+	connected.Store(d)
+	return d, err
 }
 
 // introduce asks the node's peers for a newer layout, before any replica here answers a client. Two nodes

@@ -8,8 +8,13 @@ import (
 
 type bulks struct{}
 
+var errKeyedBulk = api.Errorf(api.Code_CODE_INVALID, "a bulk action takes no idempotency key: its id makes it safe to repeat")
+
 func (bulks) Start(ctx context.Context, bulk *api.Bulk) (*api.BulkInfo, error) {
 	c := callerOf(ctx)
+	if c.idempotencyKey != "" {
+		return nil, errKeyedBulk
+	}
 	return c.StartBulk(ctx, c.namespace, bulk)
 }
 
@@ -25,5 +30,8 @@ func (bulks) List(ctx context.Context, list *api.ListBulks) (*api.ListBulksResul
 
 func (bulks) Stop(ctx context.Context, stop *api.StopBulk) (*api.BulkInfo, error) {
 	c := callerOf(ctx)
+	if c.idempotencyKey != "" {
+		return nil, errKeyedBulk
+	}
 	return c.StopBulk(ctx, c.namespace, stop.Id)
 }

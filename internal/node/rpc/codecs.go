@@ -1,7 +1,10 @@
 package rpc
 
 import (
+	"encoding/json"
+
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/textfile"
@@ -23,7 +26,34 @@ func (strictJSON) Unmarshal(data []byte, m any) error {
 	if refusal := api.CheckJSONFields(data); refusal != nil {
 		return refusal
 	}
-	return api.DecodeJSON(data, m.(proto.Message))
+	if err := api.DecodeJSON(data, m.(proto.Message)); err != nil {
+		return err
+	}
+	if bulk, ok := m.(*api.Bulk); ok {
+		return checkConditions(data, bulk.Filter)
+	}
+	return nil
+}
+
+// checkConditions refuses a bulk action whose JSON names a condition that its decoded filter lacks. An empty
+// value is mostly a variable that was not set, and would widen the action. Only false says what it means.
+func checkConditions(data []byte, filter *api.ListRuns) error {
+	var given struct {
+		Filter map[string]json.RawMessage `json:"filter"`
+	}
+	if err := json.Unmarshal(data, &given); err != nil {
+		return err
+	}
+	decoded := filter.ProtoReflect()
+	fields := decoded.Descriptor().Fields()
+	for i := range fields.Len() {
+		f := fields.Get(i)
+		isCondition := f.Kind() != protoreflect.BoolKind && f.Name() != "page" && f.Name() != "limit"
+		if isCondition && !decoded.Has(f) && (given.Filter[f.JSONName()] != nil || given.Filter[f.TextName()] != nil) {
+			return api.Errorf(api.Code_CODE_INVALID, "the filter's %s is empty: give it a value, or leave it out", f.JSONName())
+		}
+	}
+	return nil
 }
 
 // boundedProto holds a request to api.MaxFields. The cluster's own services do without, since a layout may have more.

@@ -44,7 +44,7 @@ func mistakeIn(r *http.Request) *api.Error {
 		return api.Errorf(api.Code_CODE_INVALID, "the query string %.40q would be ignored: put every field in the body", r.URL.RawQuery)
 	}
 	// An empty one is mostly a variable that was not set, and to take it for none would drop what it was to ensure.
-	for _, name := range []string{NamespaceHeader, IdempotencyHeader, SessionHeader} {
+	for _, name := range []string{NamespaceHeader, IdempotencyHeader, SessionHeader, StaleHeader, api.ChangeHeader} {
 		values := r.Header.Values(name)
 		if slices.Contains(values, "") {
 			return api.Errorf(api.Code_CODE_INVALID, "the header %s is empty: give it a value, or leave it out", name)
