@@ -73,17 +73,28 @@ func (k *checker) tags(tags []*Tag) {
 	}
 }
 
+// CheckFilter refuses the names and tags that Query.Check would.
+func (l *ListRuns) CheckFilter() *Error {
+	var k checker
+	k.filter(l)
+	return k.err
+}
+
 func (k *checker) listRuns(l *ListRuns) {
+	k.filter(l)
+	k.atMost("bytes of the page token", len(l.Page), 2*MaxNameBytes)
+	k.require(len(l.Page) == 0 || len(l.Page) >= 8, "the page token is not from a list of runs")
+	k.time("created_after", l.CreatedAfterMs)
+	k.time("created_before", l.CreatedBeforeMs)
+}
+
+func (k *checker) filter(l *ListRuns) {
 	k.optionalName("workflow", l.Workflow)
 	k.optionalName("text to look for", l.IdContains)
 	k.optionalName("prefix of the id", l.IdPrefix)
 	k.optionalName("signal's name", l.AwaitedSignal)
 	k.tags(l.Tags)
 	k.require(WaitKind_name[int32(l.WaitingFor)] != "", "a run waits for a signal, a timer, a child, a retry or a limit")
-	k.atMost("bytes of the page token", len(l.Page), 2*MaxNameBytes)
-	k.require(len(l.Page) == 0 || len(l.Page) >= 8, "the page token is not from a list of runs")
-	k.time("created_after", l.CreatedAfterMs)
-	k.time("created_before", l.CreatedBeforeMs)
 }
 
 func (k *checker) bulk(b *Bulk) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"connectrpc.com/grpchealth"
 
@@ -77,6 +78,8 @@ func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
 		return access.Caller{}, errNoToken
 	case m == nil:
 		return access.Caller{}, errEmpty
+	case !slices.Contains([]string{"", m.Layout().ClusterId}, r.Header.Get(api.ClusterHeader)):
+		return access.Caller{}, api.Errorf(api.Code_CODE_UNAVAILABLE, "this node belongs to another cluster")
 	default:
 		return m.Keyring.Identify(r.Context(), secret)
 	}

@@ -4,6 +4,6 @@ Found by a test of the connectors from outside.
 
 **Cause.** The goroutines that extend the leases were not counted.
 
-**Fix.** They reserve their memory first. The relatives in countPage and Driver.runs are still open.
+**Fix.** They reserve their memory first. A count bounds its page token before it decodes that, and a list checks its filter before it copies that for each partition.
 
-**Test.** None in the repository yet. The original case holds.
+**Test.** `TestWhatARequestMultipliesIsJudgedFirst`. The original case holds.

@@ -66,6 +66,9 @@ func (d *Driver) doOnBehalf(ctx context.Context, cmd *api.Command, b *behalf, tu
 		return nil, &api.Error{Code: refusal.Code, Message: refusal.Message, OutcomeUnknown: b.inDoubt}
 	}
 	lane := d.lane(cmd.Slot)
+	if lane == nil {
+		return nil, errNoSlot(cmd.Slot)
+	}
 	room, weight := lane.roomFor(purposeOf(cmd, nil), size)
 	if err := room.Acquire(ctx, weight); err != nil {
 		return nil, giveUp(err, nil, b.inDoubt)
@@ -79,7 +82,7 @@ func (d *Driver) doOnBehalf(ctx context.Context, cmd *api.Command, b *behalf, tu
 	if turn != nil {
 		c.onSent = func() { turn.passAfter(cmd) }
 	}
-	reply, err := d.settle(ctx, lane, c)
+	reply, err := d.settleCommand(ctx, lane, c, cmd)
 	d.noteCommand(lane, cmd, turn)
 	switch refusal := Refusal(err); {
 	case refusal.GetCode() == api.Code_CODE_TOO_OLD:

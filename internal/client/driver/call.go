@@ -54,6 +54,7 @@ type call struct {
 
 	// Of the current attempt.
 	link       *link
+	sentAt     time.Time
 	sweepsLeft int64
 	// swept is set by the first sweep, which may have begun to wait before the attempt did.
 	swept bool
@@ -136,7 +137,6 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 		c.standing = d.opts.Standing(ctx)
 	}
 	for {
-		began := time.Now()
 		reply, err := d.attempt(ctx, lane, c)
 		if err != nil {
 			if refusal := d.dialRefusal.Load(); refusal != nil {
@@ -162,7 +162,8 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 		if c.wire.Direct && c.failedDirectly {
 			continue // The main link has not been tried yet.
 		}
-		took := time.Since(began)
+		// The wait for a connection, or a pause of this process, says nothing about the next attempt.
+		took := min(time.Since(c.sentAt), firstPatience)
 		_ = pause.Wait(ctx) // the next attempt looks at ctx
 		if c.wire.Command != nil && !c.maybeApplied && c.wait == 0 {
 			d.awaitNearDeadline(ctx, took*4/3)
@@ -188,6 +189,7 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	if err := d.send(ctx, lane, c); err != nil {
 		return nil, err
 	}
+	c.sentAt = time.Now()
 	if c.onSent != nil {
 		c.onSent()
 	}
@@ -314,8 +316,8 @@ func (c *call) withdraw(lane *lane) {
 }
 
 // tellsOfSteps is true of a reply from which the caller may conclude that a step's effects have applied: the step's
-// own outcome, its run's history, or the news that the run has ended. That news can come in a description, a list, a count,
-// a refusal, or the end of a wait for a child.
+// own outcome, its run's history, or the news that the run has ended. That news can come in a description, a count,
+// what a list has or lacks, a refusal, or the end of a wait for a child.
 func tellsOfSteps(reply *api.Reply) bool {
 	if results := reply.GetResults(); len(results) > 0 {
 		return slices.ContainsFunc(results[0].GetClaim().GetRuns(), func(run *api.Activation) bool { return len(run.History) > 0 })
@@ -326,7 +328,13 @@ func tellsOfSteps(reply *api.Reply) bool {
 	}
 	event := reply.GetStep().GetEvent()
 	endsWait := event.GetKind() == api.StepKind_STEP_KIND_WAIT || reply.GetStep().GetWaitEvent() != nil
-	hasEnded := func(run *api.RunInfo) bool { return run.GetStatus().Ended() }
 	return len(event.GetEffects()) > 0 || endsWait || reply.GetHistory() != nil || reply.GetUpdate() != nil ||
-		hasEnded(reply.GetRun()) || slices.ContainsFunc(reply.GetListRuns().GetRuns(), hasEnded) || reply.GetCountRuns() != nil
+		reply.GetRun().GetStatus().Ended() || reply.GetListRuns() != nil || reply.GetCountRuns() != nil
+}
+
+// MayReplaceRun is true of a command whose success may tell that an earlier run with some id has ended.
+func MayReplaceRun(cmd *api.Command) bool {
+	return slices.ContainsFunc(cmd.GetEffects(), func(e *api.Effect) bool {
+		return max(e.GetStart().GetIfEnded(), e.GetStart().GetIfRunning()) >= api.IdPolicy_ID_POLICY_REPLACE || e.GetSignal().GetStart() != nil
+	})
 }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"slices"
@@ -39,9 +40,13 @@ func (d *Driver) CountMatching(ctx context.Context, namespace string, filter *ap
 func (d *Driver) countPage(ctx context.Context, namespace string, list *api.ListRuns) (*api.ListRunsResult, error) {
 	whole := spanOf(namespace, list.IdPrefix)
 	cursors := []countCursor{{Slot: whole.slot, End: whole.end}}
-	if len(list.Page) > 0 && (json.Unmarshal(list.Page, &cursors) != nil || len(cursors) == 0) {
+	// A cursor has two commas, and one comes before the next. Empty ones would take far more memory than their text.
+	tooMany := bytes.Count(list.Page, []byte(",")) >= 3*api.Slots
+	if len(list.Page) > 0 && (tooMany || json.Unmarshal(list.Page, &cursors) != nil || len(cursors) == 0) {
 		return nil, errRunsPage
 	}
+	list = proto.CloneOf(list)
+	list.Page = nil // Each partition gets a copy of the rest.
 	type share struct {
 		countCursor
 		count uint64

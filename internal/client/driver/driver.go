@@ -149,12 +149,13 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	if len(opts.Addrs) == 0 {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "there is no address to connect to")
 	}
+	d := &Driver{opts: opts, attempted: make(chan struct{}, 1), linkFailed: make(chan struct{}, 1)}
 	if opts.Dial == nil {
 		if err := CheckAddrs(opts.Addrs); err != nil {
 			return nil, err
 		}
-		opts.Dial = func(ctx context.Context, addr string) (*transport.Conn, error) {
-			return opts.Client.Dial(ctx, addr, api.CallsPath, nil)
+		d.opts.Dial = func(ctx context.Context, addr string) (*transport.Conn, error) {
+			return opts.Client.Dial(ctx, addr, api.CallsPath, http.Header{api.ClusterHeader: {d.Layout().GetClusterId()}})
 		}
 	}
 	if _, ok := ctx.Deadline(); !ok {
@@ -162,7 +163,6 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 		ctx, cancel = context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
 	}
-	d := &Driver{opts: opts, attempted: make(chan struct{}, 1), linkFailed: make(chan struct{}, 1)}
 	d.routes.Store(&routes{replaced: make(chan struct{})})
 	d.finders.all = map[queueName]*jobFinder{}
 	first, err := d.dial(ctx, opts.Addrs)

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 	"keelson.dev/keelson/internal/wire/trust"
 )
 
@@ -33,6 +34,14 @@ func giveUp(cause error, last *api.Error, outcomeUnknown bool) error {
 		known.Message = fmt.Sprintf("%v, after: %s", cause, last.Message)
 	}
 	return &givenUpError{known, cause}
+}
+
+// contained runs a share of a request that has a goroutine of its own, and gives its panic as an error.
+func contained(work func() error) (err error) {
+	defer contain.Panic(func() {
+		err = &api.Error{Code: api.Code_CODE_INTERNAL, Message: "the request has met a bug, which is in the log", OutcomeUnknown: true}
+	})
+	return work()
 }
 
 // withCause adds the reason that ctx was given when it was canceled, if there is one. It adds only the text.

@@ -102,7 +102,11 @@ func (f *jobFinder) claim(d *Driver, jobs uint64, wait time.Duration) (picked *q
 
 // count waits until a part has ready jobs, and offers them to the callers.
 func (f *jobFinder) count(d *Driver, p *queuePart, wait time.Duration) {
-	info, err := d.countJobs(f.life, f.namespace, f.queue, p.span, uint32(wait.Milliseconds()))
+	var info *api.QueueInfo
+	err := contained(func() (err error) {
+		info, err = d.countJobs(f.life, f.namespace, f.queue, p.span, uint32(wait.Milliseconds()))
+		return err
+	})
 	if err != nil {
 		_ = (&Backoff{bound: maxBackoff}).Wait(f.life) // callers notice Close for themselves
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 )
 
 const (
@@ -162,7 +163,10 @@ func (d *Driver) Extend(ctx context.Context, namespace string, jobs []*api.Job, 
 	for i, job := range jobs {
 		extending.Go(func() {
 			extend := &api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: job.Lease, LeaseMs: leaseMs}}}
-			_, errs[i] = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{extend}})
+			errs[i] = contained(func() error {
+				_, err := d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{extend}})
+				return err
+			})
 			if Refusal(errs[i]).GetCode() == api.Code_CODE_LEASE_LOST {
 				jobs[i], errs[i] = nil, nil
 			}
@@ -274,7 +278,9 @@ func (d *Driver) GiveBack(namespace string, jobs ...*api.Job) {
 	d.cleanUp(func(ctx context.Context) {
 		var releasing sync.WaitGroup
 		for _, job := range jobs {
-			releasing.Go(func() { _ = d.GiveBackAndWait(ctx, namespace, job.Lease) }) // If this fails, the lease runs out.
+			releasing.Go(func() {
+				_ = contained(func() error { return d.GiveBackAndWait(ctx, namespace, job.Lease) }) // If this fails, the lease runs out.
+			})
 		}
 		releasing.Wait()
 	})
@@ -292,6 +298,7 @@ func (d *Driver) cleanUp(work func(context.Context)) {
 	ctx, done := context.WithTimeout(d.life, releaseTimeout)
 	go func() {
 		defer done()
+		defer contain.Panic(done)
 		work(ctx)
 	}()
 	select {

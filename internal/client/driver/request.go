@@ -4,8 +4,11 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"keelson.dev/keelson/api"
 )
@@ -136,7 +139,7 @@ func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how s
 	if turn != nil {
 		c.onSent = func() { turn.passAfter(cmd) }
 	}
-	reply, err = d.settle(ctx, lane, c)
+	reply, err = d.settleCommand(ctx, lane, c, cmd)
 	d.noteCommand(lane, cmd, turn)
 	if err != nil && c.maybeApplied && isLonePop(cmd) {
 		d.abandon(lane, cmd, session)
@@ -144,6 +147,27 @@ func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how s
 		lane.markDone(cmd, session)
 	}
 	return reply, c.maybeApplied, err
+}
+
+// settleCommand is settle for a command. Its reply has a result of the right kind for each effect, unless that is a step's.
+func (d *Driver) settleCommand(ctx context.Context, lane *lane, c *call, cmd *api.Command) (*api.Reply, error) {
+	reply, err := d.settle(ctx, lane, c)
+	if err == nil && cmd.Step == nil && !cmd.Abandoned && !slices.EqualFunc(reply.Results, cmd.Effects, isResultOf) {
+		return nil, api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "the request's id or idempotency key has been used for other effects")
+	}
+	if err == nil && !d.opts.Shared && MayReplaceRun(cmd) {
+		d.effectsHeard.Add(1)
+	}
+	return reply, err
+}
+
+// isResultOf relies on a result's field having the number of its effect's. Many effects have an empty result.
+func isResultOf(result *api.Result, effect *api.Effect) bool {
+	return result.GetKind() == nil || kindOf(result.ProtoReflect()) == kindOf(effect.ProtoReflect())
+}
+
+func kindOf(m protoreflect.Message) protoreflect.FieldNumber {
+	return m.WhichOneof(m.Descriptor().Oneofs().Get(0)).Number()
 }
 
 // Ask answers a query, retrying until ctx ends. It fills in the slots of a query about one name.

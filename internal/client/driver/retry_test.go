@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 const linearizable = api.Consistency_CONSISTENCY_LINEARIZABLE
@@ -348,6 +350,60 @@ func TestItLeavesANodeThatAnswersNothingButOverload(t *testing.T) {
 }
 
 // A step's outcome comes from its run's partition, with no index of the one that has its writes.
+// hearFromTap makes a request whose reply the tap replaces.
+func (c client) hearFromTap() {
+	must(c.Ask(c.ctx, &api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: "b"}}}))(c.t)
+}
+
+func TestAStaleReadAsksTheLeaderAfterAStartThatMayHaveReplacedARun(t *testing.T) {
+	t.Parallel()
+	var asked api.Consistency
+	p := &tap{onCall: func(r *request) *api.Error {
+		asked = r.query.Consistency
+		return nil
+	}}
+	c := connect(t, p, startServing(t).Addrs...)
+	c.do(command(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "b", Workflow: "w", IfEnded: api.IdPolicy_ID_POLICY_REPLACE}}}))
+	c.get("a", api.Consistency_CONSISTENCY_STALE)
+	p.locked(func() {
+		if asked != api.Consistency_CONSISTENCY_LINEARIZABLE {
+			t.Errorf("the read was %v", asked)
+		}
+	})
+}
+
+func TestAWriteGoesOnAfterAnOutageThatTookMostOfItsTime(t *testing.T) {
+	t.Parallel()
+	const outage = 8 * time.Second
+	var backAt time.Time
+	var refused bool
+	p := &tap{onCall: func(r *request) *api.Error {
+		if r.query.GetGet() != nil && backAt.IsZero() {
+			backAt = time.Now().Add(outage)
+			r.hangUp()
+		} else if len(r.command.Effects) > 0 && !refused {
+			refused = true
+			return api.Errorf(api.Code_CODE_UNAVAILABLE, "there is no leader yet")
+		}
+		return nil
+	}}
+	cutOff, noteCutOff := context.WithCancel(t.Context())
+	d := must(driver.Connect(t.Context(), driver.Options{Addrs: startServing(t).Addrs, OneConnection: true,
+		Dial: func(ctx context.Context, addr string) (*transport.Conn, error) {
+			var isOut bool
+			if p.locked(func() { isOut = time.Now().Before(backAt) }); isOut {
+				noteCutOff()
+				return nil, net.ErrClosed
+			}
+			return p.dial(ctx, addr)
+		}}))(t)
+	defer d.Close()
+	_, _ = d.Ask(cutOff, &api.Query{Kind: &api.Query_Get{Get: &api.Get{Key: "a"}}})
+	ctx, cancel := context.WithTimeout(t.Context(), outage*9/4)
+	defer cancel()
+	must(d.Do(ctx, increment("a")))(t)
+}
+
 func TestAStaleReadAfterAStepAsksTheLeaderOnce(t *testing.T) {
 	t.Parallel()
 	var asked []api.Consistency
@@ -363,7 +419,7 @@ func TestAStaleReadAfterAStepAsksTheLeaderOnce(t *testing.T) {
 	c := connect(t, p, startServing(t).Addrs...)
 	const stale = api.Consistency_CONSISTENCY_STALE
 	c.get("a", stale)
-	must(c.Do(c.ctx, increment("b")))(t)
+	c.hearFromTap()
 	c.get("a", stale)
 	c.get("a", stale)
 	p.locked(func() {
@@ -383,6 +439,8 @@ func TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps(t *testing.T) {
 		{Kind: &api.Reply_Step{Step: carried}},
 		{Kind: &api.Reply_Run{Run: &api.RunInfo{Status: api.RunStatus_RUN_STATUS_COMPLETED}}},
 		{Kind: &api.Reply_History{History: &api.HistoryResult{}}},
+		{Kind: &api.Reply_ListRuns{ListRuns: &api.ListRunsResult{Count: 1}}},
+		{Kind: &api.Reply_ListRuns{ListRuns: &api.ListRunsResult{}}},
 		{Kind: &api.Reply_CountRuns{CountRuns: &api.CountRunsResult{}}},
 		{Results: []*api.Result{{Kind: &api.Result_Claim{Claim: claim}}}},
 	}
@@ -399,7 +457,7 @@ func TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps(t *testing.T) {
 	c := connect(t, p, startServing(t).Addrs...)
 	for _, reply := range news {
 		p.locked(func() { told = reply })
-		must(c.Do(c.ctx, increment("b")))(t)
+		c.hearFromTap()
 		c.get("a", api.Consistency_CONSISTENCY_STALE)
 		p.locked(func() {
 			if asked != api.Consistency_CONSISTENCY_LINEARIZABLE {

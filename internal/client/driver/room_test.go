@@ -2,6 +2,8 @@ package driver_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -117,6 +119,31 @@ func TestWritesDoNotKeepOutWhatKeepsOrEndsALease(t *testing.T) {
 	} {
 		if _, err := c.Do(ctx, &api.Command{Effects: []*api.Effect{effect}}); driver.Refusal(err).GetCode() != api.Code_CODE_DENIED {
 			t.Errorf("%v was not sent: %v", effect, err)
+		}
+	}
+}
+
+// noRoom has no memory for anything.
+type noRoom struct{ driver.ReplyRoom }
+
+func (noRoom) Spread(context.Context, int) error {
+	return api.Errorf(api.Code_CODE_OVERLOADED, "there is no room")
+}
+
+func TestWhatARequestMultipliesIsJudgedFirst(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Partitions: 2, Configure: nodetest.InMemory})
+	d := must(driver.Connect(t.Context(), driver.Options{Addrs: cluster.Addrs, ReplyRoom: func(context.Context) driver.ReplyRoom { return noRoom{} }}))(t)
+	defer d.Close()
+	if _, err := d.Extend(t.Context(), "", []*api.Job{{}, {}}, 1000); driver.Refusal(err).GetCode() != api.Code_CODE_OVERLOADED {
+		t.Errorf("extending without room gave %v", err)
+	}
+	for name, list := range map[string]*api.ListRuns{
+		"tags":    {Tags: slices.Repeat([]*api.Tag{{}}, 30_000)},
+		"cursors": {CountOnly: true, Page: []byte("[{}" + strings.Repeat(",{}", 1<<20) + "]")},
+	} {
+		_, err := d.ListRuns(t.Context(), "", list)
+		if code := driver.Refusal(err).GetCode(); code != api.Code_CODE_INVALID && code != api.Code_CODE_TOO_LARGE {
+			t.Errorf("a list with too many %s gave %v", name, err)
 		}
 	}
 }

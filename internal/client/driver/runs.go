@@ -51,6 +51,9 @@ func isLastWord(describe *api.DescribeRun, run *api.RunInfo, err error) bool {
 
 // ListRuns is one page of runs, or of their count. A list's page token names the run that it has come to.
 func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListRuns) (*api.ListRunsResult, error) {
+	if refusal := list.CheckFilter(); refusal != nil { // It is about to be copied for each partition.
+		return nil, refusal
+	}
 	if list.CountOnly {
 		return d.countPage(ctx, namespace, list)
 	}

@@ -54,8 +54,11 @@ func eachPart[T any](ctx context.Context, d *Driver, s span, fn func(context.Con
 	group, ctx := errgroup.WithContext(d.withCallersStopwatch(ctx))
 	for i, part := range parts {
 		group.Go(func() error {
-			result, err := fn(ctx, part)
-			results[i] = []T{result}
+			results[i] = make([]T, 1)
+			err := contained(func() (err error) {
+				results[i][0], err = fn(ctx, part)
+				return err
+			})
 			if isMoved(err) && ctx.Err() == nil {
 				results[i], err = eachPart(ctx, d, part, fn)
 			}

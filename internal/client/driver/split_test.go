@@ -19,7 +19,7 @@ func TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf(t *testing.T) {
 		var reply api.Reply
 		_ = reply.UnmarshalVT(a.Reply)
 		switch {
-		case len(r.command.Effects) > 0:
+		case r.query.GetDescribeRun() != nil:
 			event := &api.Event{Effects: []*api.EffectRecord{{Kind: "put", Name: "a"}}}
 			a.Reply = api.Encode(&api.Reply{Kind: &api.Reply_Step{Step: &api.StepOutcome{Event: event}}})
 		case reply.Error.GetCode() == api.Code_CODE_MOVED && r.query.Partition == 1:
@@ -38,6 +38,7 @@ func TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf(t *testing.T) {
 	}
 	q := &api.Query{Consistency: api.Consistency_CONSISTENCY_STALE, Kind: &api.Query_Get{Get: get}}
 	must(c.Ask(c.ctx, q))(t)
+	c.hearFromTap()
 	cluster.Split(1)
 	must(c.Do(c.ctx, increment(get.Key)))(t)
 	if value := must(c.Ask(c.ctx, q))(t).GetKey().GetValue(); string(value) != "1" {

@@ -81,7 +81,11 @@ func (w *Watch) span() span {
 
 func (w *Watch) fetch(ctx context.Context, s span, after *uint64, limit, waitMs uint32) batch {
 	changes := &api.Changes{Key: w.key, Prefix: w.prefix, After: after, Limit: limit}
-	reply, err := w.d.askSpan(ctx, w.namespace, s, &api.Query{WaitMs: waitMs, Kind: &api.Query_Changes{Changes: changes}})
+	var reply *api.Reply
+	err := contained(func() (err error) {
+		reply, err = w.d.askSpan(ctx, w.namespace, s, &api.Query{WaitMs: waitMs, Kind: &api.Query_Changes{Changes: changes}})
+		return err
+	})
 	return batch{s, reply.GetChanges(), err}
 }
 

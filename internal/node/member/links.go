@@ -30,7 +30,7 @@ const (
 
 // A dialer says who it is, whom it expects, and which layout it has.
 const (
-	clusterHeader  = "Keelson-Cluster"
+	clusterHeader  = api.ClusterHeader
 	fromHeader     = "Keelson-From"
 	fromAddrHeader = "Keelson-From-Addr"
 	toHeader       = "Keelson-To"

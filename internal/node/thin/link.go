@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/remote"
@@ -101,6 +102,7 @@ func Serve(ctx context.Context, socket net.Conn, d *driver.Driver, client Client
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	l.running.Go(func() {
 		defer hangUp()
+		defer contain.Panic(hangUp)
 		l.write(ctx, bufio.NewWriterSize(socket, bufferBytes))
 	})
 	in := bufio.NewReaderSize(&l.heard, bufferBytes)
@@ -170,6 +172,7 @@ func (l *link) spawn(life context.Context, work func()) {
 	default:
 	}
 	l.running.Go(func() {
+		defer contain.Panic(l.hangUp)
 		for work != nil {
 			work()
 			work = l.awaitWork(life)

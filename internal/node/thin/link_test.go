@@ -2,6 +2,7 @@ package thin
 
 import (
 	"bytes"
+	"context"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -25,4 +26,13 @@ func FuzzRequests(f *testing.F) {
 			t.Errorf("a reader may send %v", r)
 		}
 	})
+}
+
+func TestAPanicInARequestEndsOnlyItsLink(t *testing.T) {
+	life, hangUp := context.WithCancel(t.Context())
+	l := &link{hangUp: hangUp}
+	l.spawn(life, func() { panic("a bug") })
+	if l.running.Wait(); life.Err() == nil {
+		t.Error("the link stays open, and its client waits for an answer")
+	}
 }

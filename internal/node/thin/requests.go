@@ -46,7 +46,7 @@ func (l *link) respond(ctx context.Context, r *api.ThinRequest, refusal *api.Err
 		}
 		response = &api.ThinResponse{Tag: r.Tag, Reply: &api.Reply{Error: refusal}}
 	}
-	if driver.TellsOfSteps(response.Reply) {
+	if driver.TellsOfSteps(response.Reply) || driver.MayReplaceRun(cmp.Or(r.GetCommand(), r.GetTransaction())) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.news++

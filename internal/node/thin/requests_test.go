@@ -109,3 +109,23 @@ func TestAMistakeIsRefusedAndTheLinkStays(t *testing.T) {
 		t.Errorf("too many records got %v", refusal)
 	}
 }
+
+func TestAUsedIdIsRefusedForOtherEffects(t *testing.T) {
+	t.Parallel()
+	l := dial(t, clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1}).Nodes[0].Addr)
+	put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k"}}}
+	pop := &api.Effect{Kind: &api.Effect_Pop{Pop: &api.Pop{Queue: "q", Route: "k"}}}
+	transact := func(effects ...*api.Effect) *api.Error {
+		request := write(nil)
+		request.Kind = &api.ThinRequest_Transaction{Transaction: &api.Command{Effects: effects}}
+		return l.call(request).GetError()
+	}
+	if refusal := transact(put, put); refusal != nil {
+		t.Fatal(refusal)
+	}
+	for _, effects := range [][]*api.Effect{{pop}, {pop, pop}, {put, put, put}} {
+		if refusal := transact(effects...); refusal.GetCode() != api.Code_CODE_IDEMPOTENCY_MISMATCH {
+			t.Errorf("%v got %v", effects, refusal)
+		}
+	}
+}

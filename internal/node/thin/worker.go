@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 	"keelson.dev/keelson/internal/node/remote"
 )
 
@@ -43,7 +44,10 @@ func (l *link) toWorker(life context.Context, request *api.ThinRequest, refusal 
 		send(0, &api.ToWorker{Kind: &api.ToWorker_Stopped{Stopped: refusal}})
 		return
 	}
-	l.running.Go(func() { l.worker.Run(frame.GetHello()) }) // It keeps the hello, and so that frame's memory.
+	l.running.Go(func() {
+		defer contain.Panic(l.hangUp)
+		l.worker.Run(frame.GetHello()) // It keeps the hello, and so that frame's memory.
+	})
 }
 
 func (l *link) sendToWorker(life context.Context, tag uint64, message *api.ToWorker) {

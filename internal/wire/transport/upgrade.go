@@ -43,7 +43,7 @@ func (r *Refusal) Error() string {
 // Dial connects to the handler that calls Accept for path at addr (host:port).
 // ctx limits only the dialing. Use errors.As to find a *Refusal.
 func Dial(ctx context.Context, addr, path string, header http.Header) (*Conn, error) {
-	return Network(new(net.Dialer).DialContext).Dial(ctx, addr, path, header)
+	return System.Dial(ctx, addr, path, header)
 }
 
 // Network opens sockets, as net.Dialer's DialContext does.

@@ -68,7 +68,7 @@ func (c Client) Dial(ctx context.Context, addr, path string, header http.Header)
 func (c Client) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
 	dial := c.Network
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = transport.System
 	}
 	if c.Certs != nil {
 		return dial.TLS(c.dialing)(ctx, network, addr)
