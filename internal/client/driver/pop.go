@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 )
 
 const (
@@ -159,12 +161,18 @@ func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (er
 
 // ExtendEach extends the leases of jobs, and gives the error of each.
 func (d *Driver) ExtendEach(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) []error {
+	if err := d.spread(ctx, len(jobs)); err != nil {
+		return slices.Repeat([]error{err}, len(jobs))
+	}
 	errs := make([]error, len(jobs))
 	var extending sync.WaitGroup
 	for i, job := range jobs {
 		extending.Go(func() {
 			extend := &api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: job.Lease, LeaseMs: leaseMs}}}
-			_, errs[i] = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{extend}})
+			errs[i] = contained(func() error {
+				_, err := d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{extend}})
+				return err
+			})
 		})
 	}
 	extending.Wait()
@@ -273,7 +281,9 @@ func (d *Driver) GiveBack(namespace string, jobs ...*api.Job) {
 	d.cleanUp(func(ctx context.Context) {
 		var releasing sync.WaitGroup
 		for _, job := range jobs {
-			releasing.Go(func() { _ = d.GiveBackAndWait(ctx, namespace, job.Lease) }) // If this fails, the lease runs out.
+			releasing.Go(func() {
+				_ = contained(func() error { return d.GiveBackAndWait(ctx, namespace, job.Lease) }) // If this fails, the lease runs out.
+			})
 		}
 		releasing.Wait()
 	})
@@ -291,6 +301,7 @@ func (d *Driver) cleanUp(work func(context.Context)) {
 	ctx, done := context.WithTimeout(d.life, releaseTimeout)
 	go func() {
 		defer done()
+		defer contain.Panic(done)
 		work(ctx)
 	}()
 	select {

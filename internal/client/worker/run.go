@@ -89,6 +89,7 @@ func (r *run) play() {
 	if r.history.unmatched > 0 {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
 	}
+	finish.PassesOnFields = finish.PassesOnFields && r.lease != nil && r.worker.Driver.HasFormat(openedCallsSince)
 	if r.main.recordPendingAndFinish(finish) {
 		r.traceOutcome("end", finish.GetFailure())
 		r.stop(nil)
@@ -124,7 +125,6 @@ func (r *run) leaveIfStopped() {
 }
 
 func (r *run) finish(finish *api.Finish) {
-	finish.PassesOnFields = finish.PassesOnFields && r.lease != nil && r.worker.Driver.HasFormat(openedCallsSince)
 	finish.Hold = r.Hold
 	r.stop(&api.Effect{Kind: &api.Effect_Finish{Finish: finish}})
 }
