@@ -364,8 +364,8 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		// A revoked hold is handed over too, since only its worker can yield it. The opening of a call then tells of the pause.
 		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() || r.Revoked && tx.Mended()
 		a.RefuseNewCalls = r.isFull() && r.isSettled() && !r.repeatsLostSteps() && !r.CallInDoubt
-		a.Settled = r.Steps > 0 && !r.Unsettled
-		a.CallsInDoubt, a.EventsInDoubt = r.repeatsLostSteps() || r.CallInDoubt, r.EventsInDoubt
+		a.Settled = r.Steps > 0 && (r.isSettled() || tx.Mended() && !r.Unsettled)
+		a.CallsInDoubt, a.EventsInDoubt = tx.Mended() && (r.repeatsLostSteps() || r.CallInDoubt), r.EventsInDoubt
 		a.OpenCommitsFirst = r.mustShowAttempts()
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace
