@@ -147,7 +147,8 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 	case limit.Gates, limit.Reviews, limit.Reminders, limit.Retries:
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.HeldRuns, workflow.Schedules, workflow.Visits, workflow.Rechecks,
-		workflow.ClosedMailboxes, workflow.PastRuns, workflow.Endings, workflow.OldSignalKeys, workflow.Timelines, workflow.Bulks, workflow.Updates, workflow.Vacancies:
+		workflow.ClosedMailboxes, workflow.PastRuns, workflow.Endings, workflow.OldSignalKeys, workflow.Timelines, workflow.Bulks, workflow.Updates, workflow.Vacancies,
+		workflow.Members:
 		return workflow.Due(tx, row, at, m.executor)
 	}
 	return 1

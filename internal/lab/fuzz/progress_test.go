@@ -45,6 +45,10 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		s := o.Step
 		waits := s.WakeAtMs != 0 || s.Kind == api.StepKind_STEP_KIND_WAIT
 		pending, remote = pending || waits || s.Remote, remote || s.Remote
+		if isHeldBack(o) {
+			w.checkAwaited(r, quiet)
+			continue
+		}
 		if due := cmp.Or(o.UndecidedUntilMs, s.WakeAtMs); due != 0 && (r.ScheduledMs == 0 || r.ScheduledMs > due) {
 			w.fail("timer", "%s", r.ID)
 		}
@@ -73,10 +77,11 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		w.fail("ending", "%s", r.ID)
 	}
 	asking := len(r.Permits) > 0 && r.Permits[len(r.Permits)-1].Ask != 0
-	if r.AwaitsChildren && quiet {
-		w.checkAwaited(r)
+	if r.AwaitsChildren {
+		w.checkAwaited(r, quiet)
 	}
-	if r.Lease == 0 && !r.Paused && !r.AwaitsChildren && r.Ending == nil && len(r.Ticket) == 0 && r.WakeAtMs == 0 && !asking && (!pending || r.Wanted && !remote) {
+	awaitsFamily := r.AwaitsChildren || r.AwaitsAdoption && !quiet
+	if r.Lease == 0 && !r.Paused && !awaitsFamily && r.Ending == nil && len(r.Ticket) == 0 && r.WakeAtMs == 0 && !asking && (!pending || r.Wanted && !remote) {
 		w.fail("stuck", "%s: %v", r.ID, r.Run)
 	}
 
@@ -131,8 +136,11 @@ func standInWillTell(child rows.Run, follows func(*pb.Follower) bool) bool {
 	})
 }
 
-// checkAwaited demands that a run whose compensations wait has a child that can still end that wait.
-func (w *trial) checkAwaited(r rows.Run) {
+// checkAwaited demands that a run whose compensations wait has a child that can still end that wait, or work of its own that time will end.
+func (w *trial) checkAwaited(r rows.Run, quiet bool) {
+	if !quiet || w.scopeOf(r).Remnants > 0 {
+		return
+	}
 	q := &api.Query{Namespace: rows.Namespace, Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.ID}}}
 	q.Address()
 	reply, _ := w.owner(q.Slot).machine.Query(q)
@@ -140,7 +148,7 @@ func (w *trial) checkAwaited(r rows.Run) {
 		w.fail("stuck", "%s waits for children, and has none: %v", r.ID, reply)
 	}
 	// A child that has ended is waited for while runs below it go on.
-	if !slices.ContainsFunc(w.parts, func(p *partition) bool {
+	if w.scopeOf(r).Lingering == 0 && !slices.ContainsFunc(w.parts, func(p *partition) bool {
 		return slices.ContainsFunc(p.Runs(), func(other rows.Run) bool { return other.Live() && !other.AwaitsChildren })
 	}) {
 		w.fail("stuck", "%s waits for children, and so does every other run: %v", r.ID, reply)
@@ -208,4 +216,15 @@ func (w *trial) checkQuiet() {
 	if len(out) > 0 && w.recovered == 0 || len(asking) > 0 {
 		w.fail("gate", "permits without a gate: %v %v", out, asking)
 	}
+}
+
+func isHeldBack(o *pb.Open) bool {
+	return o.Step.WakeAtMs == api.MaxTimeMs && o.Step.Kind != api.StepKind_STEP_KIND_WAIT
+}
+
+func (w *trial) scopeOf(r rows.Run) *pb.Scope {
+	scope := new(pb.Scope)
+	value, _ := r.Home.Store.Get(rows.Key("scopes").Uint(r.Scope).In(r.Key.Slot()))
+	rows.Must(scope.UnmarshalVT(value))
+	return scope
 }

@@ -16,14 +16,16 @@ import (
 
 // Direct tells whether the sender may handle a message for a slot at once. If not, it must Post it.
 func Direct(tx *state.Tx, slot uint32) bool {
-	if !tx.Owns(slot) || tx.ShouldYield() {
+	return tx.Owns(slot) && !tx.ShouldYield() && !HasBacklog(tx, slot)
+}
+
+// HasBacklog tells whether messages from this partition are on their way to one of its own slots.
+func HasBacklog(tx *state.Tx, slot uint32) bool {
+	if !tx.Backlogged() {
 		return false
 	}
-	if !tx.Backlogged() {
-		return true
-	}
 	_, behind := tx.Get(backlogKey(tx, tx.Namespace, slot))
-	return !behind
+	return behind
 }
 
 // Post is Send for a message that no later one may overtake by way of Direct.

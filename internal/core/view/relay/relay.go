@@ -50,6 +50,17 @@ func Unsent(tx *state.Tx, after uint64) iter.Seq[*viewpb.RelayMessage] {
 	}
 }
 
+// HasUnsent tells whether a message with a number from first to last is not yet known to have been applied.
+func HasUnsent(tx *state.Tx, first, last uint64) (found bool) {
+	if first <= last {
+		outbox(tx).Scan(placeOf(first), placeOf(last+1), func(state.Place, []byte) bool {
+			found = true
+			return false
+		})
+	}
+	return found
+}
+
 // Delivered takes a message out of the outbox.
 func Delivered(tx *state.Tx, number uint64) {
 	outbox(tx).Delete(placeOf(number))

@@ -41,9 +41,9 @@ func sendNotice(tx *state.Tx, messages ...*pb.Message) {
 
 func noticeSlot(namespace string, notice *pb.Notice) uint32 {
 	switch notice.Kind.(type) {
-	case *pb.Notice_Left, *pb.Notice_MoreOrders:
+	case *pb.Notice_Left, *pb.Notice_MoreOrders, *pb.Notice_Lingers:
 		return notice.Membership.Slot
-	case *pb.Notice_Ended, *pb.Notice_Search, *pb.Notice_RollCall, *pb.Notice_Needs:
+	case *pb.Notice_Ended, *pb.Notice_Search, *pb.Notice_RollCall, *pb.Notice_Needs, *pb.Notice_Adopt:
 		if notice.GetNeeds().GetOnlyStarted() {
 			return notice.Membership.Slot
 		}
@@ -92,6 +92,12 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 		further = loadScope(tx, notice.Membership.Slot, notice.Membership.Scope).orders(kind.MoreOrders)
 	case *pb.Notice_Left:
 		further = takeLeft(tx, notice.Membership)
+	case *pb.Notice_Lingers:
+		takeLingers(tx, notice.Membership)
+	case *pb.Notice_Adopt:
+		further = takeAdopt(tx, notice)
+	case *pb.Notice_Adoption:
+		further = takeAdoption(tx, notice, kind.Adoption)
 	case *pb.Notice_Ended:
 		load(tx, notice.Follower.RunId).childEnded(notice.RunId, notice.Follower, kind.Ended)
 	case *pb.Notice_Search:
@@ -324,6 +330,7 @@ func (r *run) putChild(id, uid string, child *pb.Child) {
 // follow sends a start or a follow, and makes the row that its answer will find. known, which may be nil, says what the child needs.
 func (r *run) follow(notice *pb.Notice, uid string, origin []byte, known *pb.Child) {
 	child := &pb.Child{Uid: notice.Uid, NeedsNoRoom: known.GetNeedsNoRoom(), Needs: known.GetNeeds(), Awaited: known.GetAwaited()}
+	child.Detached = r.tx.Mended() && (known.GetDetached() || notice.GetStart().GetDetached())
 	r.putChild(notice.RunId, uid, child)
 	notice.Follower = r.asFollower(uid, child.Ticket)
 	r.outbox = append(r.outbox, noticeMessage(notice, origin))

@@ -39,7 +39,7 @@ func TestAChildsEndOutlivesTheChild(t *testing.T) {
 		c.settle()
 		cw.take()
 		c.control(id, terminate)
-		c.settle()
+		c.outlastStrayCalls()
 		c.pass(retention + 1)
 		c.refused(c.ask(&api.DescribeRun{RunId: id}), api.Code_CODE_NOT_FOUND)
 		parent = c.worker(home, longLease).take()

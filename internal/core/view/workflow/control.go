@@ -43,6 +43,12 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 // terminate ends a run from outside. If a fork takes it over, copied counts the events that the fork has.
 func (r *run) terminate(why string, copied int) {
 	r.setAsideUnusedSignals(copied)
+	if r.Lease != 0 {
+		r.noteStrayCalls()
+	}
+	if r.Heir == "" { // Its parent's compensations wait for these, and so do those of a later fork.
+		r.enlistStrayCall("", false)
+	}
 	r.Unsettled = r.mayHaveUnrecordedCall() // The end forgets the holder and the open steps.
 	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
 	r.stopChildren(api.Failure_KIND_TERMINATED, "its parent was terminated")
@@ -96,7 +102,8 @@ func (r *run) cancel(why *api.Failure) {
 func (r *run) endCanceledSteps() {
 	for _, o := range slices.Clone(r.Open) {
 		// An attempt that may be under way must still be able to record what it did.
-		if why := r.cancelOf(o.Step.Place.Branch, o.Compensating); why != nil && !o.Step.Remote && pending(o) {
+		if why := r.cancelOf(o.Step.Place.Branch, o.Compensating); why != nil && !o.Step.Remote && pending(o) &&
+			(o.Step.Kind != api.StepKind_STEP_KIND_JOIN || !isHeldBack(o)) {
 			r.passCancel(o.Step.ChildRunId, o.Step.ChildUid)
 			r.recordWinner(o, &pb.Arrival{Failure: why}, nil)
 		}

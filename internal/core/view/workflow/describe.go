@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -57,7 +58,8 @@ func (r *run) info(w workers) *api.RunInfo {
 		UnansweredUpdates: r.TakenUpdates.GetUpdates(),
 	}
 	if s := r.scope(); s != nil {
-		info.UnfinishedChildren, info.AwaitsChildren = s.Members, r.AwaitsChildren
+		info.UnfinishedChildren, info.AwaitsChildren = s.Members-s.Remnants, r.atBarrier()
+		info.Failure = cmp.Or(info.Failure, r.barrierTrouble(s))
 	}
 	if info.Failure == nil && r.Losses.GetCrashes() > 0 {
 		info.Failure = r.crashFailure("it is tried again with fewer other runs beside it")
@@ -74,7 +76,11 @@ func (r *run) info(w workers) *api.RunInfo {
 // isShown leaves out a place that is open only to keep an answer for the holder, such as a conflict.
 // An open call is always shown, since it may have had its effect. So is a step in a branch that was once put off:
 // a holder may have seen its stamp meanwhile, and answered a question about the version in another branch by it.
+// A join that is held back is not, since its branches are replayed first, and it is then held back again.
 func isShown(o *pb.Open) bool {
+	if o.Step.LastError == whyHeldBack {
+		return o.Step.Kind != api.StepKind_STEP_KIND_JOIN
+	}
 	return pending(o) || isRefusedForGood(o) || o.Step.Attempts > 0 || o.Step.Kind == api.StepKind_STEP_KIND_CALL ||
 		o.Step.Place.Branch != "" && o.Step.LastError != ""
 }

@@ -6,6 +6,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // eventWork is what it costs to decode and copy an event, however small it is.
@@ -48,6 +49,13 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 			r.standInFor(source)
 		}
 		r.SharesLimit = source.SharesLimit
+		if !source.ended() {
+			r.StrayCalls = source.StrayCalls
+			r.enlistStrayCall("", false)
+		}
+	}
+	if tx.Mended() && !r.IsChild {
+		r.seekAdoption(source)
 	}
 	if n := len(events); n > 0 && isSignal(events[n-1]) && (!takesOver || source.ended() || !source.isUnusedSignal(events[n-1])) {
 		r.AfterSourcesSignal = f.FromStep
@@ -101,7 +109,31 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has begun its compensations, "+
 			"which a fork must neither copy nor repeat: fork it from before its first step with effects", r.id)
 	}
+	if i := slices.IndexFunc(events, r.startsCanceledChild); i >= 0 {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has canceled the child of its step %q, which may have undone its work, "+
+			"and a fork must not count on that: fork it from before that step", r.id, events[i].Name)
+	}
 	return events, nil
+}
+
+// startsCanceledChild tells whether an event is the start of a child that the run's cancel or failure has reached in time.
+func (r *run) startsCanceledChild(e *api.Event) bool {
+	if !r.tx.Mended() || e.Kind != api.StepKind_STEP_KIND_CHILD || e.Failure != nil || !r.hasCanceledChildren() {
+		return false
+	}
+	start := e.Effects[len(e.Effects)-1]
+	child, end := r.child(start.Name, start.Uid), new(pb.Arrival)
+	if child.GetEnd() == nil {
+		return child != nil && !child.Detached && (r.ChildrenCanceledAt != 0 || r.scope() != nil)
+	}
+	if r.ChildrenCanceledAt == 0 || child.EndNumber <= r.ChildrenCanceledAt || child.Detached {
+		return false
+	}
+	if tapeSize(child.End) > tailBytes { // There may be thousands of these, which are too much to read.
+		return true
+	}
+	state.Decode(r.readTape(child.End), end)
+	return end.Failure != nil
 }
 
 // mayHaveUnrecordedCall tells whether a call may have begun that has no event. An attempt that has failed may have had its effect.

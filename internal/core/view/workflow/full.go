@@ -39,7 +39,8 @@ func (r *run) blockIfFull(step *api.Step) *api.StepOutcome {
 	if step.Place.Branch == "" {
 		r.Unsettled = false // No holder can have begun a call that this one has refused.
 	} else {
-		r.unsettle() // Other branches may be in the middle of calls.
+		r.noteStrayCalls() // Other branches may be in the middle of calls.
+		r.unsettle()
 	}
 	// A step that its site has refused is still open, and would oblige the next code to take it.
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return o == open && o.Refusal != nil })

@@ -25,6 +25,7 @@ func (r *run) record(event *api.Event) {
 	place := event.Place
 	event.Version = r.versionAt(place)
 	r.noteOutcome(event)
+	r.judgeStrayCall(event)
 	r.forgetRefusal(place)
 	r.extendHistory(event)
 	if place.Branch == "" && r.Lease != 0 {

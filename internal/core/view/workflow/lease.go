@@ -216,6 +216,7 @@ func releaseHeld(tx *state.Tx, number uint64, fromRun string, how leaseEnd) (row
 	held := tx.Key(HeldRuns).Uint(number)
 	rows, next := tx.Batch(held.Prefix(fromRun), held.End(), func(key state.Key) {
 		r := load(tx, indexedRunID(key))
+		r.noteStrayCalls()
 		switch {
 		case r.stays():
 			r.release(false)

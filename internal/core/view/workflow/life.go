@@ -33,6 +33,9 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 	if r.Revoked {
 		y.Reason = nil // Whatever the worker has to say is out of date.
 	}
+	if _, waits := y.Reason.(*api.Yield_Waiting); !y.Settled && !waits {
+		r.noteStrayCalls()
+	}
 	if !y.Settled {
 		r.unsettle()
 	}

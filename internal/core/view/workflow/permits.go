@@ -40,9 +40,10 @@ func (r *run) settlePermits() {
 
 // waitsForRival tells whether the run waits for one that may need its room. Of a child from before a continue-as-new, it cannot know.
 func (r *run) waitsForRival() bool {
-	if r.AwaitsChildren {
-		s := r.scope()
-		return s != nil && s.SharesLimit
+	if r.atBarrier() {
+		if s := r.scope(); r.AwaitsChildren || s != nil && s.SharesLimit {
+			return s != nil && s.SharesLimit
+		}
 	}
 	isRival := func(s *api.Source) bool { return !r.child(s.ChildRunId, s.ChildUid).GetNeedsNoRoom() }
 	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return slices.ContainsFunc(awaitedChildren(o.Step), isRival) })

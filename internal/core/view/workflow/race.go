@@ -28,7 +28,7 @@ func (r *run) win(step *api.Step) *api.Event {
 	r.Winners = append(r.Winners, winner)
 	r.endCanceledSteps()
 	if s := r.scope(); s != nil {
-		s.Losers++ // for the sweep
+		s.addLoser(winner.Branch) // for the sweep
 		r.outbox = append(r.outbox, s.orders(&pb.MoreOrders{
 			Order: api.Failure_KIND_CANCELED, From: s.members(), End: r.tx.Next(), Winner: winner, Incarnation: r.Incarnation,
 		})...)

@@ -16,6 +16,7 @@ import (
 //
 //   - A run that waits for another's end follows it again, which is always answered.
 //   - A scope gives each of its members its order again, and so hears of those that are no longer there.
+//   - Each child asks whether its parent's scope still has it: see adoption.go.
 //   - A probe follows each remote step to its site and back. Messages keep their order, so if the step is
 //     still out when the probe returns, its outcome will never come.
 //
@@ -41,7 +42,7 @@ var recheckKey = state.Key{byte(Rechecks)}.Name("").In(state.WholePartition)
 
 // rechecked are the tables that lead to every run which waits for a message. One with a step out can go
 // from the first to the second, but not back.
-var rechecked = []state.Table{HeldRuns, troubled, Children, members}
+var rechecked = []state.Table{HeldRuns, troubled, Children, Members, Listed}
 
 // NoteLostEntries notes that entries are lost.
 func NoteLostEntries(tx *state.Tx) {
@@ -107,8 +108,12 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 			parts := key.Parts()
 			id, childID, uid := parts.Name(), parts.Name(), parts.Name()
 			load(tx, id).followAgain(childID, uid)
-		case members:
+		case Members:
 			orderAgain(tx, key)
+		case Listed:
+			r := load(tx, indexedRunID(key))
+			r.askForAdoption()
+			sendNotice(tx, r.outbox...)
 		default:
 			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
@@ -116,7 +121,7 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	if recheck.From == nil {
 		recheck.From = tableAfter(from.Table())
 	}
-	if recheck.From == nil {
+	if recheck.From == nil || !tx.Mended() && state.Key(recheck.From).Table() == Listed {
 		tx.Delete(recheckKey)
 		return rows
 	}

@@ -255,7 +255,8 @@ func sendEffect(tx *state.Tx, effect *api.Effect, origin []byte, execute Executo
 func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 	switch kind := effect.Kind.(type) {
 	case *api.Effect_Signal:
-		if _, err := load(tx, kind.Signal.RunId).signal(kind.Signal); err.GetCode() == api.Code_CODE_RUN_ENDED {
+		r, signal := readerOf(tx, kind.Signal)
+		if _, err := r.signal(signal); err.GetCode() == api.Code_CODE_RUN_ENDED {
 			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_RUN_ENDED, err.Message)
 		} else if err != nil {
 			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_ID_TAKEN, err.Message)

@@ -60,7 +60,7 @@ func startedMessages(member *pb.Membership, rooms *pb.Rooms) []*pb.Message {
 // takeStarted is the scope's part, and returns the messages that it leads to.
 func takeStarted(tx *state.Tx, from *pb.Membership, rooms *pb.Rooms) (further []*pb.Message) {
 	s, member := loadScope(tx, from.Slot, from.Scope), new(pb.Member)
-	if !tx.Load(s.memberKey(from.Number), member) {
+	if !tx.Load(memberKey(tx, from), member) {
 		return nil
 	}
 	r := load(tx, s.RunId)

@@ -34,6 +34,8 @@ type run struct {
 	predecessor *run
 	// lastApart is the outcome of a wait that this operation has last stored apart.
 	lastApart *pb.Arrival
+	// isSending leaves the run's end to the next save, since its parent must wait for what it is about to send.
+	isSending bool
 }
 
 // indexState is what rows other than its own say about a run. save compares it before and after, and writes the difference.
@@ -120,7 +122,7 @@ func (r *run) needsWorker() bool { return r.WakeAtMs == 0 && r.wantsWorker() }
 
 // wantsWorker is needsWorker but for a delay or a back-off.
 func (r *run) wantsWorker() bool {
-	return r.Wanted && r.Lease == 0 && !r.Paused && !r.AwaitsChildren && r.Ending == nil && !r.hasRemoteStep()
+	return r.Wanted && r.Lease == 0 && !r.Paused && !r.AwaitsChildren && !r.AwaitsAdoption && r.Ending == nil && !r.hasRemoteStep()
 }
 
 // failing tells whether the run is blocked, repeating a step that has failed, or suspected of crashing its workers.
@@ -190,7 +192,7 @@ func (r *run) save() {
 		panic("workflow: only the latest run of an id can be saved")
 	}
 	// The successor that begins with this end may have been terminated already.
-	for r.Ending != nil && !r.ended() && !r.hasRemoteStep() {
+	for r.Ending != nil && !r.ended() && !r.hasRemoteStep() && !r.isSending {
 		r.conclude()
 	}
 	if r.claimable() && r.activationBytes() > maxActivationBytes {
@@ -221,6 +223,10 @@ func (r *run) save() {
 
 func (r *run) reindex(now *indexState) {
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
+	if r.tx.Mended() && !r.was.started && now.started && !now.live() { // A successor can end as it begins.
+		r.updateCohort(false, true)
+		r.updateCohort(true, false)
+	}
 	r.updateCohort(r.was.live(), now.live())
 	r.relist(Listed, r.was.started, now.started)
 	r.relist(troubled, r.was.troubled, now.troubled)
@@ -259,7 +265,7 @@ func dueRunID(last state.Parts) string { return asText(last[:len(last)-1]) }
 func (r *run) nextDue() int64 {
 	due := max(r.ExpiresAtMs, r.WakeAtMs, r.ProbeAtMs)
 	for _, o := range r.Open {
-		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && (due == 0 || at < due) {
+		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && !isHeldBack(o) && (due == 0 || at < due) {
 			due = at
 		}
 	}

@@ -31,7 +31,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Endings:         {Name: "endings", Parts: "nnu", Value: new(pb.Run)},
 	releases:        {Name: "releases", Parts: "nn", Value: new(pb.Release)},
 	Scopes:          {Name: "scopes", Parts: "nu", Value: new(pb.Scope)},
-	members:         {Name: "scope-members", Parts: "nuu", Value: new(pb.Member)},
+	Members:         {Name: "scope-members", Parts: "nuu", Value: new(pb.Member)},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	Updates:         {Name: "updates", Parts: "nnnn", Value: new(pb.Update)},

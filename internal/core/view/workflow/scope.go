@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"cmp"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/invariant"
@@ -17,12 +18,12 @@ import (
 //     Whatever finds no such run says the same: a start that is refused or uses an existing run, and any order.
 //   - A member that has stopped its own members stays until those have left. So compensations wait for the whole tree
 //     below them, and no run's end has to. Its row is kept for as long, since an order must find it.
+//     One that has completed lets its children go on, and stays only for what lingers: its remnants, and children that stay likewise.
 //
 // A scope is named by a number, and its rows go as its members do. So it stays with a run that continues as new, passes to a
 // fork at once whatever its size, and goes on stopping its members after its run has been replaced or removed.
 //
-// Workers need no rule of their own. The first compensating step takes the run from its worker, and is not recorded.
-// journal/design/children-end-with-their-parents.md has the alternatives.
+// barrier.go has the waiting. journal/design/children-end-with-their-parents.md has the alternatives.
 
 // childrenNamed is how many of a run's unfinished children its description names.
 const childrenNamed = 8
@@ -54,9 +55,11 @@ func (r *run) scope() *scope {
 
 func (s *scope) key() state.Key { return s.tx.Key(Scopes).Uint(s.number).In(s.slot) }
 
-func (s *scope) members() state.Key { return s.tx.Key(members).Uint(s.number) }
+func (s *scope) members() state.Key { return s.tx.Key(Members).Uint(s.number) }
 
-func (s *scope) memberKey(number uint64) state.Key { return s.members().Uint(number).In(s.slot) }
+func memberKey(tx *state.Tx, m *pb.Membership) state.Key {
+	return tx.Key(Members).Uint(m.Scope).Uint(m.Number).In(m.Slot)
+}
 
 func (s *scope) membership(number uint64) *pb.Membership {
 	return &pb.Membership{Slot: s.slot, Scope: s.number, Number: number}
@@ -72,7 +75,7 @@ func (s *scope) save() {
 	}
 }
 
-// addMember is for a child whose start is about to be sent.
+// addMember is for a child whose start is about to be sent, or for a remnant.
 func (r *run) addMember(member *pb.Member, sharesLimit bool) *pb.Membership {
 	number := r.tx.Next()
 	r.Scope = cmp.Or(r.Scope, number)
@@ -85,18 +88,32 @@ func (r *run) addMember(member *pb.Member, sharesLimit bool) *pb.Membership {
 	if !member.Compensating {
 		s.Awaited++
 		s.SharesLimit = s.SharesLimit || sharesLimit
-		r.StoppedWaiting = false // The operator has not known of this one.
+		r.StoppedWaiting = r.StoppedWaiting && isRemnant(member) // The operator has not known of a new child.
+	}
+	if isRemnant(member) {
+		s.Remnants++
+		s.Lingering++
+	}
+	if member.Lost {
+		s.addLoser(member.LostTo)
 	}
 	s.save()
-	r.tx.Create(s.memberKey(number), member)
-	return s.membership(number)
+	m := s.membership(number)
+	m.Awaited = r.tx.Mended() && !member.Compensating
+	r.tx.Create(memberKey(r.tx, m), member)
+	return m
 }
+
+func isRemnant(member *pb.Member) bool { return member.RunId == "" }
 
 // stopChildren cancels or terminates the run's members. A cancel spares those of compensations.
 func (r *run) stopChildren(order api.Failure_Kind, reason string) {
 	s := r.scope()
 	if s == nil {
 		return
+	}
+	if r.tx.Mended() && order == api.Failure_KIND_CANCELED {
+		r.ChildrenCanceledAt = cmp.Or(r.ChildrenCanceledAt, r.tx.Last())
 	}
 	s.Reason = reason
 	s.save()
@@ -117,22 +134,23 @@ func (s *scope) orders(more *pb.MoreOrders) (messages []*pb.Message) {
 		member := new(pb.Member)
 		tx.Load(key, member)
 		switch {
-		case more.Winner != nil && (member.Lost || !isLoser(member, more)):
+		case more.Winner != nil && (member.Lost || !isLoser(member, more)), more.Winner == nil && isRemnant(member):
 			return
 		case more.Winner != nil:
 			member.Lost, member.Order = true, cmp.Or(member.Order, more.Order)
-			s.Losers++
+			member.LostTo = s.addLoser(more.Winner.Branch)
 		case member.Order == more.Order || more.Order == api.Failure_KIND_CANCELED && (member.Compensating || member.Order != 0):
 			return
 		default:
 			member.Order = more.Order
 		}
-		tx.Save(key, member)
-		messages = append(messages, s.orderMessage(key, member))
+		if tx.Save(key, member); !isRemnant(member) {
+			messages = append(messages, s.orderMessage(key, member))
+		}
 	})
 	if more.Winner != nil {
 		if more.From == nil {
-			s.dropLoser()
+			s.dropLoser(more.Winner.Branch)
 		}
 		s.save()
 	}
@@ -154,7 +172,7 @@ func (s *scope) orderMessage(key state.Key, member *pb.Member) *pb.Message {
 
 // orderAgain is for a recheck. The member's start, its order or its leaving may have been lost.
 func orderAgain(tx *state.Tx, key state.Key) {
-	if member, parts := new(pb.Member), key.Parts(); tx.Load(key, member) {
+	if member, parts := new(pb.Member), key.Parts(); tx.Load(key, member) && !isRemnant(member) {
 		sendNotice(tx, loadScope(tx, key.Slot(), parts.Uint()).orderMessage(key, member))
 	}
 }
@@ -165,7 +183,7 @@ func takeOrder(tx *state.Tx, notice *pb.Notice, order *api.Failure) (further []*
 	switch {
 	case r == nil:
 		return []*pb.Message{leftMessage(notice.Membership)}
-	case r.ended() && order.Kind == api.Failure_KIND_TERMINATED:
+	case r.ended() && order.Kind == api.Failure_KIND_TERMINATED && (!tx.Mended() || !r.hasCompleted()):
 		r.stopChildren(order.Kind, order.Message)
 		return r.outbox
 	case r.endDecided():
@@ -199,6 +217,9 @@ func (r *run) membership() *pb.Membership {
 
 // rejoin is for a child whose start is repeated. The caller saves one that has not ended.
 func (r *run) rejoin(m *pb.Membership) {
+	if r.tx.Mended() && r.Membership != nil && (m == nil || !r.holds(m)) { // The parent may have adopted it meanwhile.
+		r.outbox = append(r.outbox, leftMessage(r.Membership))
+	}
 	if r.Membership = m; r.ended() {
 		r.leaveParent()
 		sendNotice(r.tx, r.outbox...)
@@ -210,18 +231,47 @@ func (r *run) holds(m *pb.Membership) bool {
 	return own != nil && own.Slot == m.Slot && own.Scope == m.Scope && own.Number == m.Number
 }
 
+// hasCompleted tells whether a run has ended without stopping its children.
+func (r *run) hasCompleted() bool {
+	return r.Cancel == nil && r.Ending.Status == api.RunStatus_RUN_STATUS_COMPLETED
+}
+
 // leaveParent is for a run that has just ended.
 func (r *run) leaveParent() {
-	if r.Membership == nil {
+	m := r.Membership
+	if m == nil {
 		return
 	}
-	if s := r.scope(); s.hasAwaited() && (r.Cancel != nil || r.Ending.Status != api.RunStatus_RUN_STATUS_COMPLETED) {
-		s.Membership = r.Membership
-		s.save()
-	} else {
-		r.outbox = append(r.outbox, leftMessage(r.Membership))
+	r.enlistSent(func(*pb.Member) bool { return true })
+	s := r.scope()
+	if r.Membership = nil; r.tx.Mended() {
+		r.ParentsScope = m.Scope
 	}
-	r.Membership = nil
+	if !s.keepsMembership(r.hasCompleted()) {
+		r.outbox = append(r.outbox, leftMessage(m))
+		return
+	}
+	if s.Membership = m; r.tx.Mended() {
+		// This goes ahead of the run's result, after which the parent may complete.
+		r.outbox = slices.Insert(r.outbox, 0, noticeMessage(&pb.Notice{Membership: m, Kind: &pb.Notice_Lingers{Lingers: true}}, nil))
+		s.Completed = r.hasCompleted()
+	}
+	s.save()
+}
+
+// keepsMembership tells whether an ended run must stay in its parent's scope for the members of its own.
+func (s *scope) keepsMembership(completed bool) bool {
+	return s != nil && (s.Lingering > 0 || !completed && s.Awaited > 0)
+}
+
+func takeLingers(tx *state.Tx, m *pb.Membership) {
+	if member := new(pb.Member); tx.Load(memberKey(tx, m), member) && !member.Lingers {
+		member.Lingers = true
+		tx.Save(memberKey(tx, m), member)
+		s := loadScope(tx, m.Slot, m.Scope)
+		s.Lingering++
+		s.save()
+	}
 }
 
 func leftMessage(m *pb.Membership) *pb.Message {
@@ -238,7 +288,7 @@ func declineMembership(tx *state.Tx, start *pb.Notice) {
 // takeLeft removes a member, if it is still there, and returns the messages that this leads to.
 func takeLeft(tx *state.Tx, m *pb.Membership) (further []*pb.Message) {
 	s, member := loadScope(tx, m.Slot, m.Scope), new(pb.Member)
-	key := s.memberKey(m.Number)
+	key := memberKey(tx, m)
 	if !tx.Load(key, member) {
 		return nil
 	}
@@ -248,31 +298,67 @@ func takeLeft(tx *state.Tx, m *pb.Membership) (further []*pb.Message) {
 	if !member.Compensating {
 		s.Awaited--
 	}
-	if s.Awaited == 0 {
+	if isRemnant(member) {
+		s.Remnants--
+	}
+	if member.Lingers {
+		s.Lingering--
+	}
+	if !s.keepsMembership(s.Completed) {
 		further = s.endMembership()
+	}
+	if s.Awaited == 0 {
 		s.wakeRun()
 	}
 	if member.Lost {
-		s.dropLoser()
+		s.dropLoser(member.LostTo)
 	}
 	s.save()
 	return further
 }
 
+// addLoser counts a member that a winner has stopped, or its sweep. It gives the name that dropLoser must be given.
+func (s *scope) addLoser(winner string) (lostTo string) {
+	if s.Losers++; !s.tx.Mended() {
+		return ""
+	}
+	if s.race(winner) == nil {
+		s.Races = append(s.Races, &pb.Race{Winner: winner})
+	}
+	s.race(winner).Losers++
+	return winner
+}
+
 // dropLoser finds none if a sweep has outlasted the scope's row.
-func (s *scope) dropLoser() {
-	if s.Losers = max(s.Losers, 1) - 1; s.Losers == 0 && s.RunId != "" {
+func (s *scope) dropLoser(winner string) {
+	race := s.race(winner)
+	if race != nil {
+		race.Losers--
+		s.Races = slices.DeleteFunc(s.Races, func(r *pb.Race) bool { return r.Losers == 0 })
+	}
+	s.Losers = max(s.Losers, 1) - 1
+	if s.RunId != "" && race.GetLosers()+s.olderLosers() == 0 {
 		s.wakeRun()
 	}
 }
 
-// wakeRun has the run try again the compensation that was put off. That may be put off once more, for other children.
-func (s *scope) wakeRun() {
-	if r := load(s.tx, s.RunId); r.AwaitsChildren && r.Scope == s.number {
-		r.AwaitsChildren = false
-		r.save()
+func (s *scope) race(winner string) *pb.Race {
+	if i := slices.IndexFunc(s.Races, func(r *pb.Race) bool { return r.Winner == winner }); i >= 0 {
+		return s.Races[i]
 	}
+	return nil
 }
+
+// olderLosers counts those of which it is not known which race they have lost.
+func (s *scope) olderLosers() uint32 {
+	n := s.Losers
+	for _, race := range s.Races {
+		n -= min(n, race.Losers)
+	}
+	return n
+}
+
+func (s *scope) losersTo(w *pb.Winner) uint32 { return s.race(w.Branch).GetLosers() + s.olderLosers() }
 
 func (s *scope) endMembership() (messages []*pb.Message) {
 	if s.Membership != nil {
@@ -284,44 +370,12 @@ func (s *scope) endMembership() (messages []*pb.Message) {
 // takeOverScope is for a fork that takes over its source's effects. If the source has ended, it now leaves its parent.
 func (r *run) takeOverScope(source *run) {
 	r.Scope, source.Scope = source.Scope, 0
+	r.Sent, source.Sent = source.Sent, nil
 	if s := r.scope(); s != nil {
 		s.RunId = r.id
 		r.outbox = append(r.outbox, s.endMembership()...)
 		s.save()
 	}
-}
-
-// yieldIfChildrenGoOn looks at a step that is about to be taken. A compensation shows that the run has failed, and must not
-// overtake what its children may still do. So they are canceled, and the run is replayed once they have ended. The step has
-// had no effect so far, since a compensating call is opened before its code starts. That of a race's loser waits only for the losers' children.
-func (r *run) yieldIfChildrenGoOn(step *api.Step) (yielded bool) {
-	if !step.Compensating || r.StoppedWaiting {
-		return false
-	}
-	s, lost := r.scope(), undoesOnlyItself(r.Winners, step.Place.Branch)
-	if !s.hasAwaited() || lost && s.Losers == 0 {
-		return false
-	}
-	r.release(true)
-	r.AwaitsChildren, r.Losses = true, nil
-	// Like an unrecorded call, the failure has effects that no event shows. Newer code must not take another path past it.
-	r.Unsettled = r.Unsettled || r.Cancel == nil
-	r.unblock()
-	if !lost {
-		r.cancelChildrenOfFailure()
-	}
-	r.save()
-	return true
-}
-
-// stopWaiting lets the run's compensations go ahead of its children.
-func (r *run) stopWaiting() *api.Error {
-	if !r.AwaitsChildren && !r.StoppedWaiting {
-		return api.Errorf(api.Code_CODE_WRONG_STATUS,
-			"run %q has no compensation that waits for its children: describe it to see what it waits for", r.id)
-	}
-	r.AwaitsChildren, r.StoppedWaiting = false, true
-	return nil
 }
 
 // unfinishedChildIDs names the first few members.
@@ -332,8 +386,9 @@ func (r *run) unfinishedChildIDs() (ids []string) {
 	}
 	for _, key := range keysIn(r.tx, s.members(), childrenNamed) {
 		member := new(pb.Member)
-		r.tx.Load(key, member)
-		ids = append(ids, member.RunId)
+		if r.tx.Load(key, member); !isRemnant(member) {
+			ids = append(ids, member.RunId)
+		}
 	}
 	return ids
 }

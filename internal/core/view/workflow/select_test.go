@@ -117,7 +117,8 @@ func TestALoserCompensatesOnceAllOfItsManyChildrenHaveEnded(t *testing.T) {
 	want(t, "the first has won", h.step("0.1/1", win()).Event.Failure == nil, true)
 	want(t, "the second", h.step(fmt.Sprint("0.0/", len(losers)), win()).Event.Failure.GetKind(), api.Failure_KIND_CANCELED)
 	next := fmt.Sprint("0.0/", len(losers)+1)
-	want(t, "the compensation is put off", h.step(next, refund()).Yielded, true)
+	want(t, "the compensation is put off", h.step(next, refund()).Event == nil, true)
+	h.yield(h.await(next).GetStep().News)
 	for _, id := range losers {
 		c.wantFate(id, "cancel")
 		w.findsNothing()
@@ -130,13 +131,12 @@ func TestALoserCompensatesOnceAllOfItsManyChildrenHaveEnded(t *testing.T) {
 }
 
 func TestToStopWaitingForALosersChildSaysNothingOfTheRunsOthers(t *testing.T) {
-	c, w, h := story(t)
+	c, _, h := story(t)
 	h.step("0.0/0", child(in(site, "loser")))
 	h.step("0.1/0", child(in(site, "heir")))
 	h.step("0.1/1", win())
 	h.step("0.0/1", refund())
 	c.control(h.id(), stopWaiting)
-	h = w.take()
 	want(t, "the loser compensates", h.step("0.0/1", refund()).Event != nil, true)
 	h.step("0", join())
 	want(t, "the run's compensation is put off", h.step("1", refund()).Yielded, true)

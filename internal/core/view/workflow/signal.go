@@ -28,7 +28,7 @@ const (
 
 // Signal handles a signal whose sender hears the answer. The caller undoes a failure.
 func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
-	r := load(tx, s.RunId)
+	r, s := readerOf(tx, s)
 	if !r.started() && !s.BeforeStart && s.Start == nil {
 		return nil, errNoRun(s.RunId)
 	}

@@ -68,3 +68,20 @@ func findAddressee(tx *state.Tx, id, uid string, matches func(*run) bool) *run {
 	}
 	return nil
 }
+
+// readerOf gives the run that a signal is for, and the signal as that run must see it. A fork that stands in for a child gets
+// the signals for the child's id, unless the child has had them. An update is not passed on, since its answer lies under its id.
+func readerOf(tx *state.Tx, s *api.Signal) (*run, *api.Signal) {
+	r := load(tx, s.RunId)
+	if !tx.Mended() || s.Start != nil || s.UpdateId != "" {
+		return r, s
+	}
+	for depth := 0; r.StandInUid != "" && depth < api.MaxForkDepth && (s.Uid == "" || s.Uid == r.uid()) && !r.isDuplicate(s.Name, s.Key); depth++ {
+		fork := load(tx, r.Heir)
+		if fork.uid() != r.StandInUid {
+			break
+		}
+		r, s = fork, &api.Signal{RunId: fork.id, Name: s.Name, Payload: s.Payload, Key: s.Key, PayloadDigest: s.PayloadDigest}
+	}
+	return r, s
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/invariant"
+	"keelson.dev/keelson/internal/core/view/relay"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
@@ -51,8 +53,10 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) || r.pauseIfKeyInDoubt(cmd) || r.pauseIfCallInDoubt(step) {
 		return tooEarly, nil
 	}
-	if r.yieldIfChildrenGoOn(step) {
-		return &api.StepOutcome{Yielded: true}, nil
+	if !tx.Mended() {
+		if outcome := r.yieldIfChildrenGoOn(step); outcome != nil {
+			return outcome, nil
+		}
 	}
 	if readsTime(step) {
 		if tx.Uncertain() {
@@ -69,6 +73,9 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 			return tooEarly, nil // A refusal would undo the pause. The worker is fenced when it sends the step again.
 		}
 		return nil, err
+	}
+	if outcome := r.holdBack(step); outcome != nil {
+		return outcome, nil
 	}
 	return r.takeStep(cmd, execute)
 }
@@ -93,6 +100,10 @@ func (r *run) answerOutOfPlace(step *api.Step) (*api.StepOutcome, *api.Error) {
 // takeStep records a step that has passed all checks, or leaves it open.
 func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	tx, step := r.tx, cmd.Step
+	if step.Compensating && tx.Mended() {
+		invariant.Assert(!r.takesEffect(step) || !r.wouldOvertake(r.scope(), step.Place, true),
+			"no compensation takes effect while the work that it undoes still can")
+	}
 	var event *api.Event
 	switch cancel := r.cancelOf(step.Place.Branch, step.Compensating); {
 	case cancel != nil && cancelStops(step):
@@ -255,7 +266,8 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 		request.Skip = true
 		return r.sendRequest(former, request), nil
 	}
-	if step.OpenAt != "" || route != "" && !tx.Owns(site) {
+	// Behind a backlog, the step goes the way of what earlier ones have sent.
+	if step.OpenAt != "" || route != "" && (!tx.Owns(site) || tx.Mended() && relay.HasBacklog(tx, site)) {
 		return r.sendRequest(site, request), nil
 	}
 	reachesItself := slices.ContainsFunc(cmd.Effects, r.mayBeReachedBy)
@@ -279,7 +291,8 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 // another run, since that one tells its followers and its children at once.
 func (r *run) mayBeReachedBy(effect *api.Effect) bool {
 	signal, start := effect.GetSignal(), effect.GetStart()
-	return signal.GetRunId() == r.id || signal.GetStart() != nil ||
+	mayStandIn := r.tx.Mended() && r.IsChild && len(r.Predecessors) > 0
+	return signal.GetRunId() == r.id || signal != nil && mayStandIn || signal.GetStart() != nil ||
 		start.GetIfRunning() != api.IdPolicy_ID_POLICY_UNSPECIFIED || start.GetIfEnded() != api.IdPolicy_ID_POLICY_UNSPECIFIED
 }
 
@@ -343,12 +356,19 @@ func (r *run) recordSuccess(event *api.Event, siteMarks []uint64, sent []*api.Ef
 		r.save()
 		return
 	}
+	r.isSending = r.tx.Mended() && r.Membership != nil
 	r.save()
 	origin = slices.Concat(origin, []byte{sentMark}) // The step's own effects have had the bare one.
+	first := r.tx.Last() + 1
 	for i, effect := range sent {
 		if effect.GetAnswerUpdate() == nil && effect.GetTag() == nil {
 			sendEffect(r.tx, effect, OriginOf(origin, startedBefore, sent, i), execute)
 		}
+	}
+	if r.isSending && r.Ending != nil || r.tx.Mended() && relay.HasUnsent(r.tx, first, r.tx.Last()) {
+		r = load(r.tx, r.id)
+		r.noteSent(event, first)
+		r.save()
 	}
 }
 

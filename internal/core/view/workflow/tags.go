@@ -100,7 +100,7 @@ func (r *run) waits() iter.Seq2[api.WaitKind, string] {
 				add(source.ChildRunId != "", api.WaitKind_WAIT_KIND_CHILD, "")
 			}
 		}
-		add(r.AwaitsChildren, api.WaitKind_WAIT_KIND_CHILD, "")
+		add(r.atBarrier(), api.WaitKind_WAIT_KIND_CHILD, "")
 		add(r.WakeAtMs != 0 && r.Blocks == 0, api.WaitKind_WAIT_KIND_TIMER, "")
 		add(limit.Asking(r.Permits), api.WaitKind_WAIT_KIND_LIMIT, "")
 	}

@@ -9,6 +9,7 @@
 //   - No operation does unbounded work. What reaches other runs is a message, which a later entry may handle.
 //   - A wait has one winner, which the view picks and records without a worker.
 //   - A signal that was accepted is read by exactly one run, or becomes a dead letter of api.UndeliveredQueue.
+//   - No compensation takes effect while the work that it undoes still can, unless an operator says so.
 //   - An update that was accepted gets exactly one outcome, at the latest when its run ends.
 //
 // Begin with run.go: every operation loads a run, changes it and saves it. object.go keeps it in between. Then:
@@ -23,7 +24,8 @@
 //     and tape.go stores that.
 //   - wait.go, signal.go and child.go end waits. mailbox.go keeps the signals that no wait has taken yet.
 //     source.go finds what came first, update.go keeps the answers to updates, and race.go cancels the branches that have lost.
-//     scope.go stops a run's children with it, and origin.go gives the runs that it starts their keys.
+//     scope.go stops a run's children with it, barrier.go has compensations wait for those and for remnant.go's work,
+//     and adoption.go finds strays a scope. origin.go gives the runs that a run starts their keys.
 //     flows.go keeps one workflow's timers, or one step's retries, from delaying others.
 //   - remote.go and visit.go take a step to another partition, and recheck.go finds those that a recovery lost.
 //   - describe.go, list.go and census.go answer operators. search.go finds runs for lists and for bulk.go, with
@@ -65,7 +67,7 @@ const (
 	heirs                                             // the incarnation of a run whose children a fork has taken over
 	Vacancies                                         // job, failures; it has no rows but on the agenda
 	Scopes                                            // number
-	members                                           // scope's number, member's number
+	Members                                           // scope's number, member's number
 	Updates                                           // run id, name, update's id
 )
 
@@ -106,6 +108,9 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return 1
 	case Updates:
 		expireUpdate(tx, row)
+		return 1
+	case Members:
+		remnantDue(tx, row)
 		return 1
 	case Vacancies:
 		vacancyDue(tx, row)

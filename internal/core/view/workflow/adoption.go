@@ -1,0 +1,99 @@
+package workflow
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+)
+
+// Two kinds of run do a child's work and are in no scope: a fork that does not stand in for its source, and a child whose
+// Member row a recovery has lost. Each asks the parent for a place in its scope, and the fork is not claimed before the answer.
+// If the parent has stopped its children by then, it may have compensated too, so the run is paused instead.
+
+// seekAdoption is for a new fork that does not stand in for its source.
+func (r *run) seekAdoption(source *run) {
+	if parent := cmp.Or(source.parent(), source.Guardian); parent != nil && !source.Detached {
+		r.Guardian = &pb.Follower{RunId: parent.RunId, Incarnation: parent.Incarnation}
+		r.ParentsScope, r.AwaitsAdoption = cmp.Or(source.membership().GetScope(), source.ParentsScope), true
+		r.askForAdoption()
+	}
+}
+
+// askForAdoption may be repeated, as after a recovery. It does nothing for a run that no compensation has to wait for.
+func (r *run) askForAdoption() {
+	if r.ended() || !r.AwaitsAdoption && !r.Membership.GetAwaited() {
+		return
+	}
+	parent := cmp.Or(r.parent(), r.Guardian)
+	r.outbox = append(r.outbox, noticeMessage(&pb.Notice{
+		RunId: r.id, Uid: r.uid(), Follower: &pb.Follower{RunId: parent.RunId, Incarnation: parent.Incarnation}, Membership: r.Membership,
+		Kind: &pb.Notice_Adopt{Adopt: cmp.Or(r.Membership.GetScope(), r.ParentsScope)},
+	}, nil))
+}
+
+// takeAdopt is the parent's part, and returns the answer if one is needed.
+func takeAdopt(tx *state.Tx, ask *pb.Notice) []*pb.Message {
+	if ask.Membership != nil && tx.Load(memberKey(tx, ask.Membership), new(pb.Member)) {
+		return nil
+	}
+	answer := new(pb.Adoption)
+	switch r := findParent(tx, ask.Follower, ask.GetAdopt()); {
+	case r == nil:
+	case r.hasCanceledChildren():
+		answer.TooLate = true
+	default:
+		answer.Membership = r.addMember(&pb.Member{RunId: ask.RunId, Uid: ask.Uid}, false)
+		r.save()
+	}
+	return []*pb.Message{noticeMessage(&pb.Notice{
+		RunId: ask.RunId, Uid: ask.Uid, Membership: ask.Membership, Kind: &pb.Notice_Adoption{Adoption: answer},
+	}, nil)}
+}
+
+// findParent gives the run that has a scope, which is the parent or one of its forks, or nil.
+func findParent(tx *state.Tx, parent *pb.Follower, scope uint64) *run {
+	r := load(tx, parent.RunId)
+	isParent := bytes.Equal(r.Incarnation, parent.Incarnation) || bytes.Equal(r.FirstIncarnation, parent.Incarnation)
+	for depth := 0; r.Heir != "" && depth < api.MaxForkDepth; depth++ {
+		source := r
+		if r = r.heirOf(r.Incarnation); r == nil || r.id == source.id {
+			return nil
+		}
+	}
+	if !r.started() || !isParent && (scope == 0 || r.Scope != scope) {
+		return nil
+	}
+	return r
+}
+
+// hasCanceledChildren tells whether a child that the run had now would have been canceled.
+func (r *run) hasCanceledChildren() bool {
+	status := r.Ending.GetStatus()
+	return r.Cancel != nil || r.Undoing || r.AwaitsChildren || status == api.RunStatus_RUN_STATUS_FAILED || status == api.RunStatus_RUN_STATUS_CANCELED
+}
+
+// takeAdoption takes the answer, and returns the messages that it leads to.
+func takeAdoption(tx *state.Tx, notice *pb.Notice, answer *pb.Adoption) []*pb.Message {
+	r := load(tx, notice.RunId)
+	asks := r.AwaitsAdoption || r.Membership != nil && proto.Equal(r.Membership, notice.Membership)
+	if r.uid() != notice.Uid || r.ended() || !asks {
+		if answer.Membership == nil {
+			return nil
+		}
+		return []*pb.Message{leftMessage(answer.Membership)}
+	}
+	r.Membership, r.AwaitsAdoption = answer.Membership, false
+	if answer.TooLate && !r.hasCanceledChildren() && !r.endDecided() {
+		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("the run does the work of a child of %q, which has failed or was canceled, "+
+			"and whose compensations have not waited for it: cancel this run, or resume it if its effects are to stand by themselves",
+			cmp.Or(r.parent(), r.Guardian).RunId)))
+	}
+	r.save()
+	return nil
+}

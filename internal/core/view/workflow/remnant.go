@@ -1,0 +1,110 @@
+package workflow
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/relay"
+	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+)
+
+// A remnant is a run's own work that can still take effect after its step is over:
+//
+//   - what the step has sent, until the relay has delivered it;
+//   - a call that a worker may have been making when it lost the run, until that worker must have given it up.
+//
+// It is a member of the run's scope, so whatever waits for children waits for it too, in this run and in all above.
+// It obeys no order. It stands on the agenda, and leaves when it is found to be over.
+//
+// Nearly all messages arrive before anything would wait for them. So those are only noted in the run's row, and become members
+// when a compensation, a join or the run's end finds them still in the outbox.
+
+const (
+	// strayCallMs is how long a call can outlast its worker's hold. A worker that is cut off ends its calls sooner than that.
+	strayCallMs = 10_000
+	// maxSentSteps bounds Run.sent.
+	maxSentSteps = 8
+	// The outbox is looked at again after a quarter of the wait so far, within these bounds.
+	firstLookMs, longestLookMs = 5, 1000
+)
+
+// noteSent is for a step whose messages have the numbers from first on.
+func (r *run) noteSent(event *api.Event, first uint64) {
+	r.Sent = append(r.Sent, &pb.Member{Branch: event.Place.Branch, Compensating: event.Compensating, FirstMessage: first, LastMessage: r.tx.Last()})
+	tooMany := len(r.Sent) > maxSentSteps
+	r.enlistSent(func(*pb.Member) bool { return tooMany })
+}
+
+// enlistSent forgets what has arrived, and makes members of those of the rest that match.
+func (r *run) enlistSent(matches func(*pb.Member) bool) {
+	noted := r.Sent
+	r.Sent = nil
+	for _, sent := range noted {
+		switch {
+		case !relay.HasUnsent(r.tx, sent.FirstMessage, sent.LastMessage):
+		case matches(sent):
+			r.addRemnant(sent)
+		default:
+			r.Sent = append(r.Sent, sent)
+		}
+	}
+}
+
+// noteStrayCalls is for a holder that loses the run without having said that its code has returned.
+func (r *run) noteStrayCalls() {
+	if r.tx.Mended() && r.mayHaveUnrecordedCall() {
+		r.StrayCalls = new(pb.Grace)
+		r.StrayCalls.UntilMs, r.StrayCalls.Doubt = r.tx.Delay(strayCallMs)
+	}
+}
+
+// judgeStrayCall looks at an event that is about to be recorded. After a success the call's key makes a stray attempt harmless.
+func (r *run) judgeStrayCall(event *api.Event) {
+	if r.StrayCalls == nil {
+		return
+	}
+	if event.Kind == api.StepKind_STEP_KIND_CALL && event.Failure != nil {
+		r.enlistStrayCall(event.Place.Branch, event.Compensating)
+	}
+	if event.Place.Branch == "" && r.Lease != 0 {
+		r.StrayCalls = nil
+	}
+}
+
+func (r *run) enlistStrayCall(branch string, compensating bool) {
+	if r.StrayCalls != nil && endOf(r.tx, r.StrayCalls) > r.tx.Now {
+		r.addRemnant(&pb.Member{Branch: branch, Compensating: compensating, Call: r.StrayCalls})
+	}
+}
+
+func endOf(tx *state.Tx, grace *pb.Grace) int64 {
+	if grace.UntilMs > tx.Now {
+		return grace.UntilMs
+	}
+	return tx.Proven(grace.Doubt)
+}
+
+func (r *run) addRemnant(remnant *pb.Member) {
+	remnant.Lingers, remnant.SinceMs = true, r.tx.Now
+	if i := slices.IndexFunc(r.Winners, func(w *pb.Winner) bool { return stops(w, remnant.Branch, remnant.Compensating) }); i >= 0 {
+		remnant.Lost, remnant.LostTo = true, r.Winners[i].Branch
+	}
+	m := r.addMember(remnant, false)
+	r.tx.Reschedule(state.Deadlines, memberKey(r.tx, m), 0, r.tx.Now+firstLookMs)
+}
+
+func remnantDue(tx *state.Tx, row state.Key) {
+	remnant, again := new(pb.Member), int64(0)
+	if tx.Load(row, remnant); remnant.Call != nil {
+		again = endOf(tx, remnant.Call)
+	} else if relay.HasUnsent(tx, remnant.FirstMessage, remnant.LastMessage) {
+		again = tx.Now + min(max((tx.Now-remnant.SinceMs)/4, firstLookMs), longestLookMs)
+	}
+	if again > tx.Now {
+		tx.Reschedule(state.Deadlines, row, 0, again)
+		return
+	}
+	parts := row.Parts()
+	sendNotice(tx, takeLeft(tx, &pb.Membership{Slot: row.Slot(), Scope: parts.Uint(), Number: parts.Uint()})...)
+}
