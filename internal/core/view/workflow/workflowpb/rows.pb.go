@@ -188,9 +188,21 @@ type Run struct {
 	// The updates that it has taken and not answered, without their payloads. See update.go.
 	TakenUpdates *Mailbox `protobuf:"bytes,270,opt,name=taken_updates,json=takenUpdates,proto3" json:"taken_updates,omitempty"`
 	// One for each race that is decided and not joined. See race.go.
-	Winners       []*Winner `protobuf:"bytes,271,rep,name=winners,proto3" json:"winners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Winners []*Winner `protobuf:"bytes,271,rep,name=winners,proto3" json:"winners,omitempty"`
+	// What its steps have sent that may still be in the partition's outbox. See remnant.go.
+	Sent []*Member `protobuf:"bytes,420,rep,name=sent,proto3" json:"sent,omitempty"`
+	// Until then, a worker that has lost the run may still be in a call for it.
+	StrayCalls *Grace `protobuf:"bytes,421,opt,name=stray_calls,json=strayCalls,proto3" json:"stray_calls,omitempty"`
+	// The partition's counter when it canceled its children.
+	ChildrenCanceledAt uint64 `protobuf:"varint,422,opt,name=children_canceled_at,json=childrenCanceledAt,proto3" json:"children_canceled_at,omitempty"`
+	// The number of the scope that it was a member of, or that its source was. See adoption.go.
+	ParentsScope uint64 `protobuf:"varint,423,opt,name=parents_scope,json=parentsScope,proto3" json:"parents_scope,omitempty"`
+	// Of a fork that does not stand in for its source: the source's parent.
+	Guardian *Follower `protobuf:"bytes,424,opt,name=guardian,proto3" json:"guardian,omitempty"`
+	// That has yet to say whether it adopts the fork.
+	AwaitsAdoption bool `protobuf:"varint,425,opt,name=awaits_adoption,json=awaitsAdoption,proto3" json:"awaits_adoption,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -858,6 +870,48 @@ func (x *Run) GetWinners() []*Winner {
 		return x.Winners
 	}
 	return nil
+}
+
+func (x *Run) GetSent() []*Member {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
+}
+
+func (x *Run) GetStrayCalls() *Grace {
+	if x != nil {
+		return x.StrayCalls
+	}
+	return nil
+}
+
+func (x *Run) GetChildrenCanceledAt() uint64 {
+	if x != nil {
+		return x.ChildrenCanceledAt
+	}
+	return 0
+}
+
+func (x *Run) GetParentsScope() uint64 {
+	if x != nil {
+		return x.ParentsScope
+	}
+	return 0
+}
+
+func (x *Run) GetGuardian() *Follower {
+	if x != nil {
+		return x.Guardian
+	}
+	return nil
+}
+
+func (x *Run) GetAwaitsAdoption() bool {
+	if x != nil {
+		return x.AwaitsAdoption
+	}
+	return false
 }
 
 // Winner is the branch that has won a race.
@@ -3517,7 +3571,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xf8\x1c\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xad\x1f\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -3621,7 +3675,14 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fstands_aside\x18\x85\x02 \x01(\bR\vstandsAside\x12\x13\n" +
 	"\x04tags\x18\xe8\x02 \x01(\tR\x04tags\x12D\n" +
 	"\rtaken_updates\x18\x8e\x02 \x01(\v2\x1e.keelson.view.workflow.MailboxR\ftakenUpdates\x128\n" +
-	"\awinners\x18\x8f\x02 \x03(\v2\x1d.keelson.view.workflow.WinnerR\awinnersB\x10\n" +
+	"\awinners\x18\x8f\x02 \x03(\v2\x1d.keelson.view.workflow.WinnerR\awinners\x122\n" +
+	"\x04sent\x18\xa4\x03 \x03(\v2\x1d.keelson.view.workflow.MemberR\x04sent\x12>\n" +
+	"\vstray_calls\x18\xa5\x03 \x01(\v2\x1c.keelson.view.workflow.GraceR\n" +
+	"strayCalls\x121\n" +
+	"\x14children_canceled_at\x18\xa6\x03 \x01(\x04R\x12childrenCanceledAt\x12$\n" +
+	"\rparents_scope\x18\xa7\x03 \x01(\x04R\fparentsScope\x12<\n" +
+	"\bguardian\x18\xa8\x03 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bguardian\x12(\n" +
+	"\x0fawaits_adoption\x18\xa9\x03 \x01(\bR\x0eawaitsAdoptionB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"m\n" +
 	"\x06Winner\x12\x16\n" +
@@ -3947,43 +4008,46 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	11, // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
 	7,  // 23: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
 	1,  // 24: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
-	31, // 25: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
-	37, // 26: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	38, // 27: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	31, // 28: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	38, // 29: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	11, // 30: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	39, // 31: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	40, // 32: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	35, // 33: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	23, // 34: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	41, // 35: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	0,  // 36: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	22, // 37: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	42, // 38: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	43, // 39: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	31, // 40: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	39, // 41: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	32, // 42: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	32, // 43: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	35, // 44: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	11, // 45: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	17, // 46: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	18, // 47: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	22, // 48: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	20, // 49: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
-	44, // 50: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	2,  // 51: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
-	25, // 52: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	45, // 53: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	46, // 54: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	27, // 55: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	47, // 56: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	21, // 25: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
+	2,  // 26: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
+	23, // 27: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
+	31, // 28: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	37, // 29: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	38, // 30: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	31, // 31: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	38, // 32: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	11, // 33: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	39, // 34: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	40, // 35: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	35, // 36: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	23, // 37: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	41, // 38: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	0,  // 39: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	22, // 40: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	42, // 41: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	43, // 42: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	31, // 43: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	39, // 44: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	32, // 45: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	32, // 46: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	35, // 47: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	11, // 48: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	17, // 49: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	18, // 50: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	22, // 51: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	20, // 52: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	44, // 53: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	2,  // 54: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	25, // 55: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	45, // 56: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	46, // 57: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	27, // 58: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	47, // 59: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
