@@ -185,6 +185,9 @@ func TestCompensationsWaitForTheWholeTree(t *testing.T) {
 				c.wantAwaitedChildren(parent.id())
 				parent = w.take()
 				want(c.t, "what the wait has recorded", show(parent.History...), "0:child")
+				want(c.t, "the refund is open, so that no other path is taken", len(parent.OpenSteps), 1)
+				open := parent.OpenSteps[0]
+				want(c.t, "it can be taken at once", fmt.Sprint(open.Place.Number, open.Compensating, open.Attempts, open.WakeAtMs), "1 true 0 0")
 				parent.step("1", refund())
 				want(c.t, "refunds", c.value(in(home, "refunds")), "1")
 				parent.fail()
