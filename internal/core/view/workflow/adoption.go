@@ -90,7 +90,7 @@ func takeAdoption(tx *state.Tx, notice *pb.Notice, answer *pb.Adoption) []*pb.Me
 	}
 	r.Membership, r.AwaitsAdoption = answer.Membership, false
 	if answer.TooLate && !r.hasCanceledChildren() && !r.endDecided() {
-		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("the run does the work of a child of %q, which has failed or was canceled, "+
+		r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("the run does the work of a child of %q, which has failed or was canceled, "+
 			"and whose compensations have not waited for it: cancel this run, or resume it if its effects are to stand by themselves",
 			cmp.Or(r.parent(), r.Guardian).RunId)))
 	}

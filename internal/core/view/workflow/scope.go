@@ -183,7 +183,7 @@ func takeOrder(tx *state.Tx, notice *pb.Notice, order *api.Failure) (further []*
 	switch {
 	case r == nil:
 		return []*pb.Message{leftMessage(notice.Membership)}
-	case r.ended() && order.Kind == api.Failure_KIND_TERMINATED && (!tx.Mended() || !r.hasCompleted()):
+	case order.Kind == api.Failure_KIND_TERMINATED && r.passesOnTermination():
 		r.stopChildren(order.Kind, order.Message)
 		return r.outbox
 	case r.endDecided():
@@ -229,6 +229,14 @@ func (r *run) rejoin(m *pb.Membership) {
 func (r *run) holds(m *pb.Membership) bool {
 	own := r.membership()
 	return own != nil && own.Slot == m.Slot && own.Scope == m.Scope && own.Number == m.Number
+}
+
+// passesOnTermination tells whether a run has ended, or is about to, and its parent's termination must still reach its children.
+func (r *run) passesOnTermination() bool {
+	if !r.tx.Mended() {
+		return r.ended()
+	}
+	return r.endDecided() && (!r.ended() || !r.hasCompleted())
 }
 
 // hasCompleted tells whether a run has ended without stopping its children.
