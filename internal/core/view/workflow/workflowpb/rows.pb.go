@@ -23,6 +23,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Pause_Kind int32
+
+const (
+	Pause_KIND_UNSPECIFIED Pause_Kind = 0
+	Pause_KIND_OPERATOR    Pause_Kind = 1
+	// It crashes its workers, is at its limits, has been forked, or is a fork with a call in doubt.
+	Pause_KIND_PRECAUTION Pause_Kind = 2
+	// The record of a step and its effects may disagree.
+	Pause_KIND_EFFECTS_IN_DOUBT Pause_Kind = 3
+	Pause_KIND_KEY_IN_DOUBT     Pause_Kind = 4
+	Pause_KIND_KEY_MAY_BE_NEW   Pause_Kind = 5
+)
+
+// Enum value maps for Pause_Kind.
+var (
+	Pause_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_OPERATOR",
+		2: "KIND_PRECAUTION",
+		3: "KIND_EFFECTS_IN_DOUBT",
+		4: "KIND_KEY_IN_DOUBT",
+		5: "KIND_KEY_MAY_BE_NEW",
+	}
+	Pause_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":      0,
+		"KIND_OPERATOR":         1,
+		"KIND_PRECAUTION":       2,
+		"KIND_EFFECTS_IN_DOUBT": 3,
+		"KIND_KEY_IN_DOUBT":     4,
+		"KIND_KEY_MAY_BE_NEW":   5,
+	}
+)
+
+func (x Pause_Kind) Enum() *Pause_Kind {
+	p := new(Pause_Kind)
+	*p = x
+	return p
+}
+
+func (x Pause_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Pause_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_enumTypes[0].Descriptor()
+}
+
+func (Pause_Kind) Type() protoreflect.EnumType {
+	return &file_internal_core_view_workflow_workflowpb_rows_proto_enumTypes[0]
+}
+
+func (x Pause_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Pause_Kind.Descriptor instead.
+func (Pause_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // Run is the one row of most runs. The fields that all of them use have the numbers that take one byte.
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -95,7 +155,11 @@ type Run struct {
 	// See Activation.seen_by_newer.
 	SeenByNewer *uint32 `protobuf:"varint,191,opt,name=seen_by_newer,json=seenByNewer,proto3,oneof" json:"seen_by_newer,omitempty"`
 	Paused      bool    `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
-	// Why it is paused or blocked.
+	// The reasons for that, the oldest first. A pause from before format 10 has none here. See pause.go.
+	Pauses []*Pause `protobuf:"bytes,400,rep,name=pauses,proto3" json:"pauses,omitempty"`
+	// When a branch first got further since it was last blocked. See blocked.go.
+	BranchMovedAtMs int64 `protobuf:"varint,401,opt,name=branch_moved_at_ms,json=branchMovedAtMs,proto3" json:"branch_moved_at_ms,omitempty"`
+	// Why it is blocked, or was paused before format 10.
 	Trouble *api.Failure `protobuf:"bytes,28,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Set once a cancel was asked for.
 	Cancel *api.Failure `protobuf:"bytes,29,opt,name=cancel,proto3" json:"cancel,omitempty"`
@@ -150,6 +214,10 @@ type Run struct {
 	Released bool `protobuf:"varint,124,opt,name=released,proto3" json:"released,omitempty"`
 	// With started_again or released: the losses that it is about.
 	Doubts []*viewpb.Loss `protobuf:"bytes,126,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// A doubt has ended in this generation, whose end a lost history may have had in another place. See new_keys.go.
+	OutlivedLoss bool `protobuf:"varint,402,opt,name=outlived_loss,json=outlivedLoss,proto3" json:"outlived_loss,omitempty"`
+	// A lost history may have made its next calls under other keys, and nobody has been told yet.
+	KeysMayBeNew bool `protobuf:"varint,403,opt,name=keys_may_be_new,json=keysMayBeNew,proto3" json:"keys_may_be_new,omitempty"`
 	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
 	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
 	// Of a fork: the step from which it was forked, if a signal in the step before has remained its source's to act on or set aside.
@@ -522,6 +590,20 @@ func (x *Run) GetPaused() bool {
 	return false
 }
 
+func (x *Run) GetPauses() []*Pause {
+	if x != nil {
+		return x.Pauses
+	}
+	return nil
+}
+
+func (x *Run) GetBranchMovedAtMs() int64 {
+	if x != nil {
+		return x.BranchMovedAtMs
+	}
+	return 0
+}
+
 func (x *Run) GetTrouble() *api.Failure {
 	if x != nil {
 		return x.Trouble
@@ -732,6 +814,20 @@ func (x *Run) GetDoubts() []*viewpb.Loss {
 	return nil
 }
 
+func (x *Run) GetOutlivedLoss() bool {
+	if x != nil {
+		return x.OutlivedLoss
+	}
+	return false
+}
+
+func (x *Run) GetKeysMayBeNew() bool {
+	if x != nil {
+		return x.KeysMayBeNew
+	}
+	return false
+}
+
 func (x *Run) GetCallInDoubt() bool {
 	if x != nil {
 		return x.CallInDoubt
@@ -914,6 +1010,59 @@ func (x *Run) GetAwaitsAdoption() bool {
 	return false
 }
 
+// Pause is one reason for which a run is paused.
+type Pause struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Pause_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=keelson.view.workflow.Pause_Kind" json:"kind,omitempty"`
+	Why           *api.Failure           `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pause) Reset() {
+	*x = Pause{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pause) ProtoMessage() {}
+
+func (x *Pause) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pause.ProtoReflect.Descriptor instead.
+func (*Pause) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Pause) GetKind() Pause_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Pause_KIND_UNSPECIFIED
+}
+
+func (x *Pause) GetWhy() *api.Failure {
+	if x != nil {
+		return x.Why
+	}
+	return nil
+}
+
 // Winner is the branch that has won a race.
 type Winner struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -928,7 +1077,7 @@ type Winner struct {
 
 func (x *Winner) Reset() {
 	*x = Winner{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1089,7 @@ func (x *Winner) String() string {
 func (*Winner) ProtoMessage() {}
 
 func (x *Winner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1102,7 @@ func (x *Winner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Winner.ProtoReflect.Descriptor instead.
 func (*Winner) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Winner) GetBranch() string {
@@ -988,7 +1137,7 @@ type Grace struct {
 
 func (x *Grace) Reset() {
 	*x = Grace{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1149,7 @@ func (x *Grace) String() string {
 func (*Grace) ProtoMessage() {}
 
 func (x *Grace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1162,7 @@ func (x *Grace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grace.ProtoReflect.Descriptor instead.
 func (*Grace) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grace) GetUntilMs() int64 {
@@ -1048,7 +1197,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1209,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1222,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Update) GetOutcome() *api.UpdateOutcome {
@@ -1138,7 +1287,7 @@ type RefusedPlace struct {
 
 func (x *RefusedPlace) Reset() {
 	*x = RefusedPlace{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1299,7 @@ func (x *RefusedPlace) String() string {
 func (*RefusedPlace) ProtoMessage() {}
 
 func (x *RefusedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1312,7 @@ func (x *RefusedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPlace.ProtoReflect.Descriptor instead.
 func (*RefusedPlace) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RefusedPlace) GetPlace() *api.Place {
@@ -1201,7 +1350,7 @@ type KeptTimeout struct {
 
 func (x *KeptTimeout) Reset() {
 	*x = KeptTimeout{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1362,7 @@ func (x *KeptTimeout) String() string {
 func (*KeptTimeout) ProtoMessage() {}
 
 func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1375,7 @@ func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptTimeout.ProtoReflect.Descriptor instead.
 func (*KeptTimeout) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeptTimeout) GetBranch() string {
@@ -1272,7 +1421,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1433,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1446,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Losses) GetLeases() uint32 {
@@ -1372,7 +1521,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1533,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1546,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mailbox) GetNumber() uint64 {
@@ -1448,7 +1597,7 @@ type OldSignalKey struct {
 
 func (x *OldSignalKey) Reset() {
 	*x = OldSignalKey{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1609,7 @@ func (x *OldSignalKey) String() string {
 func (*OldSignalKey) ProtoMessage() {}
 
 func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1622,7 @@ func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldSignalKey.ProtoReflect.Descriptor instead.
 func (*OldSignalKey) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OldSignalKey) GetSinceMs() int64 {
@@ -1509,7 +1658,7 @@ type ClosedMailbox struct {
 
 func (x *ClosedMailbox) Reset() {
 	*x = ClosedMailbox{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1670,7 @@ func (x *ClosedMailbox) String() string {
 func (*ClosedMailbox) ProtoMessage() {}
 
 func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1683,7 @@ func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedMailbox.ProtoReflect.Descriptor instead.
 func (*ClosedMailbox) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClosedMailbox) GetRunId() string {
@@ -1566,15 +1715,17 @@ type PendingStart struct {
 	// Of a successor: the fields of its row that others have set while it waits. See successor.go.
 	Meanwhile *Run `protobuf:"bytes,6,opt,name=meanwhile,proto3" json:"meanwhile,omitempty"`
 	// Of a successor that has taken the place of another: that one's uid.
-	PreviousUid   string      `protobuf:"bytes,7,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
-	Membership    *Membership `protobuf:"bytes,8,opt,name=membership,proto3" json:"membership,omitempty"`
+	PreviousUid string      `protobuf:"bytes,7,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
+	Membership  *Membership `protobuf:"bytes,8,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Of a successor: when its start was accepted. It is set from format 10 on, and then the indexes have this run for the id.
+	CreatedAtMs   int64 `protobuf:"varint,9,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingStart) Reset() {
 	*x = PendingStart{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1737,7 @@ func (x *PendingStart) String() string {
 func (*PendingStart) ProtoMessage() {}
 
 func (x *PendingStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1750,7 @@ func (x *PendingStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingStart.ProtoReflect.Descriptor instead.
 func (*PendingStart) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PendingStart) GetStart() *api.Start {
@@ -1672,6 +1823,13 @@ func (x *PendingStart) GetMembership() *Membership {
 	return nil
 }
 
+func (x *PendingStart) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
+}
+
 // Tape is a sequence of bytes that grows at its end. The newest are here, and the rest in chunk rows.
 type Tape struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1687,7 +1845,7 @@ type Tape struct {
 
 func (x *Tape) Reset() {
 	*x = Tape{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1857,7 @@ func (x *Tape) String() string {
 func (*Tape) ProtoMessage() {}
 
 func (x *Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1870,7 @@ func (x *Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tape.ProtoReflect.Descriptor instead.
 func (*Tape) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tape) GetTail() []byte {
@@ -1760,7 +1918,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1930,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1943,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Branch) GetName() string {
@@ -1844,7 +2002,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2014,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2027,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Open) GetStep() *api.OpenStep {
@@ -2012,7 +2170,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2182,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2195,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ending) GetStatus() api.RunStatus {
@@ -2089,7 +2247,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2259,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2272,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arrival) GetTimeMs() int64 {
@@ -2204,7 +2362,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2374,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2387,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -2300,7 +2458,7 @@ type Rooms struct {
 
 func (x *Rooms) Reset() {
 	*x = Rooms{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2470,7 @@ func (x *Rooms) String() string {
 func (*Rooms) ProtoMessage() {}
 
 func (x *Rooms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2483,7 @@ func (x *Rooms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rooms.ProtoReflect.Descriptor instead.
 func (*Rooms) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rooms) GetRooms() []*Room {
@@ -2353,7 +2511,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2523,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2536,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Room) GetWorkflow() string {
@@ -2425,7 +2583,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2595,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2608,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Scope) GetRunId() string {
@@ -2541,7 +2699,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2711,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2724,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Race) GetWinner() string {
@@ -2612,7 +2770,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2782,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2795,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetRunId() string {
@@ -2745,7 +2903,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2915,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2928,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Membership) GetSlot() uint32 {
@@ -2825,7 +2983,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2995,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3008,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Follower) GetRunId() string {
@@ -2942,7 +3100,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3112,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3125,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Lease) GetWorker() string {
@@ -3065,7 +3223,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3235,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3248,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -3129,7 +3287,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3299,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3312,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -3230,7 +3388,7 @@ type BulkOrder struct {
 
 func (x *BulkOrder) Reset() {
 	*x = BulkOrder{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3400,7 @@ func (x *BulkOrder) String() string {
 func (*BulkOrder) ProtoMessage() {}
 
 func (x *BulkOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3413,7 @@ func (x *BulkOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkOrder.ProtoReflect.Descriptor instead.
 func (*BulkOrder) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BulkOrder) GetBulk() *api.Bulk {
@@ -3322,7 +3480,7 @@ type Bulk struct {
 
 func (x *Bulk) Reset() {
 	*x = Bulk{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3492,7 @@ func (x *Bulk) String() string {
 func (*Bulk) ProtoMessage() {}
 
 func (x *Bulk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3505,7 @@ func (x *Bulk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulk.ProtoReflect.Descriptor instead.
 func (*Bulk) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Bulk) GetOrder() *BulkOrder {
@@ -3455,7 +3613,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3625,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3638,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -3518,7 +3676,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3688,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3701,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -3571,7 +3729,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xad\x1f\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xe0 \n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -3620,7 +3778,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x0eholder_version\x18\x8f\x01 \x01(\rR\rholderVersion\x12\"\n" +
 	"\funheld_steps\x18\xbe\x01 \x01(\rR\vunheldSteps\x12(\n" +
 	"\rseen_by_newer\x18\xbf\x01 \x01(\rH\x00R\vseenByNewer\x88\x01\x01\x12\x16\n" +
-	"\x06paused\x18\x1b \x01(\bR\x06paused\x12-\n" +
+	"\x06paused\x18\x1b \x01(\bR\x06paused\x125\n" +
+	"\x06pauses\x18\x90\x03 \x03(\v2\x1c.keelson.view.workflow.PauseR\x06pauses\x12,\n" +
+	"\x12branch_moved_at_ms\x18\x91\x03 \x01(\x03R\x0fbranchMovedAtMs\x12-\n" +
 	"\atrouble\x18\x1c \x01(\v2\x13.keelson.v1.FailureR\atrouble\x12+\n" +
 	"\x06cancel\x18\x1d \x01(\v2\x13.keelson.v1.FailureR\x06cancel\x125\n" +
 	"\x06ending\x18\x1e \x01(\v2\x1d.keelson.view.workflow.EndingR\x06ending\x12\x1e\n" +
@@ -3652,7 +3812,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\rstarted_again\x18o \x01(\bR\fstartedAgain\x12*\n" +
 	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12\x1a\n" +
 	"\breleased\x18| \x01(\bR\breleased\x12*\n" +
-	"\x06doubts\x18~ \x03(\v2\x12.keelson.view.LossR\x06doubts\x12#\n" +
+	"\x06doubts\x18~ \x03(\v2\x12.keelson.view.LossR\x06doubts\x12$\n" +
+	"\routlived_loss\x18\x92\x03 \x01(\bR\foutlivedLoss\x12&\n" +
+	"\x0fkeys_may_be_new\x18\x93\x03 \x01(\bR\fkeysMayBeNew\x12#\n" +
 	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x121\n" +
 	"\x14after_sources_signal\x18\xa0\x01 \x01(\rR\x12afterSourcesSignal\x12)\n" +
 	"\rinput_version\x18\x8d\x01 \x01(\rH\x01R\finputVersion\x88\x01\x01\x128\n" +
@@ -3684,7 +3846,17 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bguardian\x18\xa8\x03 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bguardian\x12(\n" +
 	"\x0fawaits_adoption\x18\xa9\x03 \x01(\bR\x0eawaitsAdoptionB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
-	"\x0e_input_versionJ\x04\b}\x10~\"m\n" +
+	"\x0e_input_versionJ\x04\b}\x10~\"\xf7\x01\n" +
+	"\x05Pause\x125\n" +
+	"\x04kind\x18\x01 \x01(\x0e2!.keelson.view.workflow.Pause.KindR\x04kind\x12%\n" +
+	"\x03why\x18\x02 \x01(\v2\x13.keelson.v1.FailureR\x03why\"\x8f\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rKIND_OPERATOR\x10\x01\x12\x13\n" +
+	"\x0fKIND_PRECAUTION\x10\x02\x12\x19\n" +
+	"\x15KIND_EFFECTS_IN_DOUBT\x10\x03\x12\x15\n" +
+	"\x11KIND_KEY_IN_DOUBT\x10\x04\x12\x17\n" +
+	"\x13KIND_KEY_MAY_BE_NEW\x10\x05\"m\n" +
 	"\x06Winner\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12'\n" +
@@ -3729,7 +3901,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fpayload_mark\x18\x03 \x01(\fR\vpayloadMark\"U\n" +
 	"\rClosedMailbox\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xc0\x03\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xe4\x03\n" +
 	"\fPendingStart\x12'\n" +
 	"\x05start\x18\x01 \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12'\n" +
@@ -3744,7 +3916,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fprevious_uid\x18\a \x01(\tR\vpreviousUid\x12A\n" +
 	"\n" +
 	"membership\x18\b \x01(\v2!.keelson.view.workflow.MembershipR\n" +
-	"membership\"{\n" +
+	"membership\x12\"\n" +
+	"\rcreated_at_ms\x18\t \x01(\x03R\vcreatedAtMs\"{\n" +
 	"\x04Tape\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\fR\x04tail\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -3931,123 +4104,129 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte
 	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_core_view_workflow_workflowpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
-	(*Run)(nil),                   // 0: keelson.view.workflow.Run
-	(*Winner)(nil),                // 1: keelson.view.workflow.Winner
-	(*Grace)(nil),                 // 2: keelson.view.workflow.Grace
-	(*Update)(nil),                // 3: keelson.view.workflow.Update
-	(*RefusedPlace)(nil),          // 4: keelson.view.workflow.RefusedPlace
-	(*KeptTimeout)(nil),           // 5: keelson.view.workflow.KeptTimeout
-	(*Losses)(nil),                // 6: keelson.view.workflow.Losses
-	(*Mailbox)(nil),               // 7: keelson.view.workflow.Mailbox
-	(*OldSignalKey)(nil),          // 8: keelson.view.workflow.OldSignalKey
-	(*ClosedMailbox)(nil),         // 9: keelson.view.workflow.ClosedMailbox
-	(*PendingStart)(nil),          // 10: keelson.view.workflow.PendingStart
-	(*Tape)(nil),                  // 11: keelson.view.workflow.Tape
-	(*Branch)(nil),                // 12: keelson.view.workflow.Branch
-	(*Open)(nil),                  // 13: keelson.view.workflow.Open
-	(*Ending)(nil),                // 14: keelson.view.workflow.Ending
-	(*Arrival)(nil),               // 15: keelson.view.workflow.Arrival
-	(*Child)(nil),                 // 16: keelson.view.workflow.Child
-	(*Rooms)(nil),                 // 17: keelson.view.workflow.Rooms
-	(*Room)(nil),                  // 18: keelson.view.workflow.Room
-	(*Scope)(nil),                 // 19: keelson.view.workflow.Scope
-	(*Race)(nil),                  // 20: keelson.view.workflow.Race
-	(*Member)(nil),                // 21: keelson.view.workflow.Member
-	(*Membership)(nil),            // 22: keelson.view.workflow.Membership
-	(*Follower)(nil),              // 23: keelson.view.workflow.Follower
-	(*Lease)(nil),                 // 24: keelson.view.workflow.Lease
-	(*Cursor)(nil),                // 25: keelson.view.workflow.Cursor
-	(*Schedule)(nil),              // 26: keelson.view.workflow.Schedule
-	(*BulkOrder)(nil),             // 27: keelson.view.workflow.BulkOrder
-	(*Bulk)(nil),                  // 28: keelson.view.workflow.Bulk
-	(*Recheck)(nil),               // 29: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 30: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 31: keelson.view.Doubt
-	(*api.Failure)(nil),           // 32: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 33: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 34: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 35: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 36: keelson.view.Loss
-	(*api.UpdateOutcome)(nil),     // 37: keelson.v1.UpdateOutcome
-	(*api.Place)(nil),             // 38: keelson.v1.Place
-	(api.RunStatus)(0),            // 39: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 40: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 41: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 42: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 43: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 44: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 45: keelson.v1.Schedule
-	(*api.Bulk)(nil),              // 46: keelson.v1.Bulk
-	(*api.ReleaseRunsResult)(nil), // 47: keelson.v1.ReleaseRunsResult
+	(Pause_Kind)(0),               // 0: keelson.view.workflow.Pause.Kind
+	(*Run)(nil),                   // 1: keelson.view.workflow.Run
+	(*Pause)(nil),                 // 2: keelson.view.workflow.Pause
+	(*Winner)(nil),                // 3: keelson.view.workflow.Winner
+	(*Grace)(nil),                 // 4: keelson.view.workflow.Grace
+	(*Update)(nil),                // 5: keelson.view.workflow.Update
+	(*RefusedPlace)(nil),          // 6: keelson.view.workflow.RefusedPlace
+	(*KeptTimeout)(nil),           // 7: keelson.view.workflow.KeptTimeout
+	(*Losses)(nil),                // 8: keelson.view.workflow.Losses
+	(*Mailbox)(nil),               // 9: keelson.view.workflow.Mailbox
+	(*OldSignalKey)(nil),          // 10: keelson.view.workflow.OldSignalKey
+	(*ClosedMailbox)(nil),         // 11: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),          // 12: keelson.view.workflow.PendingStart
+	(*Tape)(nil),                  // 13: keelson.view.workflow.Tape
+	(*Branch)(nil),                // 14: keelson.view.workflow.Branch
+	(*Open)(nil),                  // 15: keelson.view.workflow.Open
+	(*Ending)(nil),                // 16: keelson.view.workflow.Ending
+	(*Arrival)(nil),               // 17: keelson.view.workflow.Arrival
+	(*Child)(nil),                 // 18: keelson.view.workflow.Child
+	(*Rooms)(nil),                 // 19: keelson.view.workflow.Rooms
+	(*Room)(nil),                  // 20: keelson.view.workflow.Room
+	(*Scope)(nil),                 // 21: keelson.view.workflow.Scope
+	(*Race)(nil),                  // 22: keelson.view.workflow.Race
+	(*Member)(nil),                // 23: keelson.view.workflow.Member
+	(*Membership)(nil),            // 24: keelson.view.workflow.Membership
+	(*Follower)(nil),              // 25: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 26: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 27: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 28: keelson.view.workflow.Schedule
+	(*BulkOrder)(nil),             // 29: keelson.view.workflow.BulkOrder
+	(*Bulk)(nil),                  // 30: keelson.view.workflow.Bulk
+	(*Recheck)(nil),               // 31: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 32: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 33: keelson.view.Doubt
+	(*api.Failure)(nil),           // 34: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 35: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 36: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 37: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 38: keelson.view.Loss
+	(*api.UpdateOutcome)(nil),     // 39: keelson.v1.UpdateOutcome
+	(*api.Place)(nil),             // 40: keelson.v1.Place
+	(api.RunStatus)(0),            // 41: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 42: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 43: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 44: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 45: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 46: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 47: keelson.v1.Schedule
+	(*api.Bulk)(nil),              // 48: keelson.v1.Bulk
+	(*api.ReleaseRunsResult)(nil), // 49: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
-	11, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
-	11, // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
-	13, // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
-	11, // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
-	7,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
-	7,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
-	12, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	23, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	31, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	5,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
-	32, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	32, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	14, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	33, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	34, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	35, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	10, // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
-	6,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	36, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
-	11, // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
-	4,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	22, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
-	11, // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
-	7,  // 23: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
-	1,  // 24: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
-	21, // 25: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
-	2,  // 26: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
-	23, // 27: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
-	31, // 28: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
-	37, // 29: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	38, // 30: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	31, // 31: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	38, // 32: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	11, // 33: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	39, // 34: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	40, // 35: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	35, // 36: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	23, // 37: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	41, // 38: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	0,  // 39: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	22, // 40: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	42, // 41: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	43, // 42: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	31, // 43: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	39, // 44: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	32, // 45: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	32, // 46: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	35, // 47: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	11, // 48: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	17, // 49: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	18, // 50: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	22, // 51: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	20, // 52: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
-	44, // 53: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	2,  // 54: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
-	25, // 55: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	45, // 56: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	46, // 57: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	27, // 58: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	47, // 59: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	13, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
+	13, // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
+	15, // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
+	13, // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
+	9,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
+	9,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
+	14, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
+	25, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	33, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	7,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
+	2,  // 10: keelson.view.workflow.Run.pauses:type_name -> keelson.view.workflow.Pause
+	34, // 11: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	34, // 12: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	16, // 13: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	35, // 14: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	36, // 15: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	37, // 16: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	12, // 17: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
+	8,  // 18: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
+	38, // 19: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	13, // 20: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
+	6,  // 21: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
+	24, // 22: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
+	13, // 23: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
+	9,  // 24: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
+	3,  // 25: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
+	23, // 26: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
+	4,  // 27: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
+	25, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
+	0,  // 29: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
+	34, // 30: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
+	33, // 31: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	39, // 32: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	40, // 33: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	33, // 34: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	40, // 35: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	13, // 36: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	41, // 37: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	42, // 38: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	37, // 39: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	25, // 40: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	43, // 41: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	1,  // 42: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	24, // 43: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	44, // 44: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	45, // 45: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	33, // 46: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	41, // 47: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	34, // 48: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	34, // 49: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	37, // 50: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	13, // 51: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	19, // 52: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	20, // 53: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	24, // 54: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	22, // 55: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	46, // 56: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	4,  // 57: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	27, // 58: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	47, // 59: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	48, // 60: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	29, // 61: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	49, // 62: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
@@ -4061,13 +4240,14 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   31,
+			NumEnums:      1,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_core_view_workflow_workflowpb_rows_proto_goTypes,
 		DependencyIndexes: file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs,
+		EnumInfos:         file_internal_core_view_workflow_workflowpb_rows_proto_enumTypes,
 		MessageInfos:      file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes,
 	}.Build()
 	File_internal_core_view_workflow_workflowpb_rows_proto = out.File
