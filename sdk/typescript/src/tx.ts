@@ -20,6 +20,7 @@ import type { Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, type Commit, type Committed, type WriteOptions } from "./scope.js";
 import { tagOf } from "./search.js";
+import { unrun } from "./unrun.js";
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
@@ -318,7 +319,9 @@ export class Tx {
   async draft<Given, T>(code: (tx: Tx) => Given | Promise<Given>, convert: (value: Given, tx: Tx) => T): Promise<Draft<T>> {
     let outcome: Draft<T>["outcome"];
     try {
-      outcome = { value: convert(await enclosing.run(this, code, this), this) };
+      const given = await enclosing.run(this, code, this);
+      const mistake = unrun(given);
+      outcome = mistake ? { thrown: mistake } : { value: convert(given, this) };
     } catch (thrown) {
       outcome = { thrown };
     }
@@ -385,11 +388,12 @@ export class Tx {
   }
 
   /** @internal A put that `check` may refuse. That is given the value which the put replaces, if the Tx has read the key. */
-  replace(make: () => EffectInit, options: WriteOptions, check: (old: KeyValue) => void): Promise<Pending<unknown>> {
+  replace(make: () => EffectInit, options: WriteOptions, check: (old: KeyValue, written: Uint8Array) => void): Promise<Pending<unknown>> {
     return this.#collect(make, options, async (effect) => {
       if (hasCondition(effect)) await this.#judge(effect);
       const { kind } = effect;
-      if (kind.case === "put" && this.#keys.has(kind.value.key)) check(await this.#keyAfter(kind.value.key, this.#effects.length));
+      if (kind.case === "put" && this.#keys.has(kind.value.key))
+        check(await this.#keyAfter(kind.value.key, this.#effects.length), kind.value.value);
       return this.#add(effect, options);
     });
   }
@@ -416,7 +420,7 @@ export class Tx {
   #collect<T>(make: () => EffectInit, options: WriteOptions | undefined, keep: (effect: Effect) => T | Promise<T>): Promise<T> {
     let result: T | Promise<T>;
     try {
-      if (typeof options?.idempotencyKey === "string")
+      if (options?.idempotencyKey !== undefined)
         throw invalid("a write in a Tx can have no idempotency key of its own: use Client.transactOnce");
       const effect = create(EffectSchema, { kind: make() });
       result = this.#inOrder(() => keep(effect));
