@@ -238,10 +238,6 @@ func (r *run) reindex(now *indexState) {
 		listed.was, r = r.was, listed
 	}
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
-	if r.tx.Mended() && !r.was.started && now.started && !now.live() { // A successor can end as it begins.
-		r.updateCohort(false, true)
-		r.updateCohort(true, false)
-	}
 	r.updateCohort(r.was.live(), now.live())
 	if now.started && !now.live() && !r.was.started && r.tx.Mended() { // It has ended as it began.
 		r.updateCohort(false, true)
