@@ -59,12 +59,14 @@ class Proxy:
 
     def __init__(self, node):
         self.node, self.loses, self.links = node, lambda request, response: False, []
+        self.sees = lambda request: None
 
     async def serve(self, from_client, to_client):
         self.links.append(asyncio.current_task())
         requests = {}
 
         def note(request):
+            self.sees(request)
             requests.setdefault(request.tag, request)
 
         def judge(response):

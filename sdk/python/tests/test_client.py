@@ -1,5 +1,7 @@
 import asyncio
 import random
+import subprocess
+import sys
 
 import pytest
 from conftest import eventually, refused, running
@@ -124,3 +126,25 @@ async def test_a_link_reads_its_bytes_however_they_are_cut_or_spoiled():
             del data[:cut]
         link.connection_lost(None)
         assert response.done() and (spoiled or response.result() == frames[2])
+
+
+FORKING = """
+import asyncio, os, keelson
+async def connect():
+    return await keelson.connect()
+runner, numbers = asyncio.Runner(), keelson.Counters("")
+client = runner.run(connect())
+runner.run(numbers.add(client, "k", 1))
+if os.fork() == 0:
+    try:
+        runner.run(numbers.add(client, "k", 10))
+    except keelson.KeelsonError as error:
+        print(error.code, flush=True)
+    os._exit(0)
+os.wait()
+print(runner.run(numbers.add(client, "k", 100)))
+"""
+
+
+def test_a_forked_process_cannot_write_under_the_ids_of_its_parent(keelson_node):
+    assert subprocess.check_output([sys.executable, "-c", FORKING], text=True).split() == ["invalid", "101"]

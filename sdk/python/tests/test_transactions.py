@@ -122,3 +122,19 @@ async def test_a_busy_key_that_was_read_out_of_turn_is_read_again_in_turn(client
     async with keelson.connect(proxy.addr) as own:
         await own.transact(code)
     assert (wishes[0], wishes[-1], await numbers.get(client, "truck")) == ("not_yet", "after_conflict", 3)
+
+
+async def test_a_put_does_not_round_a_number_that_it_has_read(client):
+    accounts = keelson.Keys("{t}/", dict)
+
+    def change(dropping=(), **fields):
+        async def code(tx):
+            await accounts.put(tx, "k", await accounts.get(tx, "k") | fields, dropping=dropping)
+
+        return client.transact(code)
+
+    for allowed in {"rate": 2.5}, {"visits": 2, "dropping": "rate"}:
+        await blobs.put(client, "k", b'{"rate":0.1234567890123456789,"fee":1.50,"id":12345678901234567891,"visits":1}')
+        with refused("invalid", 'round its number "rate"'):
+            await change(visits=2)
+        await change(**allowed)

@@ -1,7 +1,9 @@
 import enum
+import functools
 import json
 import random
 from collections import OrderedDict, namedtuple
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
@@ -178,3 +180,45 @@ def test_spoiled_data_is_refused_or_read_as_something_that_can_be_stored():
             except DecodeError:
                 continue
             assert values.decode(values.encode(value)) == value
+
+
+@dataclass
+class Tagged:
+    balance: int
+    tags: Sequence[str] = ()
+
+
+class Stamped(pydantic.BaseModel):
+    balance: int
+    note: str = None
+
+
+@pytest.mark.parametrize("hint", [Tagged, Tagged | Point, Stamped])
+@pytest.mark.parametrize("mark", ["", "\ufeff"])
+def test_an_unknown_field_is_found_in_all_that_can_be_read(hint, mark):
+    assert Values(hint).unknown_fields((mark + '{"balance":5,"frozen":true}').encode()) == ["frozen"]
+    assert Values(hint).unknown_fields((mark + '{"balance":5}').encode()) == []
+
+
+def test_what_a_dataclass_holds_beside_its_fields_is_not_dropped():
+    @dataclass
+    class Order:
+        price: int
+        status = "new"
+
+        @functools.cached_property
+        def double(self):
+            return 2 * self.price
+
+    @dataclass
+    class Basket(list):
+        owner: str
+
+    nothing = enum.Enum("Nothing", {"UNSET": None})
+    order, basket = Order(1), Basket("ada")
+    assert (order.double, Values(Order).encode(order)) == (2, b'{"price":1}')
+    order.status = "paid"
+    basket.append("anvil")
+    for hint, value in (Order, order), (Basket, basket), (nothing | None, nothing.UNSET):
+        with refused("invalid", "read back as something else"):
+            Values(hint).encode(value)

@@ -235,3 +235,16 @@ async def test_a_program_that_cancels_all_its_tasks_costs_no_attempt(client, kin
             task.cancel()
         await asyncio.wait([worker])
     assert await execute(client, code) == "ok"
+
+
+async def test_the_old_value_of_a_put_through_the_outbox_never_leaves_the_process(proxy):
+    sent = []
+    proxy.sees = lambda request: sent.append(request.SerializeToString())
+
+    async def replace(tx):
+        await keelson.Keys("", str).put(tx.outbox, "card", "new", if_value="the old number")
+
+    async with keelson.connect(proxy.addr) as client, working(client, lambda run: run.commit("replace", replace)):
+        await flow.start(client, "r", None)
+        await await_status(client, "blocked")
+    assert b"replace" in b"".join(sent) and b"the old number" not in b"".join(sent)

@@ -10,7 +10,7 @@ from typing import Any
 
 from ._link import Credentials, Link
 from ._wire import Message, Request, build, word
-from .errors import KeelsonError
+from .errors import KeelsonError, invalid
 
 # A request that waits is asked again after this long, which is how a node that is cut off comes to light.
 WAIT_MS = 5000
@@ -50,7 +50,7 @@ class Connection:
         self.addrs, self.credentials = addrs, credentials
         self.closed: KeelsonError | None = None
         self.dial_problem = "none has answered"
-        self._layout = layout
+        self._layout, self._pid = layout, os.getpid()
         self._link: Link | None = None
         self._dialing: asyncio.Task[None] | None = None
         self._silence_ticks, self._fell_silent_at = _FIRST_SILENCE_TICKS, 0.0
@@ -63,6 +63,15 @@ class Connection:
     @property
     def layout(self) -> Message:
         return self._link.layout if self._link and self._link.layout.version >= self._layout.version else self._layout
+
+    @property
+    def is_inherited(self) -> bool:
+        return os.getpid() != self._pid
+
+    def check_process(self) -> None:
+        """A forked process shares the socket, and its writes would have the ids of others and be taken for their repeats."""
+        if self.is_inherited:
+            raise invalid("the client belongs to the process from which this one was forked: connect in each process")
 
     async def ask(self, wait_ms: int = 0, **query: Any) -> Message:
         return (await self.call(build(Request, query=query, wait_ms=wait_ms))).reply
@@ -119,6 +128,7 @@ class Connection:
 
     async def _attempt(self, request: Message, write: bool) -> tuple[Link, int, Message]:
         """Gives the link, its successes beforehand, and the response, which is None if it was lost."""
+        self.check_process()
         if request.wait_ms and self._waits >= _MAX_WAITS and not write:
             await asyncio.sleep(_random.uniform(1, 3))
             request.wait_ms = 0

@@ -3,13 +3,15 @@
 import base64
 import dataclasses
 import enum
+import inspect
 import json
 import math
 import re
 import types
 import typing
-from collections import abc
+from collections import Counter, abc, deque
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -22,6 +24,11 @@ from .scope import Pending
 T = TypeVar("T")
 _MISFITS = (TypeError, ValueError, ArithmeticError, RecursionError, AttributeError)
 _EXACT_FLOATS = 2**53
+# A dataclass that inherits from one of these holds more than its attributes.
+_HOLDERS: tuple[Any, ...] = (list, tuple, dict, set, frozenset, deque, str, bytes, bytearray, int, float)
+# A survey dumps a value only to see which fields it has. What cannot be dumped then stands as _OPAQUE.
+_surveying = ContextVar("keelson_surveying", default=False)
+_OPAQUE = "\0opaque"
 
 
 def _finite(text: str) -> float:
@@ -149,20 +156,31 @@ def _within(name: object, convert: Callable[[Any], Any], value: Any) -> Any:
         raise ValueError(f"{name}: {error}") from error
 
 
+def _is_derived(kind: type, name: str) -> bool:
+    """Tells of an attribute that its class works out again when it is absent, as a cached_property does."""
+    default = inspect.getattr_static(kind, name, None)
+    return hasattr(default, "__get__") and not callable(default)
+
+
 def _is_same(one: Any, other: Any) -> bool:
     """It is stricter than ==, which a class may define to overlook a field."""
+    if is_class := dataclasses.is_dataclass(one):
+        own = {name for name in getattr(one, "__dict__", ()) if not _is_derived(type(one), name)}
+        names = own | {field.name for field in dataclasses.fields(one)}
+        if type(one) is not type(other) or not all(_is_same(getattr(one, name), getattr(other, name, ...)) for name in names):
+            return False
     if isinstance(one, dict):
         return isinstance(other, dict) and one.keys() == other.keys() and all(_is_same(one[name], other[name]) for name in one)
     if isinstance(one, list | tuple):
         return type(one) is type(other) and len(one) == len(other) and all(map(_is_same, one, other))
-    if dataclasses.is_dataclass(one):
-        names = {field.name for field in dataclasses.fields(one)} | {n for n in getattr(one, "__dict__", ()) if not hasattr(type(one), n)}
-        return type(one) is type(other) and all(_is_same(getattr(one, name), getattr(other, name, ...)) for name in names)
+    if is_class:
+        return all(base.__eq__(one, other) for base in _HOLDERS if isinstance(one, base))
     return bool(one == other) and isinstance(one, enum.Enum) == isinstance(other, enum.Enum)
 
 
 def _read_back(value: Any, data: Any, load: Callable[[Any], Any]) -> Any:
-    if not _is_same(value, load(data)):
+    is_known_by_class = _surveying.get() and (dataclasses.is_dataclass(value) or hasattr(value, "__pydantic_validator__"))
+    if not is_known_by_class and not _is_same(value, load(data)):
         raise ValueError(f"this {type(value).__name__} would be read back as something else")
     return data
 
@@ -249,7 +267,8 @@ class _Planner:
             if value is None and optional:
                 return None
             if len(options) == 1:
-                return options[0].dump(value)
+                data = options[0].dump(value)
+                return _read_back(value, data, load) if data is None else data
             problems = []
             for option in options:
                 try:
@@ -299,11 +318,20 @@ class _Planner:
         required = {f.name for f in declared if f.init and f.default is f.default_factory} if is_class else kind.__required_keys__
         set_later = [f.name for f in declared if not f.init]
         has_own_code = is_class and (hasattr(kind, "__post_init__") or kind.__init__.__code__.co_filename != "<string>")
+        holds_more = is_class and issubclass(kind, _HOLDERS)
+
+        def dump_field(name: str, plan: _Plan, part: Any) -> Any:
+            try:
+                return _within(name, plan.dump, part)
+            except _MISFITS:
+                if is_class and _surveying.get():
+                    return _OPAQUE
+                raise
 
         def dump(value: Any) -> Any:
             has = {name: getattr(value, name) for name in stored} if is_class and _need(value, kind) is value else _need(value, dict)
-            data = {label: _within(name, plan.dump, has[name]) for name, label, plan in fields if name in has}
-            is_plain = not has_own_code and getattr(value, "__dict__", has).keys() == stored.keys()
+            data = {label: dump_field(name, plan, has[name]) for name, label, plan in fields if name in has}
+            is_plain = not has_own_code and not holds_more and getattr(value, "__dict__", has).keys() == stored.keys()
             return data if is_plain else _read_back(value, data, load)
 
         def load(data: Any) -> Any:
@@ -340,6 +368,8 @@ def _may_be_json(text: str) -> bool:
 
 
 def _missing(old: Any, kept: Any, path: str) -> Iterator[str]:
+    if kept is _OPAQUE:  # Nothing shows that any field within it is kept.
+        kept = [kept] * len(old) if isinstance(old, list) else {}
     if isinstance(old, dict) and isinstance(kept, dict):
         renamed = {name.lower(): name for name in kept if name not in old}
         for name, part in old.items():
@@ -350,6 +380,23 @@ def _missing(old: Any, kept: Any, path: str) -> Iterator[str]:
     elif isinstance(old, list) and isinstance(kept, list):
         for part, other in zip(old, kept, strict=False):
             yield from _missing(part, other, path)
+
+
+class _Digits(str):
+    """A number as JSON has it."""
+
+
+def _numbers(data: bytes) -> Iterator[tuple[str, str]]:
+    """Yields the path and the digits of each number."""
+    parts = [("", json.loads(data.decode("utf-8-sig"), parse_float=_Digits, parse_int=_Digits))]
+    while parts:
+        path, part = parts.pop()
+        if isinstance(part, _Digits):
+            yield path, part
+        elif isinstance(part, dict):
+            parts += ((f"{path}.{name}" if path else name, item) for name, item in part.items())
+        elif isinstance(part, list):
+            parts += ((path, item) for item in part)
 
 
 class Values(Generic[T]):
@@ -363,7 +410,7 @@ class Values(Generic[T]):
         except (TypeError, NameError, RecursionError) as error:
             raise invalid(f"values of the type {hint!r} cannot be stored: {error}") from error
         self._is_text, self._is_bytes = self._plan is _SCALARS[str], self._plan is _SCALARS[bytes]
-        self.keeps_all = self._plan in _SCALARS.values()
+        self.keeps_all = self._plan in _SCALARS.values() and self._plan is not _SCALARS[Any]
 
     def encode(self, value: T) -> bytes:
         try:
@@ -391,8 +438,30 @@ class Values(Generic[T]):
 
     def unknown_fields(self, data: bytes) -> list[str]:
         """The paths of what a stored value has, and would lose if it were read and written back."""
+        if self._plan in _SCALARS.values():
+            return []
         try:
-            old = _from_json(data.decode())
-            return list(_missing(old, self._plan.dump(self._plan.load(old)), ""))
+            old, value = _from_json(data.decode("utf-8-sig")), self.decode(data)
         except _MISFITS:
             return []  # Nobody has read it, so the write is meant to replace it.
+        token = _surveying.set(True)
+        try:
+            kept = self._plan.dump(value)
+        except _MISFITS:
+            kept = _OPAQUE
+        finally:
+            _surveying.reset(token)
+        return list(_missing(old, kept, ""))
+
+    def rounded_fields(self, old: bytes, new: bytes) -> list[str]:
+        """The paths of the numbers that `old` has with more digits than a float holds, and `new` has rounded."""
+        try:
+            long = {(path, Decimal(text)) for path, text in _numbers(old) if Decimal(repr(float(text))) != Decimal(text)}
+            if not long:
+                return []
+            before, after = (Counter((path, Decimal(text)) for path, text in _numbers(data)) for data in (old, new))
+        except _MISFITS:
+            return []
+        gained = {float(number) for _, number in after - before if Decimal(repr(float(number))) == number}
+        whole = {Decimal(text) for _, text in _numbers(old) if text.lstrip("-").isdigit()}  # Those are read exactly, or not at all.
+        return sorted({path for path, number in long & (before - after).keys() if number not in whole and float(number) in gained})

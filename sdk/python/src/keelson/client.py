@@ -101,6 +101,8 @@ class Client(Scope):
 
     async def close(self) -> None:
         """Stops the client's consumers in good order, and then ends every request that is outstanding."""
+        if self._connection.is_inherited:  # Its sockets and its jobs are still the parent's.
+            return
         try:
             await self._services.close()
         finally:
@@ -128,6 +130,9 @@ class Client(Scope):
 
     def from_thread(self, request: Coroutine[Any, Any, T]) -> T:
         """Makes a request from a plain function on another thread, and waits for it: `client.from_thread(stock.get(client, "anvil"))`."""
+        if self._connection.is_inherited:
+            request.close()
+            self._connection.check_process()
         if not self._loop or asyncio._get_running_loop() is self._loop:
             request.close()
             raise invalid("from_thread needs a client that is connected, and another thread than the client's own: use await")
@@ -138,6 +143,7 @@ class Client(Scope):
             raise branch.refuse(
                 "the client was used between a workflow's steps, where each replay would repeat that: use a commit or a call"
             )
+        self._connection.check_process()
         if asyncio.get_running_loop() is not self._loop:
             raise invalid("the client is not connected on this event loop: await connect(), or use from_thread")
         return self._connection
@@ -162,7 +168,7 @@ class Client(Scope):
         if write.check_old and effect.put.if_version:
             old = (await connection.ask(get={"key": effect.put.key})).key
             if old.version == effect.put.if_version:
-                write.check_old(self._sealer.open(old.value))
+                write.check_old(self._sealer.open(old.value), effect.put.value)
         if is_sealed:
             if effect.put.HasField("if_value"):  # Equal values have different bytes, so the node cannot compare them.
                 return (await self.transact(lambda tx: tx._write(write))).value

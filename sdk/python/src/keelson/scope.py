@@ -74,7 +74,7 @@ class Write:
     idempotency_key: str | None = None
     plain: bool = False
     """The node must be able to read the value, so it passes the payload codec by."""
-    check_old: Callable[[bytes], None] | None = None
+    check_old: Callable[[bytes, bytes], None] | None = None
     """Is shown the value that a put replaces, if the put rests on a read of that."""
 
     def into(self, effect: Message) -> Message:

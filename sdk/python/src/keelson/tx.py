@@ -115,7 +115,7 @@ class Tx(Scope):
             effect = _effect_of(write)
             await self._judge(effect)
             if write.check_old and (old := self._keys.get(effect.put.key)) and old.version:
-                write.check_old(self._sealer.open(old.value))
+                write.check_old(self._sealer.open(old.value), effect.put.value)
             self._effects.append(self._sealed(write, effect))
             return Pending(write.answer, self._results, len(self._effects) - 1)
 
@@ -272,7 +272,10 @@ class Outbox(Scope):
 
     async def _write(self, write: Write) -> None:
         async def collect() -> None:
-            self._tx._sent.append(self._tx._sealed(write, _effect_of(write)))
+            effect = _effect_of(write)
+            if effect.put.HasField("if_value"):  # The node would refuse it too, but must not see a value that no codec has sealed.
+                raise invalid(f'the write to "{effect.put.key}" through the outbox can have no condition, since it arrives after the step')
+            self._tx._sent.append(self._tx._sealed(write, effect))
 
         await self._tx._operate(collect)
 
