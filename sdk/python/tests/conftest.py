@@ -54,6 +54,15 @@ async def await_status(client, status, run_id="r"):
     await eventually(ask, status)
 
 
+async def await_block(client, why):
+    async def ask():
+        info = await client.runs.describe("r")
+        assert not info.ended_at, info
+        return info.failure is not None and info.failure.kind == "panic" and why in str(info.failure)
+
+    await eventually(ask, True)
+
+
 class Proxy:
     """Stands before the node. It hangs up in place of a response for which `loses` is true."""
 

@@ -7,7 +7,7 @@ import time
 from dataclasses import dataclass
 
 import pytest
-from conftest import await_status, eventually, execute, flow, working
+from conftest import await_block, await_status, eventually, execute, flow, working
 
 import keelson
 from keelson._branch import Branch
@@ -242,9 +242,9 @@ async def test_the_old_value_of_a_put_through_the_outbox_never_leaves_the_proces
     proxy.sees = lambda request: sent.append(request.SerializeToString())
 
     async def replace(tx):
-        await keelson.Keys("", str).put(tx.outbox, "card", "new", if_value="the old number")
+        await keelson.Keys("", str).put(tx.outbox, "card", "new", if_value="4242" * 4)
 
     async with keelson.connect(proxy.addr) as client, working(client, lambda run: run.commit("replace", replace)):
         await flow.start(client, "r", None)
-        await await_status(client, "blocked")
-    assert b"replace" in b"".join(sent) and b"the old number" not in b"".join(sent)
+        await await_block(client, "condition")
+    assert b"replace" in b"".join(sent) and b"4242" * 4 not in b"".join(sent)

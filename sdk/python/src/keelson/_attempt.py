@@ -40,7 +40,10 @@ def results_of(code: Callable[..., object], hint: Any) -> Values[Any]:
         if isinstance(hint := getattr(code, "__annotations__", {}).get("return", Any), str):
             if (key := (code.__module__, hint)) not in _resolved_hints:
                 holder = type("Result", (), {"__annotations__": {"result": hint}})  # The other hints may be only for type checkers.
-                _resolved_hints[key] = typing.get_type_hints(holder, code.__globals__)["result"]
+                try:
+                    _resolved_hints[key] = typing.get_type_hints(holder, code.__globals__)["result"]
+                except NameError as error:
+                    raise invalid(f"the type of a step's result is unknown when it runs: {error}: import it, or give `returns`") from error
             hint = _resolved_hints[key]
     return _values_of(hint)
 
@@ -140,21 +143,23 @@ class Attempt:
         return {**result, "result": self._branch.sealer.seal(data)}
 
     async def _outcome(self) -> dict[str, Any]:
+        """Gives what the code has decided. It raises NotBegun if the code was interrupted, and anything else for a bug."""
         try:
             return await self._execute()
-        except NotBegun:
+        except (NotBegun, KeyboardInterrupt, SystemExit, GeneratorExit):
             raise
-        except asyncio.CancelledError as error:
-            if not self._aborted and self._task.cancelling():  # A program that ends may cancel all its tasks, as asyncio.run does.
+        except BaseException as error:
+            for each in (self._tx and self._tx._failed, error):
+                if isinstance(each, BaseException) and _failures.needs_other_code(each):
+                    raise each from None
+            is_cancel = isinstance(error, asyncio.CancelledError)
+            outcome = self._failed(TimeoutError("the attempt has used up its time") if is_cancel and self._timed_out else error)
+            # A program that ends may cancel all its tasks, as asyncio.run does.
+            if not self._aborted and not outcome["permanent"] and (is_cancel or self._task.cancelling()):
                 await asyncio.sleep(0)  # The worker's own task has its turn.
                 if self._link.service.is_stopping:
                     raise NotBegun from None
-            return self._failed(TimeoutError("the attempt has used up its time") if self._timed_out else error)
-        except Exception as error:
-            for each in (self._tx and self._tx._failed, error):
-                if isinstance(each, Exception) and _failures.needs_other_code(each):
-                    raise each from None
-            return self._failed(error)
+            return outcome
 
     def _failed(self, error: BaseException) -> dict[str, Any]:
         permanent = _failures.is_permanent(error, in_commit=self._code.is_commit)
@@ -176,9 +181,13 @@ class Attempt:
         except NotBegun:
             if self._owes_result:
                 self._link.send_late(branch.tag)
-        except (KeyboardInterrupt, SystemExit, GeneratorExit):
+        except GeneratorExit:
             raise
         except BaseException as bug:
+            if _failures.stops_the_program(bug):
+                if self._owes_result:
+                    self._link.send_late(branch.tag)
+                raise
             why = branch.sealer.seal_text(f'the step "{self._code.name}": {_failures.describe_bug(bug)}')
             self._send(result={"failure": {"kind": "KIND_PANIC", "message": why}})
         finally:

@@ -12,7 +12,8 @@ from contextvars import Context, ContextVar
 from typing import TYPE_CHECKING, Any
 
 from ._connection import MAX_COMMAND_BYTES
-from ._failures import describe_bug
+from ._failures import describe_bug, is_typo, stops_the_program
+from ._unwinding import is_escaping
 from ._wire import Message, Request, build
 from .errors import CodecError, invalid
 
@@ -67,9 +68,9 @@ class Branch:
             if self.unawaited or self._misuse:
                 self.block(self._misuse or "the workflow's code has ended without awaiting one of its steps")
             self.tell(finish=returned.value)
-        except (KeyboardInterrupt, SystemExit):
-            raise
         except BaseException as error:
+            if stops_the_program(error):
+                raise
             self.block(describe_bug(error))
         finally:
             self.dispatcher.driving = None
@@ -84,8 +85,9 @@ class Branch:
         try:
             for _ in range(_MAX_REFUSALS if getattr(self._code, "cr_frame", None) else 0):
                 self.context.run(self._code.throw, asyncio.CancelledError("the run has left this worker"))
-        except (Exception, asyncio.CancelledError):
-            pass  # Nothing that it does now counts.
+        except BaseException as error:  # Nothing that it does now counts.
+            if stops_the_program(error):
+                raise
         finally:
             self.dispatcher.driving = None
             # Without these cycles, the run's memory is freed at once.
@@ -114,6 +116,12 @@ class Branch:
             )
         if self._misuse:
             raise self.block(self._misuse)
+
+    def check_caught(self, raised: BaseException) -> None:
+        """A step on a bug's way out, as in a `finally`, would stand in the history, and mended code could never match that."""
+        is_new = self.dispatcher.driving is self and not self.recorded and not self._gone
+        if is_new and is_escaping(raised, Branch._resume.__code__, may_be_suppressed=not is_typo(raised)):
+            raise self.block(describe_bug(raised))
 
     def frame(self, message: dict[str, Any]) -> bytes:
         data: bytes = build(Request, tag=self.tag, worker=message).SerializeToString()

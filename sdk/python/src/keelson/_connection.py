@@ -106,7 +106,7 @@ class Connection:
                     request.timeout_ms = min(2 * request.timeout_ms, _MAX_TIMEOUT_MS)
                 else:
                     error = KeelsonError(code, refusal.message, refusal.outcome_unknown, refusal.offset, refusal.epoch)
-                    error.key = refusal.current.key
+                    error.key, error._needs_format = refusal.current.key, bool(refusal.needs_format)
                     raise error
                 await pause.wait()
         except asyncio.CancelledError:

@@ -7,6 +7,7 @@ from contextlib import suppress
 from typing import Any
 
 from ._connection import WAIT_MS, Connection
+from ._failures import stops_the_program
 from ._services import GRACE_SECONDS, Handling, NotBegun, Service, lease_clock
 from ._wire import Message, Request, build
 from .errors import CodecError, KeelsonError
@@ -170,7 +171,7 @@ class Consumer:
         if isinstance(error, NotBegun) and error.__cause__:
             self._warn(f"job {job.id} is given back, since the payload codec could not open it", error.__cause__)
             await asyncio.wait([self._service.stopping], timeout=_CODEC_PAUSE)
-        is_shutdown = isinstance(error, KeyboardInterrupt) or (self._service.is_stopping and isinstance(error, asyncio.CancelledError))
+        is_shutdown = stops_the_program(error) or (self._service.is_stopping and handling.was_canceled)
         if job.lease not in self._lapsed and (isinstance(error, NotBegun) or handling.is_cut_short or is_shutdown):
             return {"lease": job.lease, "unseen": True}
         self._warn(f"attempt {job.attempt} at job {job.id} has failed", error)

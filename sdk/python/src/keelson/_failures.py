@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import itertools
 import json
 import traceback
 from collections.abc import Iterator, Sequence
@@ -57,7 +58,8 @@ def as_failure(errors: Sequence[BaseException]) -> Failure:
 def _text(error: BaseException) -> str:
     if isinstance(error, Failure | ApplicationError | KeelsonError):
         return str(error)
-    return "".join(traceback.format_exception_only(error)).strip()
+    within = error.exceptions if isinstance(error, BaseExceptionGroup) else ()
+    return "\n".join(["".join(traceback.format_exception_only(error)).strip(), *map(_text, within)])
 
 
 def record(sealer: Sealer, *errors: BaseException) -> dict[str, Any]:
@@ -71,11 +73,29 @@ def describe_bug(error: BaseException) -> str:
     return f"{_text(error)}\n{''.join(traceback.format_tb(error.__traceback__, -_SHOWN_FRAMES))}"
 
 
+def stops_the_program(error: BaseException) -> bool:
+    """Tells of Ctrl-C, and of an exit from a signal's handler. They strike whichever code is running, and say nothing about it."""
+    if not isinstance(error, SystemExit):
+        return isinstance(error, KeyboardInterrupt)
+    for struck, called in itertools.pairwise(frame for frame, _ in traceback.walk_tb(error.__traceback__)):
+        # Only a signal's handler is given the frame that it has interrupted.
+        if any(each is struck for value in called.f_locals.values() for each in (value if type(value) is tuple else (value,))):
+            return True
+    return False
+
+
+def is_typo(error: BaseException) -> bool:
+    return any(map(is_typo, error.exceptions)) if isinstance(error, BaseExceptionGroup) else isinstance(error, _TYPOS)
+
+
 def needs_other_code(error: BaseException) -> bool:
     """Such an error is never a step's outcome, which would stand for good."""
-    if isinstance(error, _TYPOS):
+    if is_typo(error) or not isinstance(error, Exception | asyncio.CancelledError):
         return True
-    return any(isinstance(e, Misuse | CodecError) or (isinstance(e, KeelsonError) and e.code == "cross_route") for e in _chain(error))
+    return any(
+        isinstance(e, Misuse | CodecError) or (isinstance(e, KeelsonError) and (e.code == "cross_route" or e._needs_format))
+        for e in _chain(error)
+    )
 
 
 def is_permanent(error: BaseException, *, in_commit: bool) -> bool:

@@ -13,6 +13,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -127,7 +128,7 @@ class Handling:
 
     def __init__(self, service: Service, prepare: Callable[[], object]) -> None:
         self.outcome: asyncio.Future[BaseException | None] = service._to_consumer.loop.create_future()
-        self.is_cut_short = False
+        self.is_cut_short = self.was_canceled = False
         self._service = service
         service._to_user.post(partial(self._begin, prepare))
 
@@ -138,6 +139,7 @@ class Handling:
 
     def _end(self, task: asyncio.Task[None]) -> None:
         error = asyncio.CancelledError() if task.cancelled() else task.exception()
+        self.was_canceled = task.cancelled() or task.cancelling() > 0
         self._service._to_consumer.post(partial(self.outcome.set_result, error))
 
     def cut_short(self) -> None:
@@ -198,8 +200,7 @@ class Services:
             raise reason
 
     async def close(self) -> None:
-        if self._closing:
-            return
+        """Each of several calls waits for the handlers, since its caller goes on to close their connection."""
         self._closing, canceled = True, None
         while running := {service: ended for service, ended in self._running.items() if not ended.done()}:
             for service in running:
@@ -209,7 +210,8 @@ class Services:
             except asyncio.CancelledError as error:
                 canceled = error
         if self.begun:
-            self._loop.call_soon_threadsafe(self._closed.set)
+            with suppress(RuntimeError):  # Another call has closed the loop.
+                self._loop.call_soon_threadsafe(self._closed.set)
             await asyncio.to_thread(self._thread.join)
         if canceled:
             raise canceled

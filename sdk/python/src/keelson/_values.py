@@ -156,6 +156,16 @@ def _within(name: object, convert: Callable[[Any], Any], value: Any) -> Any:
         raise ValueError(f"{name}: {error}") from error
 
 
+def _construct(make: Callable[..., T], /, *args: Any, **fields: Any) -> T:
+    """A type's own code may refuse a value with any exception, as by an assert."""
+    try:
+        return make(*args, **fields)
+    except (*_MISFITS, NameError, ImportError, NotImplementedError, MemoryError, OSError):  # The others say nothing about the value.
+        raise
+    except Exception as error:
+        raise ValueError(f"its type has refused it: {error!r}") from error
+
+
 def _is_derived(kind: type, name: str) -> bool:
     """Tells of an attribute that its class works out again when it is absent, as a cached_property does."""
     default = inspect.getattr_static(kind, name, None)
@@ -202,7 +212,7 @@ class _Planner:
         if kind is typing.Literal:
             return self._choice(args)
         if isinstance(kind, enum.EnumType):
-            return _Plan(lambda value: _dump_any(_need(value, kind).value), kind)
+            return _Plan(lambda value: _dump_any(_need(value, kind).value), lambda data: _construct(kind, data))
         if hasattr(kind, "__pydantic_validator__"):
             return self._model(hint)
         parts = [self.plan(arg, bound) for arg in args if arg is not ...]
@@ -247,7 +257,7 @@ class _Planner:
             return _read_back(value, _from_json(adapter.dump_json(value, by_alias=True, round_trip=True, warnings=False).decode()), load)
 
         def load(data: Any) -> Any:
-            return adapter.validate_json(_to_json(data))
+            return _construct(adapter.validate_json, _to_json(data))
 
         return _Plan(dump, load)
 
@@ -344,7 +354,7 @@ class _Planner:
                 elif name in required:
                     values[name] = _within(f"{name} is missing", plan.load, None)
             later = {name: values.pop(name) for name in set_later if name in values}
-            value = kind(**values)
+            value = _construct(kind, **values)
             for name, part in later.items():
                 object.__setattr__(value, name, part)
             return value

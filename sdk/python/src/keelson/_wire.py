@@ -49,7 +49,8 @@ StepKind = types.SimpleNamespace(
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
 _MILLISECOND = timedelta(milliseconds=1)
-_MAX_SECONDS = 100 * 365 * 24 * 3600
+_MAX_TIME_MS = 253_402_300_800_000 - 1
+MAX_SECONDS = 100 * 365 * 24 * 3600
 
 
 def word(message: Message, field: str, prefix: str) -> Any:
@@ -63,7 +64,7 @@ def millis(name: str, duration: Duration | None, *, zero: bool = False) -> int:
     if duration is None:
         return 0
     seconds = duration.total_seconds() if isinstance(duration, timedelta) else duration
-    if not isinstance(seconds, int | float) or not 0 <= seconds <= _MAX_SECONDS or not (seconds or zero):
+    if not isinstance(seconds, int | float) or not 0 <= seconds <= MAX_SECONDS or not (seconds or zero):
         raise invalid(f"the {name} is {duration!r}, and must be a timedelta or seconds, {'from' if zero else 'above'} 0 up to 100 years")
     return max(math.ceil(round(seconds * 1000, 3)), int(seconds > 0))
 
@@ -73,7 +74,7 @@ def time_ms(time: datetime | None) -> int:
         return 0
     if not isinstance(time, datetime) or time.utcoffset() is None:
         raise invalid(f"{time!r} must be a datetime with a time zone")
-    return max(-((_EPOCH - time) // _MILLISECOND), 1)
+    return min(max(-((_EPOCH - time) // _MILLISECOND), 1), _MAX_TIME_MS)
 
 
 def time_of(ms: int) -> datetime:

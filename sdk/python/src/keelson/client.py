@@ -1,6 +1,7 @@
 """The client."""
 
 import asyncio
+import concurrent.futures
 import os
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
@@ -136,7 +137,10 @@ class Client(Scope):
         if not self._loop or asyncio._get_running_loop() is self._loop:
             request.close()
             raise invalid("from_thread needs a client that is connected, and another thread than the client's own: use await")
-        return asyncio.run_coroutine_threadsafe(request, self._loop).result()
+        try:
+            return asyncio.run_coroutine_threadsafe(request, self._loop).result()
+        except concurrent.futures.CancelledError:  # That is an ordinary exception, which would count as the caller's own failure.
+            raise asyncio.CancelledError from None
 
     def _for_read(self) -> Connection:
         if branch := between_steps.get():

@@ -25,6 +25,7 @@ class KeelsonError(Exception):
         self.message, self.outcome_unknown, self.offset, self.epoch = message, outcome_unknown, offset, epoch
         self.key = ""
         """The key that a conflict or a bound was about."""
+        self._needs_format = False
 
     def __str__(self) -> str:
         return f"{self.message} ({self.code}, {'outcome unknown' if self.outcome_unknown else 'not applied'})"
@@ -85,7 +86,9 @@ class Failure(Exception):
         return code in self._causes
 
     def details(self, code: str) -> Any:
-        """The JSON that was recorded with that code, or None."""
+        """The JSON that was recorded with that code, or None. It raises CodecError if that could not be opened."""
+        if self._causes.get(code) == b"" and isinstance(self.__cause__, CodecError):
+            raise self.__cause__
         return json.loads(self._causes.get(code) or "null")
 
 

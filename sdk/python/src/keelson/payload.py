@@ -64,13 +64,19 @@ class Sealer:
             sealed = ""
         return sealed if 0 < len(sealed) <= _MAX_TEXT_BYTES else "the message was left out, since the payload codec could not encode it"
 
-    def show_text(self, stored: str) -> str:
+    def open_text(self, stored: str) -> str:
         try:
             if stored.startswith(_TEXT_MARK):
                 return self._use("decode", base64.b64decode(stored[len(_TEXT_MARK) :], validate=True)).decode(errors="replace")
-        except (CodecError, ValueError):
+        except ValueError:
             pass
         return stored
+
+    def show_text(self, stored: str) -> str:
+        try:
+            return self.open_text(stored)
+        except CodecError:
+            return stored
 
     def seal_effect(self, effect: Message) -> None:
         """It is only for a client that has a codec."""

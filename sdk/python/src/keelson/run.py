@@ -4,6 +4,7 @@ import contextlib
 import functools
 import logging
 import os
+import sys
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Mapping, MutableMapping
 from dataclasses import dataclass
 from datetime import datetime, timedelta
@@ -14,8 +15,8 @@ from . import _failures
 from ._attempt import Attempt, StepCode, results_of
 from ._branch import Branch
 from ._values import Values
-from ._wire import Duration, Effect, Message, StepKind, millis, time_ms, time_of
-from .errors import ApplicationError, CodecError, DecodeError, Failure, KeelsonError, Misuse, invalid
+from ._wire import MAX_SECONDS, Duration, Effect, Message, StepKind, millis, time_ms, time_of
+from .errors import ApplicationError, DecodeError, Failure, KeelsonError, invalid
 from .runs import failure_of
 from .scope import answers_in_record
 from .tx import Tx
@@ -108,13 +109,17 @@ class _UnlessReplaying(logging.LoggerAdapter[logging.Logger]):
 
 
 def _step(method: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, Coroutine[Any, Any, T]]:
-    """Has a step block its run if it is never awaited, or if it is misused. Code that caught such an error could take a wrong path."""
+    """Has a step block its run if it is never awaited, or raises what is not its outcome. Code that caught that could take a wrong path."""
 
     async def take(branch: Branch, step: Callable[[], Awaitable[T]]) -> T:
         branch.unawaited -= 1
+        if (raised := sys.exception()) is not None and not isinstance(raised, (*_FAILURES, ContinueAsNew)):
+            branch.check_caught(raised)
         try:
             return await step()
-        except (Misuse, CodecError) as error:
+        except (*_FAILURES, ContinueAsNew):
+            raise
+        except Exception as error:
             raise branch.refuse(_failures.describe_bug(error)) from error
 
     @functools.wraps(method)
@@ -154,9 +159,10 @@ class Run:
     def _checked(self, event: Message) -> Message:
         if not event.HasField("failure"):
             return event
-        for cause in event.failure.causes:
-            self._branch.open(cause.details)
-        raise failure_of(self._branch.sealer, event.failure)
+        failure = failure_of(self._branch.sealer, event.failure)
+        if failure.__cause__:  # A codec's failure must not decide the run's path.
+            raise self._branch.mismatch(str(failure.__cause__))
+        raise failure
 
     async def _event(self, kind: int, name: str, **step: Any) -> Message:
         if event := self._branch.peek(kind, name):
@@ -489,8 +495,7 @@ def _is_offered(event: Message) -> bool:
 def _timer(time: Deadline) -> dict[str, Any]:
     if isinstance(time, datetime):
         return {"until_ms": time_ms(time)}
-    return (
-        {}
-        if time is None
-        else {"for_ms": millis("duration", max(time, time * 0) if isinstance(time, int | float | timedelta) else time, zero=True)}
-    )
+    seconds = time.total_seconds() if isinstance(time, timedelta) else time
+    if isinstance(seconds, int | float):
+        seconds = min(max(seconds, 0), MAX_SECONDS)
+    return {} if seconds is None else {"for_ms": millis("duration", seconds, zero=True)}

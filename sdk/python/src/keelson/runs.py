@@ -1,7 +1,7 @@
 """Looking at runs and schedules, and steering them, whatever their workflow."""
 
 import json
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, fields
 from datetime import datetime
 from operator import index
@@ -104,17 +104,27 @@ class Schedule:
 
 
 def failure_of(sealer: Sealer, failure: Message) -> Failure:
+    """If the codec cannot open a part of it, that error is its `__cause__`."""
+    problems: list[CodecError] = []
+
+    def opened(open: Callable[[T], T], stored: T, otherwise: T) -> T:
+        try:
+            return open(stored)
+        except CodecError as error:
+            problems.append(error)
+            return otherwise
+
     kind = word(failure, "kind", "KIND_")
     causes = {} if kind == "application" else {f"keelson.{kind}": b""}
     if kind == "refused" and (refusal := Refusal.FromString(failure.details)).code:
         details = {"outcomeUnknown": refusal.outcome_unknown, "offset": refusal.offset}
         causes["keelson:" + word(refusal, "code", "CODE_")] = json.dumps(details).encode()
     for cause in failure.causes:
-        try:
-            causes.setdefault(cause.code, sealer.open(cause.details))
-        except CodecError:
-            causes.setdefault(cause.code, b"")
-    return (Timeout if kind == "timeout" else Failure)(kind, sealer.show_text(failure.message), causes)
+        causes.setdefault(cause.code, opened(sealer.open, cause.details, b""))
+    made = (Timeout if kind == "timeout" else Failure)(kind, opened(sealer.open_text, failure.message, failure.message), causes)
+    if problems:
+        made.__cause__ = problems[0]
+    return made
 
 
 def _copy(kind: type[T], message: Message, /, **special: Any) -> T:

@@ -1,0 +1,221 @@
+"""Only what the user's code has decided is recorded. A bug blocks the run, and an interruption costs only time."""
+
+import asyncio
+import contextlib
+import math
+import signal
+import sys
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from conftest import await_block, execute, flow, running, working
+
+import keelson
+from keelson import _failures
+
+jobs = keelson.Queue("jobs", str)
+
+
+async def typo_in_a_task(key):
+    async def part():
+        key.uper()
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(part())
+
+
+def unknown_result(_) -> "Receipt": ...  # noqa: F821
+
+
+async def catches_all(run):
+    with contextlib.suppress(Exception):
+        await run.call("c", unknown_result)
+    return "rejected"
+
+
+async def typo_under_finally(run):
+    try:
+        run.uper()
+    finally:
+        await run.now()
+
+
+async def bug_that_is_raised_again(run):
+    try:
+        try:
+            {}["missing"]
+        except Exception:
+            await run.now()
+            raise
+    except (keelson.Failure, ValueError):
+        return "failed"
+
+
+class Held:
+    def __init__(self, run):
+        self.run = run
+
+    async def __aenter__(self): ...
+
+    async def __aexit__(self, kind, *_):
+        await self.run.now()
+        return kind is KeyError
+
+
+async def typo_under_with(run):
+    async with Held(run):
+        run.uper()
+
+
+@pytest.mark.parametrize(
+    ("code", "why"),
+    [
+        (lambda run: run.call("c", typo_in_a_task, max_attempts=1), "uper"),
+        (lambda run: run.call("c", sys.exit, max_attempts=1), "SystemExit"),
+        (catches_all, "Receipt"),
+        (typo_under_finally, "uper"),
+        (typo_under_with, "uper"),
+        (bug_that_is_raised_again, "missing"),
+    ],
+)
+async def test_a_bug_leaves_nothing_in_the_history(client, code, why):
+    await flow.start(client, "r", None)
+    async with working(client, code, stop_timeout=1):
+        await await_block(client, why)
+    assert await execute(client, lambda run: run.call("c", lambda _: "mended")) == "mended"
+
+
+async def test_code_that_catches_an_exception_may_take_steps_meanwhile(client):
+    async def code(run):
+        try:
+            try:
+                run.uper()
+            finally:
+                await run.now()
+        except AttributeError:
+            await run.now()
+        async with Held(run):
+            try:
+                {}["missing"]
+            finally:
+                await run.now()
+        with contextlib.suppress(TypeError):
+            try:
+                int(None)
+            finally:
+                await run.now()
+        return "caught"
+
+    await flow.start(client, "r", None)
+    assert await execute(client, code) == "caught"
+
+
+@dataclass
+class Bid:
+    price: int
+
+    def __post_init__(self):
+        assert self.price > 0
+
+
+@pytest.mark.parametrize("never", [None, datetime.max.replace(tzinfo=UTC), timedelta.max, math.inf])
+async def test_a_wait_without_end_passes_over_a_signal_that_its_type_refuses(client, never):
+    async def code(run):
+        return str((await run.wait(keelson.Signal("bid", Bid), never)).price)
+
+    await flow.start(client, "r", None)
+    for price in 0, 100:
+        await keelson.Signal("bid", dict).send(client, "r", {"price": price})
+    assert await execute(client, code) == "100"
+
+
+@pytest.mark.parametrize("secret", [b"expired", b"visa"])
+@pytest.mark.parametrize("failing", [1, 2])
+async def test_a_codec_that_fails_once_changes_nothing_in_a_failure(keelson_node, secret, failing):
+    class Codec:
+        encode = digest = bytes
+        seen = 0
+
+        def decode(self, data):
+            self.seen += secret in data
+            if secret in data and self.seen == failing:
+                raise OSError("the key is not at hand")
+            return data
+
+    def charge(_):
+        raise keelson.PermanentError("expired", code="declined", details="visa")
+
+    async def code(run):
+        try:
+            await run.call("charge", charge)
+        except keelson.Failure as failure:
+            return f"{failure} {failure.details('declined')}".upper()
+
+    async with keelson.connect(codec=Codec()) as client:
+        assert await execute(client, code) == "EXPIRED VISA"
+
+
+async def test_a_call_that_needs_a_newer_format_blocks_its_run(proxy):
+    def refuse(request, response):
+        if request.query.HasField("get"):
+            response.reply.error.code, response.reply.error.needs_format, response.reply.error.message = "CODE_INVALID", 99, "format 99"
+
+    proxy.loses = refuse
+    async with keelson.connect(proxy.addr) as client, working(client, lambda run: run.call("c", lambda _: read(client))):
+        await flow.start(client, "r", None)
+        await await_block(client, "format 99")
+
+
+def read(client):
+    return keelson.Keys("", str).get(client, "k")
+
+
+async def test_canceling_all_tasks_during_from_thread_costs_no_attempt(client):
+    begun, before = asyncio.Barrier(3), asyncio.all_tasks()
+
+    async def hang():
+        await begun.wait()
+        await asyncio.Event().wait()
+
+    def work(_):
+        client.from_thread(hang())
+
+    await flow.start(client, "r", None)
+    await jobs.push(client, "job")
+    async with working(client, lambda run: run.call("c", work, max_attempts=1)) as worker, running(jobs.consume(client, work)) as consumer:
+        await begun.wait()
+        for task in asyncio.all_tasks() - before:
+            task.cancel()
+        await asyncio.wait([worker, consumer])
+    assert await execute(client, lambda run: run.call("c", lambda _: "ok", max_attempts=1)) == "ok"
+    assert (await jobs.pop(client)).attempt == 1
+
+
+async def test_a_second_close_waits_for_the_steps_that_are_finishing(client):
+    begun, go_on = asyncio.Event(), asyncio.Event()
+
+    async def finish(_):
+        begun.set()
+        await go_on.wait()
+        return await read(closing) or "ok"
+
+    await flow.start(client, "r", None)
+    async with keelson.connect() as closing, working(closing, lambda run: run.call("c", finish, max_attempts=1)):
+        await begun.wait()
+        closes = [asyncio.create_task(closing.close()) for _ in range(2)]
+        await read(client)
+        go_on.set()
+        await asyncio.gather(*closes)
+    assert await execute(client, lambda run: run.call("c", lambda _: "again")) == "ok"
+
+
+def test_an_exit_from_a_signals_handler_is_told_from_the_codes_own():
+    old = signal.signal(signal.SIGUSR1, lambda *_: sys.exit())
+    try:
+        for exit, is_stop in (sys.exit, False), (lambda: signal.raise_signal(signal.SIGUSR1), True):
+            with pytest.raises(SystemExit) as caught:
+                exit()
+            assert _failures.stops_the_program(caught.value) == is_stop
+    finally:
+        signal.signal(signal.SIGUSR1, old)
