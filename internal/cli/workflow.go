@@ -164,7 +164,7 @@ func (g *globals) workflowRelease() *cobra.Command {
 				return fmt.Errorf("released %s in the partitions that answered, but partitions %v did not, so run this again when they are back: %w",
 					counted(released, "run"), release.Missed, release.Why)
 			}
-			return s.print(&api.Empty{}, "released %s, and no more will be paused over the losses so far", counted(released, "run"))
+			return s.print(&api.Empty{}, "released %s, and no more will be paused over the losses so far, unless their keys may be new", counted(released, "run"))
 		})
 	cmd.Long = `Resume all runs of a namespace whose idempotency keys a restore, a recovery or a vouch has put in doubt.
 
@@ -174,6 +174,7 @@ asks for the same thing, such as the one charge of a booking. It is wrong for on
 unless the signals have come again in their old order. Runs that are paused for other reasons stay so.
 
 The release also covers the runs that have yet to come to such a call, or to start. It covers no later loss.
+It leaves the runs whose keys may be new, as they are after a run has next continued as new. Resume those yourself.
 
 If some partitions do not answer within --timeout, it releases the runs of all others, names those partitions and
 exits with 3. Run it again when they are back. Until then a run anywhere can still be paused over a loss of theirs.`

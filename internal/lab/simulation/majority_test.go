@@ -79,16 +79,21 @@ func (c *cluster) hasSettled(p *api.Partition) bool {
 }
 
 // keepReleasing is an operator who resumes the runs whose idempotency keys a recovery or a vouch has put in doubt.
-// That must hide nothing, so each of those may hold a run only once, and none that began after it.
+// That must hide nothing, so each of those may hold a run only once for each reason, and none that began after it.
 func (t *task) keepReleasing() {
-	c, holds := t.c, map[*run]int{}
+	c, overOldKeys, overNewKeys := t.c, map[*run]int{}, map[*run]int{}
 	for ended := map[*run]bool{}; ; t.sleep(100 * time.Millisecond) {
 		for _, r := range c.runs.all {
 			if ended[r] {
 				continue
 			}
 			info := t.ask(&api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.id}}}, api.Code_CODE_NOT_FOUND).GetRun()
-			if ended[r] = info.GetStatus().Ended(); info.HasKeyInDoubt() {
+			if ended[r] = info.GetStatus().Ended(); info.HasKeyInDoubt() || info.MayHaveNewKey() {
+				holds := overOldKeys
+				if info.MayHaveNewKey() {
+					holds = overNewKeys
+					c.require(info.Generation > 0, progress, "%s is held over a new key, and has not continued as new", r.id)
+				}
 				holds[r]++
 				c.require(holds[r] <= c.overrides, progress, "%s is held %d times for %d vouches or recoveries", r.id, holds[r], c.overrides)
 				c.require(r.planned <= c.doubtEnds, progress, "%s is held, and began %v after the last vouch or recovery", r.id, r.planned-c.doubtEnds)

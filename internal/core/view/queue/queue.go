@@ -61,7 +61,7 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 		RunId: push.RunId, FairnessKey: push.FairnessKey, Priority: push.Priority, OrderKey: push.OrderKey,
 		ByRoute: push.Route != "" || push.RunId == "", MaxAttempts: push.MaxAttempts, Trace: tx.Trace, InputDigest: push.InputDigest,
 	}}
-	if push.RunId != "" { // Any other job's run is named by the job's number, which is new.
+	if push.RunId != "" || tx.Mended() {
 		j.Repetition = tx.Repetition
 	}
 	j.delay(tx, push.DelayMs)

@@ -1,6 +1,9 @@
 package state
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+)
 
 // NamedPrefix begins an origin whose run gives its own steps origins by their names, and not by their numbers as up to format 5.
 // A lost history may have begun the same run on the other side of the raise. So the rule cannot depend on when a run
@@ -20,8 +23,8 @@ func (tx *Tx) NamesOriginsAt(ms, marginMs int64) bool {
 	return tx.head.NamedOriginsAfterMs == fromTheStart || ms > tx.head.NamedOriginsAfterMs+marginMs
 }
 
-// RaisedAt is a log time after which no entry has had an older format.
-func (tx *Tx) RaisedAt() int64 { return tx.head.NamedOriginsAfterMs }
+// RaisedAt is a log time after which no entry has had an older format. A query may come before any entry has noted it.
+func (tx *Tx) RaisedAt() int64 { return cmp.Or(tx.head.NamedOriginsAfterMs, tx.head.NowMs) }
 
 func (tx *Tx) noteRaise(at Time) {
 	switch {

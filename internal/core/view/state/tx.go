@@ -356,7 +356,7 @@ func Either(a, b *viewpb.Repetition) *viewpb.Repetition {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
-	return &viewpb.Repetition{Losses: LatestLosses(a.Losses, b.Losses), MayDiffer: a.MayDiffer || b.MayDiffer}
+	return &viewpb.Repetition{Losses: LatestLosses(a.Losses, b.Losses), MayDiffer: a.MayDiffer || b.MayDiffer, MayHaveMoved: a.MayHaveMoved || b.MayHaveMoved}
 }
 
 // Lost tells whether a number is one that a Leap has passed over.

@@ -45,6 +45,9 @@ func loadBulk(tx *state.Tx, id string) *bulk {
 	tx.Load(b.key, &b.Bulk)
 	if slot := tx.Config().Slot; b.Slot != slot {
 		b.Slot, b.Treated, b.Refused, b.Refusal = slot, 0, 0, ""
+		if b.Begun {
+			b.stagger(b.NextUs)
+		}
 	}
 	b.wasAgenda = b.agenda()
 	return b
@@ -213,6 +216,9 @@ func (b *bulk) takeTurn() (rows int) {
 	s, r := newSearch(tx, state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}, filter), state.Borrow[run](tx)
 	s.alsoPausing = tx.Mended() && filter.Status == api.RunStatus_RUN_STATUS_PAUSED
 
+	if !b.Begun {
+		b.stagger(b.CameAtMs * 1000)
+	}
 	b.Begun, b.NextUs = true, max(b.NextUs, b.CameAtMs*1000, (tx.Now-4*bulkPauseMs)*1000) // A late turn makes up for little.
 	for ; len(b.Found) > 0 && b.NextUs/1000 <= tx.Now && !tx.ShouldYield(); b.Found = b.Found[1:] {
 		id := b.Found[0]
@@ -259,6 +265,13 @@ func (b *bulk) treat(id string) {
 		b.Treated++
 	}
 	b.NextUs += b.microsPerRun()
+}
+
+// stagger puts the next run off by the partition's place among the slots. All partitions would otherwise treat their runs in step.
+func (b *bulk) stagger(fromUs int64) {
+	if _, one := b.onlySlot(); !one && b.tx.Mended() {
+		b.NextUs = fromUs + b.microsPerRun()*int64(b.Slot)/api.Slots
+	}
 }
 
 // onlySlot gives the slot of all runs that can match, if they must share one.

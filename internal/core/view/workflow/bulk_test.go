@@ -207,3 +207,15 @@ func TestABulkActionThatHasExpiredDoesNotBeginAgainUnderALongerRetention(t *test
 	want(t, "signals of the late run", len(c.describe(late).UnreadSignals), 0)
 	want(t, "the action", c.bulk("b"), "stopped 0+0")
 }
+
+func TestPartitionsTakeTurnsInASlowBulkAction(t *testing.T) {
+	c := newCluster(t)
+	for p := range c.partitions {
+		c.do(startOf(in(p, "r")))
+	}
+	c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Workflow: flow}, Action: api.Bulk_ACTION_TERMINATE, Rate: 1})
+	c.turns(20)
+	want(t, "after a fifth of a second", c.bulk("b"), "running 1+0")
+	c.turns(400)
+	want(t, "in the end", c.bulk("b"), fmt.Sprintf("completed %d+0", len(c.partitions)))
+}

@@ -217,7 +217,7 @@ func wantRunsOf(tx *state.Tx, jobs []queue.Taken) {
 
 // startJob turns a job into a held run. If its run id is taken, it is a repeat of that run or becomes a dead letter.
 func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
-	c.tx.Trace = job.Trace
+	c.tx.Trace, job.Repetition = job.Trace, jobRepetition(c.tx, &job)
 	start := state.Borrow[api.Start](c.tx)
 	*start = api.Start{RunId: job.RunID, Workflow: source.Workflow, Input: job.Payload, InputDigest: job.InputDigest, FairnessKey: job.FairnessKey}
 	if start.RunId == "" {
@@ -358,7 +358,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		}
 		a.InputVersion = r.InputVersion
 		// A revoked hold is handed over too, since only its worker can yield it. The opening of a call then tells of the pause.
-		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() || r.Revoked && tx.Mended()
+		a.OpenCallsFirst = r.repeatsLostSteps() || r.KeysMayBeNew || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() || r.Revoked && tx.Mended()
 		a.RefuseNewCalls = r.isFull() && r.isSettled() && !r.repeatsLostSteps() && !r.CallInDoubt
 		a.Settled = r.Steps > 0 && r.isSettled()
 		a.OpenCommitsFirst = r.mustShowAttempts()

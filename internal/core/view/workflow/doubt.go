@@ -42,6 +42,9 @@ func (r *run) noteOutcome(event *api.Event) {
 // pauseIfKeyInDoubt looks at a step that is about to be taken. The caller answers as after pauseIfPastLostStep.
 func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
 	r.obeyRelease()
+	if (r.KeysMayBeNew || r.mayHaveLeftLostPath()) && usesKeys(cmd) && r.pauseIfKeyMayBeNew(cmd) {
+		return true
+	}
 	if !r.MayHaveDiverged || !usesKeys(cmd) {
 		return false
 	}
@@ -51,9 +54,14 @@ func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
 	why.Causes = []*api.Cause{{Code: api.KeyInDoubtCode}}
 	r.pause(overKeyInDoubt, why)
 	r.Doubts, r.Released = r.losses(), true
-	r.endDoubt() // Whoever resumes the run has decided.
+	r.decideDoubt() // Whoever resumes the run has decided.
 	r.save()
 	return true
+}
+
+func (r *run) decideDoubt() {
+	r.OutlivedLoss = r.OutlivedLoss || r.repeatsLostSteps() && r.tx.Mended()
+	r.endDoubt()
 }
 
 func (r *run) endDoubt() {
@@ -113,10 +121,10 @@ func (r *run) obeyRelease() {
 	switch inDoubt := r.repeatsLostSteps(); {
 	case (inDoubt || r.Released) && r.isReleasedFor(""):
 		r.Doubts, r.Released = nil, false
-		r.endDoubt()
+		r.decideDoubt()
 	case inDoubt && r.isReleasedFor(r.Workflow):
 		r.Doubts, r.Released = r.losses(), true
-		r.endDoubt()
+		r.decideDoubt()
 	}
 }
 
@@ -147,4 +155,5 @@ func (r *run) repetition(kind api.StepKind, place *api.Place) (repetition *viewp
 // inheritDoubt is for a run that has just started.
 func (r *run) inheritDoubt(start *viewpb.Repetition) {
 	r.StartedAgain, r.MayHaveDiverged, r.Doubts = start != nil, start.GetMayDiffer(), start.GetLosses()
+	r.KeysMayBeNew = start.GetMayHaveMoved()
 }

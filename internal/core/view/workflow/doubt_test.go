@@ -70,7 +70,7 @@ func TestDoubtAboutKeysPassesToWhatARunStarts(t *testing.T) {
 	h.continueAsNew("")
 	h = w.take()
 	h.step("0", child(in(site, "another")))
-	c.wantKeyInDoubt(h.id(), true)
+	c.wantNewKey(h.id(), true)
 }
 
 func TestARunThatStartsAfterALossIsNotHeld(t *testing.T) {

@@ -146,6 +146,7 @@ func (r *run) continueAsNew() {
 	r.extendTape(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
+	r.KeysMayBeNew = r.KeysMayBeNew || r.mayHaveLeftLostPath()
 	r.Predecessors, r.KeptTimeouts = nil, nil
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0

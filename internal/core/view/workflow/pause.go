@@ -18,6 +18,7 @@ const (
 	asPrecaution       = pb.Pause_KIND_PRECAUTION
 	overEffectsInDoubt = pb.Pause_KIND_EFFECTS_IN_DOUBT
 	overKeyInDoubt     = pb.Pause_KIND_KEY_IN_DOUBT
+	overNewKey         = pb.Pause_KIND_KEY_MAY_BE_NEW
 )
 
 // maxPausesOfAKind bounds a run's row, since a recovery may put a step in doubt in each of hundreds of branches.

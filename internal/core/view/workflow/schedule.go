@@ -129,9 +129,9 @@ func advanceSchedule(tx *state.Tx, key state.Key, row *pb.Schedule) {
 	}
 	row.KeepsTimes = row.KeepsTimes || tx.RepetitionAt(row.NextAtMs) == nil
 	row.NextAtMs, row.RestsUntilMs = next, 0
-	if row.MadeUp++; next > tx.Now {
+	if row.MadeUp++; next > tx.Now && row.KeepsTimes { // Until then scheduleRepetition needs the count.
 		row.MadeUp = 0
-	} else if row.MadeUp%maxMadeUp == 0 {
+	} else if next <= tx.Now && row.MadeUp%maxMadeUp == 0 {
 		row.RestsUntilMs = tx.Now + madeUpRestMs
 	}
 	tx.Reschedule(state.Deadlines, key, 0, onAgendaAt(row))
@@ -140,12 +140,15 @@ func advanceSchedule(tx *state.Tx, key state.Key, row *pb.Schedule) {
 
 // scheduleRepetition says what a lost history may have made of the schedule's next time. After an outage, older formats counted an
 // interval from the present: format 5 always, and format 9 after one batch. The same periods then had other runs, with other keys.
+// That goes for the first time after the loss too, which may come less than an interval after the lost history's last.
 func scheduleRepetition(tx *state.Tx, row *pb.Schedule) *viewpb.Repetition {
-	repetition := tx.RepetitionAt(row.NextAtMs)
-	if _, isInterval := api.CronInterval(row.Schedule.Cron); repetition != nil && isInterval && !row.KeepsTimes {
-		repetition.MayDiffer = row.MadeUp >= maxMadeUp || row.MadeUp > 0 && row.NextAtMs <= tx.RaisedAt()
+	if interval, isInterval := api.CronInterval(row.Schedule.Cron); isInterval && !row.KeepsTimes {
+		last := row.NextAtMs - interval.Milliseconds()
+		if repetition := tx.RepetitionAt(last); repetition != nil && (row.MadeUp >= maxMadeUp || row.MadeUp > 0 && last <= tx.RaisedAt()) {
+			return moved(repetition)
+		}
 	}
-	return repetition
+	return tx.RepetitionAt(row.NextAtMs)
 }
 
 // endSchedule removes a schedule that has no next time, and leaves its input among the undelivered messages.

@@ -75,7 +75,7 @@ func TestAnIntervalWithAFractionIsRefusedHoweverItIsSpaced(t *testing.T) {
 
 // The lost history of an older format may have counted the interval from the end of an outage.
 func TestTheRunsThatAnIntervalMakesUpAfterALossAreHeldIfItsTimesMayHaveMoved(t *testing.T) {
-	for of, free := range map[uint32]int{format.Oldest: 1, format.Last: 100, format.Newest: 120} {
+	for of, free := range map[uint32]int{format.Oldest: 1, format.Last: 100, format.Newest: 121} {
 		c := newCluster(t)
 		set := func() { c.do(&api.Schedule{Name: in(site, "rent"), Cron: "@every 1m", Workflow: flow}) }
 		if c.at.Format = of; of == format.Oldest {
@@ -88,13 +88,14 @@ func TestTheRunsThatAnIntervalMakesUpAfterALossAreHeldIfItsTimesMayHaveMoved(t *
 		c.partitions[site].machine.Leap(1<<40, 0, c.at.Now)
 		c.pass(second)
 		c.pass(second)
+		c.pass(2 * minute) // The first of these times may overlap the lost history's last period.
 		c.settle()
 		paused, w := 0, c.worker(site, longLease)
 		for _, h := range w.claim(1000) {
-			if h.step("0", opening("charge")); c.describe(h.id()).HasKeyInDoubt() {
+			if h.step("0", opening("charge")); c.describe(h.id()).MayHaveNewKey() {
 				paused++
 			}
 		}
-		want(t, fmt.Sprint("the runs that are held after format ", of), paused, 120-free)
+		want(t, fmt.Sprint("the runs that are held after format ", of), paused, 121-free)
 	}
 }

@@ -272,3 +272,9 @@ func TestASearchThatNoIndexServesEndsItsPagesEarly(t *testing.T) {
 	c.wantFound(filter, "later")
 	want(t, "the first page is empty", slices.IndexFunc(c.pages(filter), func(p *api.ListRunsResult) bool { return len(p.Runs) > 0 }) > 0, true)
 }
+
+func TestASearchFindsRunsOfFormat5BeforeAnyNewerEntry(t *testing.T) {
+	c := newCluster(t)
+	c.beforeTheRaise(func() { c.do(startOf(in(home, "old"))) })
+	c.wantFound(&api.ListRuns{Workflow: flow}, "old")
+}

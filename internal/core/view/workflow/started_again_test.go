@@ -128,6 +128,11 @@ func TestTheChildOfAReleasedRunIsHeldOnceItHasLearnedSomething(t *testing.T) {
 	h.continueAsNew("")
 	h = w.take()
 	h.step("0", child(in(site, "third")))
+	c.wantNewKey(h.id(), true)
+	c.ok(h.handBack())
+	c.control(h.id(), resume)
+	h = w.take()
+	h.step("0", child(in(site, "third")))
 	want(t, "held in the next generation", c.isHeld(site, true), true)
 
 	c.releaseRuns("")

@@ -1,0 +1,68 @@
+package workflow_test
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+)
+
+func (c *cluster) wantNewKey(id string, mayBe bool) {
+	c.t.Helper()
+	want(c.t, "a key may be new", c.describe(id).MayHaveNewKey(), mayBe)
+}
+
+func TestNoReleaseDecidesTheKeysOfAGenerationThatALossMayHaveMoved(t *testing.T) {
+	c, w, h := afterLoss(t)
+	c.releaseRuns("")
+	h.step("0", commit("tidy"))
+	h.continueAsNew("")
+	h = w.take()
+	want(t, "calls are opened first", h.OpenCallsFirst, true)
+	h.step("0", opening("charge"))
+	c.ok(h.handBack())
+	c.releaseListed(h.id())
+	c.wantNewKey(h.id(), true)
+
+	c.control(h.id(), resume)
+	h = w.take()
+	h.step("0", call("charge", ""))
+	h.continueAsNew("")
+	want(t, "it is paused only once", w.take().step("0", opening("charge")).RetryNow, true)
+}
+
+func TestARunOfFormat5IsPausedBeforeItStartsAnotherAfterALoss(t *testing.T) {
+	c := newCluster(t)
+	c.beforeTheRaise(func() { c.do(startOf(in(home, "old"))) })
+	c.survivor(home)()
+	c.releaseRuns("")
+	h := c.worker(home, longLease).take()
+	h.step("0", commit("tidy"))
+	h.step("1", child(in(home, "kid")))
+	c.wantNewKey(h.id(), true)
+}
+
+func TestARunIsPausedAfterALossIfItsStartsAreCountedTogether(t *testing.T) {
+	c, _, h := afterLoss(t)
+	c.releaseRuns("")
+	for step := range 12 {
+		c.wantNewKey(h.id(), false)
+		var starts []proto.Message
+		for i := range 100 {
+			starts = append(starts, startOf(in(home, fmt.Sprint(step, "-", i))))
+		}
+		h.step(fmt.Sprint(step), commit("start", starts...))
+	}
+	c.wantNewKey(h.id(), true)
+}
+
+func TestTheRunOfAJobWithoutAnIDIsPausedIfALossMayHaveRepeatedItsPush(t *testing.T) {
+	c, w, h := afterLoss(t)
+	h.step("0", commit("order", add(in(home, "n")), &api.Push{Queue: jobs}))
+	c.releaseRuns("")
+	h = w.take()
+	h.step("0", opening("charge"))
+	c.wantNewKey(h.id(), true)
+}
