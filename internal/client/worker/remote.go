@@ -71,3 +71,10 @@ func (b *Branch) RemoteMismatch(message string) {
 	b.recordPending()
 	b.run.leave(b.run.blocked(api.Failure_KIND_MISMATCH, message))
 }
+
+// KeptWaiting says that the code between the branch's steps waits for a thread which other code blocks, and so does not hang.
+func (b *Branch) KeptWaiting() {
+	b.busyMu.Lock()
+	defer b.busyMu.Unlock()
+	b.swaps++
+}

@@ -66,6 +66,17 @@ type attempt struct {
 	noRoom bool
 	// The attempt's clock stands still while its code waits for the cluster, or for a thread that other code blocks.
 	forCluster, forThread wait
+	// usedCluster says that the code has made a read or a request.
+	usedCluster bool
+	began       time.Time
+	lagBeforeUs int64
+}
+
+// lostTimeToLag tells whether the time is up, and a tenth of it or more was a stall of the link. The clock went on
+// then, since the frame that would have stopped it was on its way.
+func (a *attempt) lostTimeToLag() bool {
+	lag := time.Duration(a.worker.lagUs.Load()-a.lagBeforeUs) * time.Microsecond
+	return a.usedCluster && errors.Is(a.ctx.Err(), context.DeadlineExceeded) && 10*lag >= time.Since(a.began)
 }
 
 // run returns only once the code has, or is sure never to begin. So, as in a Go worker, the run is not handed on before.
@@ -73,6 +84,7 @@ func (a *attempt) run(key string) worker.Attempt {
 	w := a.worker
 	defer a.forCluster.set(a.ctx, false)
 	defer a.forThread.set(a.ctx, false)
+	a.began, a.lagBeforeUs = time.Now(), w.lagUs.Load()
 	by := w.clear(a.LeaseLeft)
 	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key}}})
 	for ended, hurried, jam := a.ctx.Done(), w.hurried.Done(), *w.jam.Load(); ; {
@@ -88,7 +100,7 @@ func (a *attempt) run(key string) worker.Attempt {
 			a.abort()
 		case <-jam:
 			jam = *w.jam.Load()
-			a.forThread.set(a.ctx, w.jammedFor(a.main) > 0)
+			a.forThread.set(a.ctx, a.waitsForThread())
 		case <-hurried:
 			hurried = nil
 			a.Stop()
@@ -107,6 +119,7 @@ func (a *attempt) abort() {
 
 func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
 	held, isHeld := frame.GetKind().(*api.FromWorker_HeldUp)
+	a.usedCluster = a.usedCluster || isHeld || frame.GetRead() != nil
 	switch result := frame.GetResult(); {
 	case frame.Refusal.GetCode() == api.Code_CODE_TOO_LARGE && a.reader != nil:
 		return worker.Attempt{Failure: frame.Refusal.AsFailure(), Permanent: true}, true
@@ -130,6 +143,12 @@ func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
 		return worker.Attempt{Late: true}, true
 	case result.Failure.GetKind() == api.Failure_KIND_PANIC:
 		panic(worker.RemotePanic(result.Failure.Message))
+	case result.Failure != nil && !result.Permanent && a.lostTimeToLag():
+		if a.reader != nil {
+			a.reader.Turn().Pass()
+		}
+		a.BeginStandingDown()
+		return worker.Attempt{Late: true}, true
 	default:
 		return worker.Attempt{
 			Result: result.Result, Failure: clean(result.Failure), Permanent: result.Permanent, Effects: result.Effects, Sent: result.Sent,

@@ -131,6 +131,9 @@ func (b *branch) awaitCode() Frame {
 			}
 			return frame
 		case <-*w.jam.Load():
+			if b.waitsForThread() {
+				b.KeptWaiting()
+			}
 			if w.jammedFor(b.main) < jamTime {
 				continue
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 	"keelson.dev/keelson/internal/client/driver"
 )
 
@@ -21,6 +22,8 @@ const (
 	// A process whose thread is blocked gets no more runs after busyTime, and after jamTime loses those that wait for the thread.
 	busyTime = time.Second
 	jamTime  = 5 * time.Second
+	// A ping that takes leastLag longer than the one before tells of a stall, of the network or of this node.
+	leastLag = 200 * time.Millisecond
 	// lookEvery is how often a request that is held back looks again.
 	lookEvery = 20 * time.Millisecond
 	// A node that reaches none of probedKeys within cutOffTime sends the process to another. That outlasts an election.
@@ -37,6 +40,8 @@ type pulse struct {
 	clearedAt atomic.Pointer[time.Time]
 	// clearedUntilUs is the latest time that has been given for that.
 	clearedUntilUs atomic.Int64
+	// lagUs adds up the times for which the process's frames were held up on their way, or lay unread here.
+	lagUs atomic.Int64
 }
 
 type ping struct {
@@ -45,7 +50,14 @@ type ping struct {
 }
 
 func (p *pulse) notePing(message *api.RemotePing) {
-	if before := p.last.Swap(&ping{message, time.Now()}); message.BlockedMs > 0 || before != nil && before.BlockedMs > 0 {
+	now := time.Now()
+	before := p.last.Swap(&ping{message, now})
+	if before != nil {
+		if lag := now.Sub(before.readAt).Microseconds() - (message.ClockUs - before.ClockUs); lag > leastLag.Microseconds() {
+			p.lagUs.Add(lag)
+		}
+	}
+	if message.BlockedMs > 0 || before != nil && before.BlockedMs > 0 {
 		close(*p.jam.Swap(new(make(chan struct{}))))
 	}
 }
@@ -60,6 +72,12 @@ func (p *pulse) jammedFor(main uint64) time.Duration {
 		return 0
 	}
 	return p.blockedFor()
+}
+
+// waitsForThread tells whether other code than the branch's own blocks its thread, be that a sibling's.
+// Older SDKs name the main line for all of its arms.
+func (b *branch) waitsForThread() bool {
+	return b.worker.last.Load().BlockedBy != b.tag && b.worker.jammedFor(b.main) > 0
 }
 
 // clear gives a time on the process's clock that comes no later than length from now. The last ping
@@ -156,6 +174,7 @@ func (w *Worker) reachesCluster(ctx context.Context) bool {
 	var probes sync.WaitGroup
 	for range probedKeys {
 		probes.Go(func() {
+			defer contain.Panic(w.link.HangUp)
 			get := &api.Query_Get{Get: &api.Get{Key: strconv.FormatUint(rand.Uint64(), 36)}}
 			if _, err := w.driver.Ask(ctx, &api.Query{Namespace: w.link.Namespace, Kind: get}); err == nil {
 				reached.Store(true)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/client/worker"
 	"keelson.dev/keelson/internal/node/lobby"
@@ -123,7 +124,10 @@ func (w *Worker) run(hello *api.RemoteHello) (err error) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer end()
-	watching.Go(func() { w.watchReach(life, redialed) })
+	watching.Go(func() {
+		defer contain.Panic(w.link.HangUp)
+		w.watchReach(life, redialed)
+	})
 	watching.Go(func() {
 		w.watchSilence(life)
 		_ = w.driver.Close() // It cannot fail.

@@ -68,7 +68,7 @@ class Proxy:
 
     def __init__(self, node):
         self.node, self.loses, self.links = node, lambda request, response: False, []
-        self.sees = lambda request: None
+        self.sees, self.heads = lambda request: None, []
 
     async def serve(self, from_client, to_client):
         self.links.append(asyncio.current_task())
@@ -85,7 +85,8 @@ class Proxy:
                 raise ConnectionError
 
         async def carry(source, sink, kind, look):
-            sink.write(await source.readuntil(b"\r\n\r\n"))
+            self.heads.append(await source.readuntil(b"\r\n\r\n"))
+            sink.write(self.heads[-1])
             while True:
                 look(message := kind.FromString(await source.readexactly(int.from_bytes(await source.readexactly(4)))))
                 sink.write(message.ByteSize().to_bytes(4) + message.SerializeToString())

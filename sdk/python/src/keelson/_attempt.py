@@ -2,10 +2,12 @@
 
 import asyncio
 import functools
+import gc
 import inspect
 import time
 import typing
 from collections.abc import Callable
+from contextvars import Context, ContextVar
 from dataclasses import dataclass
 from typing import Any
 
@@ -72,6 +74,17 @@ class _StepTx(Tx):
         return int((await self._attempt.read(end_of_stream=stream)).stream.end)
 
 
+_within: ContextVar["Attempt | None"] = ContextVar("keelson_attempt", default=None)
+
+
+def branch_of(task: asyncio.Task[Any] | None) -> Branch | None:
+    """Gives the branch whose attempt runs in a task, or has made that. It may be called on any thread."""
+    # Before Python 3.12, a task does not tell its context.
+    held = [task.get_context()] if task and hasattr(task, "get_context") else gc.get_referents(task)
+    attempt = next((each.get(_within) for each in held if isinstance(each, Context)), None)
+    return attempt._branch if attempt and not attempt._ended else None
+
+
 class Attempt:
     def __init__(self, branch: Branch, code: StepCode, clearance: Clearance) -> None:
         self._branch, self._code, self._clearance, self._link = branch, code, clearance, branch.dispatcher.link
@@ -80,7 +93,8 @@ class Attempt:
         self._reply: asyncio.Future[Message] | None = None
         self._waits = 0
         self._task = asyncio.get_running_loop().create_task(self._run(), context=branch.context.copy())
-        branch.dispatcher.tasks[self._task] = branch.main
+        branch.dispatcher.tasks.add(self._task)
+        self._task.add_done_callback(branch.dispatcher.tasks.discard)
 
     def abort(self, *, timed_out: bool) -> None:
         if not self._aborted:
@@ -123,6 +137,20 @@ class Attempt:
         self._clear()
         return self._code.function(self._clearance.key, *self._code.args)
 
+    async def _call_on_thread(self) -> Any:
+        value, was_in_time = await self._link.service.on_thread(lambda: (self._call(), self._clearance.holds()))
+        # A lambda has only made a coroutine, whose code begins here. A function that has taken longer is under way already.
+        if inspect.iscoroutine(value):
+            if was_in_time and not self._clearance.holds():
+                value.close()
+                raise NotBegun
+            if self._aborted or self._clearance.is_withdrawn():
+                value.close()
+                raise asyncio.CancelledError
+        elif self._aborted and inspect.isawaitable(value):
+            self._task.cancel()
+        return await settle(value)
+
     async def _execute(self) -> dict[str, Any]:
         code, result = self._code, {}
         if code.is_commit:
@@ -134,10 +162,7 @@ class Attempt:
         elif is_async(code.function):
             value = await self._call()
         else:
-            value = await self._link.service.on_thread(self._call)
-            if self._aborted and inspect.isawaitable(value):
-                self._task.cancel()
-            value = await settle(value)
+            value = await self._call_on_thread()
         # No result is no bytes, in every SDK.
         data = b"" if value is None and code.results._hint is Any else code.results.encode(value)
         return {**result, "result": self._branch.sealer.seal(data)}
@@ -167,6 +192,8 @@ class Attempt:
 
     async def _run(self) -> None:
         branch, self._started = self._branch, True
+        self._task = typing.cast(asyncio.Task[None], asyncio.current_task())  # An eager task runs before create_task returns.
+        _within.set(self)
         between_steps.set(None)
         stopwatch.set(self._count_wait)
         if self._aborted:
@@ -192,5 +219,5 @@ class Attempt:
             self._send(result={"failure": {"kind": "KIND_PANIC", "message": why}})
         finally:
             self._ended, self._tx = True, None
-            del branch.dispatcher.tasks[self._task]
+            _within.set(None)
             stopwatch.set(None)

@@ -1,14 +1,17 @@
 """Requests that outlive a node: they are repeated, through another one if need be, and writes apply once."""
 
 import asyncio
+import ipaddress
 import itertools
 import os
 import random
+import socket
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from contextvars import ContextVar
 from typing import Any
 
-from ._link import Credentials, Link
+from ._link import FIRST_SILENCE_TICKS, MAX_SILENCE_TICKS, Credentials, Link, split_addr
 from ._wire import Message, Request, build, word
 from .errors import KeelsonError, invalid
 
@@ -21,7 +24,6 @@ _MAX_WAITS = 1024
 _FIRST_TIMEOUT_MS, _MAX_TIMEOUT_MS = 2000, 32_000
 # A node through which one request has failed for so long is left, even if others work.
 _LEAVE_AFTER_MS = 8000
-_FIRST_SILENCE_TICKS, _MAX_SILENCE_TICKS = 4, 64
 _DIAL_GAP = 0.2
 _GAPS_PER_DIALING = 15
 _CLEAN_UP_SECONDS = 5
@@ -53,7 +55,8 @@ class Connection:
         self._layout, self._pid = layout, os.getpid()
         self._link: Link | None = None
         self._dialing: asyncio.Task[None] | None = None
-        self._silence_ticks, self._fell_silent_at = _FIRST_SILENCE_TICKS, 0.0
+        self._silence_ticks = FIRST_SILENCE_TICKS
+        self._lookups: dict[str, asyncio.Future[Any]] = {}
         self._room = asyncio.Semaphore(_MAX_OUTSTANDING)
         self._waits = 0
         self._leave_after_ms = _FIRST_TIMEOUT_MS
@@ -137,11 +140,18 @@ class Connection:
         else:
             await self._room.acquire()
         try:
-            while not (link := self._link) or link.ended or not link.writable.is_set():
+            needs_id = write and not request.HasField("id")
+            while not (link := self._link) or link.ended or not link.writable.is_set() or (needs_id and not link.knows_the_time()):
                 if self.closed:
                     raise KeelsonError(self.closed.code, self.closed.message, request.in_doubt)
-                await (link.writable.wait() if link and not link.ended else self.dial())
-            if write and not request.HasField("id"):
+                if not link or link.ended:
+                    await self.dial()
+                elif not link.writable.is_set():
+                    await link.writable.wait()
+                else:  # The node refuses this at once, and so tells the time.
+                    probe = Request(tag=next(_tags), query={"get": {"key": ""}})
+                    await link.send(probe.tag, probe.SerializeToString(), 0)
+            if needs_id:
                 own = request.id
                 own.session, number = self._idle_sessions.pop() if self._idle_sessions else (os.urandom(16), 0)
                 own.number, own.first_sent_ms = number + 1, link.time_ms
@@ -172,12 +182,9 @@ class Connection:
             dialing.result()
 
     async def _find_node(self) -> None:
-        last, now = self._link, asyncio.get_running_loop().time()
-        self._layout = self.layout
-        if last and last.fell_silent:  # The network may be one that stands still for a while.
-            self._silence_ticks, self._fell_silent_at = min(2 * self._silence_ticks, _MAX_SILENCE_TICKS), now
-        elif now - self._fell_silent_at > 60:
-            self._silence_ticks = _FIRST_SILENCE_TICKS
+        last, self._layout = self._link, self.layout
+        if last:  # The network may be one that stands still for a while.
+            self._silence_ticks = min(last.silence_ticks * (2 if last.fell_silent else 1), MAX_SILENCE_TICKS)
         members = [node.addr for node in self._layout.nodes] if self._layout else []
         pause, was_refused = Backoff(), False
         while True:
@@ -201,6 +208,7 @@ class Connection:
         """Gives None once it has a link. It begins with the next address when one has failed or is slow."""
         opening: dict[asyncio.Task[Exception | None], Link] = {}
         refusals: dict[Link, KeelsonError] = {}
+        cluster = self._layout.cluster_id if self._layout else ""
         try:
             tls = self.credentials.tls()
         except KeelsonError as error:  # The file may be in the middle of being replaced.
@@ -210,7 +218,7 @@ class Connection:
             for addr in addrs + [""] * (_GAPS_PER_DIALING + len(addrs)):
                 if addr:
                     link = Link(addr, self._silence_ticks)
-                    opening[asyncio.create_task(link.open(self.credentials, tls))] = link
+                    opening[asyncio.create_task(link.open(self.credentials, tls, self._look_up, cluster))] = link
                 elif not opening:
                     break
                 for task in (await asyncio.wait(opening, timeout=_DIAL_GAP, return_when=asyncio.FIRST_COMPLETED))[0]:
@@ -227,6 +235,19 @@ class Connection:
             for task, link in opening.items():
                 task.cancel()
                 link.end()
+
+    async def _look_up(self, addr: str) -> list[str]:
+        """A lookup outlives the dialing that began it, or a slow one would never be of use."""
+        with suppress(ValueError):  # A number needs none of the loop's threads, which may all be busy.
+            return [str(ipaddress.ip_address(split_addr(addr)[0]))]
+        if addr not in self._lookups:
+            lookup = asyncio.get_running_loop().getaddrinfo(*split_addr(addr), type=socket.SOCK_STREAM)
+            self._lookups[addr] = asyncio.gather(lookup, return_exceptions=True)
+        (found,) = await asyncio.shield(self._lookups[addr])
+        self._lookups.pop(addr, None)
+        if isinstance(found, BaseException):
+            raise OSError(str(found))
+        return [socket.getnameinfo(each[4], socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)[0] for each in found]
 
     def _stray(self, link: Link) -> Exception | None:
         ours, its = self._layout, link.layout
@@ -261,5 +282,7 @@ class Connection:
                 self._link.end()
             if self._dialing:
                 self._dialing.cancel()
+            for lookup in self._lookups.values():
+                lookup.cancel()
         if self._dialing:
             await asyncio.wait([self._dialing, *self._cleaning])

@@ -8,8 +8,8 @@ from typing import Any
 
 from ._connection import WAIT_MS, Connection
 from ._failures import stops_the_program
-from ._services import GRACE_SECONDS, Handling, NotBegun, Service, lease_clock
-from ._wire import Message, Request, build
+from ._services import GRACE_SECONDS, Handling, NotBegun, Service
+from ._wire import Message, Request, build, lease_clock
 from .errors import CodecError, KeelsonError
 from .payload import Sealer
 
@@ -143,7 +143,8 @@ class Consumer:
         return decoded
 
     async def _work(self, job: Message) -> None:
-        handling, holding = Handling(self._service, lambda: self._prepare(job)), list[asyncio.Task[None]]()
+        handling = Handling(self._service, lambda: self._prepare(job), lambda: lease_clock() < self._lease_ends[job.lease])
+        holding = list[asyncio.Task[None]]()
         self._handling.add(handling)
         timer = asyncio.get_running_loop().call_later(
             self._until_extension(job), lambda: holding.append(asyncio.create_task(self._hold(job, handling)))

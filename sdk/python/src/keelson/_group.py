@@ -9,8 +9,8 @@ from functools import partial
 from typing import Any
 
 from ._connection import WAIT_MS, Connection
-from ._services import GRACE_SECONDS, Handling, NotBegun, Service, lease_clock
-from ._wire import Message, Request, build
+from ._services import GRACE_SECONDS, Handling, NotBegun, Service
+from ._wire import Message, Request, build, lease_clock
 from .errors import KeelsonError, invalid
 
 # This bounds how much is handled twice after a crash.
@@ -233,7 +233,9 @@ class _Member:
 
     async def _handle(self, reader: _Reader, page: Message, record: Message) -> bool:
         """Reports whether the reader goes on."""
-        handling = reader.handling = Handling(self._service, partial(self._prepare, reader, page, record))
+        handling = reader.handling = Handling(
+            self._service, partial(self._prepare, reader, page, record), lambda: lease_clock() < self._lease_end
+        )
         error, reader.handling = await handling.outcome, None
         if error is None:
             reader.at = record.offset + 1, page.epoch, page.provenance

@@ -5,19 +5,23 @@ import ipaddress
 import re
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from pathlib import Path
 
 from google.protobuf.message import DecodeError
 
-from ._wire import Message, Response
+from ._wire import Message, Response, lease_clock
 from .errors import KeelsonError, invalid
 
 # Time is counted in ticks and not on a clock, or a blocked event loop would look like a silent node.
 TICK = 0.5
+FIRST_SILENCE_TICKS, MAX_SILENCE_TICKS = 4, 64
+# A link that has had no long silence for so long is no longer given more patience.
+_CALM_TICKS = 120
 _SLOWEST_BYTES_PER_TICK = 8 << 10
+_MAX_TIME_AGE = 30
 _BATCH_BYTES = 64 << 10
 _MAX_HEAD_BYTES = 16 << 10
 _MAX_RESPONSE_BYTES = 32 << 20
@@ -74,15 +78,36 @@ class Link(asyncio.Protocol):
         self._received = bytearray()
         self._unsent: list[bytes] = []
         self._unsent_bytes = self._unanswered_bytes = 0
-        # Each request has its future, its size, and the tick at which it is overdue.
-        self._pending: dict[int, tuple[asyncio.Future[Message], int, float]] = {}
+        # Each request has its future, its size, the tick at which it is overdue, and the time of its sending.
+        self._pending: dict[int, tuple[asyncio.Future[Message], int, float, float]] = {}
         self._ticks = self._silent_ticks = 0
-        self.silence_ticks = silence_ticks
+        self.silence_ticks, self._calm_ticks = silence_ticks, 0
+        self._least_silence, self._most_silence = FIRST_SILENCE_TICKS, 3 * MAX_SILENCE_TICKS
+        # The node gave `time_ms` no earlier than this.
+        self._dated_at = lease_clock()
 
-    async def open(self, credentials: Credentials, tls: ssl.SSLContext | None) -> Exception | None:
+    def bound_silence(self, least: int, most: int) -> None:
+        self._least_silence, self._most_silence, self.silence_ticks = least, most, max(self.silence_ticks, least)
+
+    def knows_the_time(self) -> bool:
+        """Frames may have lain unread while the loop stood still, so only an answer shows how old `time_ms` is at most."""
+        return lease_clock() - self._dated_at < _MAX_TIME_AGE
+
+    async def _connect(self, numbers: list[str], tls: ssl.SSLContext | None) -> asyncio.Transport:
+        host, port = split_addr(self.addr)
+        try:
+            return (await self._loop.create_connection(lambda: self, numbers[0], port, ssl=tls, server_hostname=host if tls else None))[0]
+        except OSError as error:
+            if isinstance(error, ssl.SSLError) or len(numbers) == 1 or self.ended:
+                raise
+        return await self._connect(numbers[1:], tls)
+
+    async def open(
+        self, credentials: Credentials, tls: ssl.SSLContext | None, look_up: Callable[[str], Awaitable[list[str]]], cluster: str
+    ) -> Exception | None:
         """Gives a KeelsonError for a refusal that only a person can mend."""
         try:
-            self._transport, _ = await self._loop.create_connection(lambda: self, *split_addr(self.addr), ssl=tls)
+            self._transport = await self._connect(await look_up(self.addr), tls)
         except ssl.SSLCertVerificationError as error:
             return KeelsonError("unauthenticated", f"{self.addr} is not to be trusted: {error.verify_message}: {_GIVE_CA}")
         except (OSError, UnicodeError) as error:
@@ -90,6 +115,8 @@ class Link(asyncio.Protocol):
                 return KeelsonError("unauthenticated", f"{self.addr} does not speak TLS: start it with --certs, or give no ca")
             return ConnectionError(f"connect to {self.addr}: {error}")
         head = f"GET /keelson.v1/thin HTTP/1.1\r\nHost: {self.addr}\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n"
+        if cluster:  # Another cluster's node then passes no judgment on the token.
+            head += f"Keelson-Cluster: {cluster}\r\n"
         if credentials.token and (peer := self._transport.get_extra_info("peername")):
             if not tls and not ipaddress.ip_address(peer[0]).is_loopback:
                 return KeelsonError("unauthenticated", f"a token is not sent to {self.addr} without TLS: {_GIVE_CA}")
@@ -103,7 +130,7 @@ class Link(asyncio.Protocol):
         future = self._loop.create_future()
         self._unanswered_bytes += len(data)
         due = self._ticks + 2 * self.silence_ticks + seconds / TICK + self._unanswered_bytes / _SLOWEST_BYTES_PER_TICK
-        self._pending[tag] = future, len(data), due
+        self._pending[tag] = future, len(data), due, lease_clock()
         self.write(data)
         return future
 
@@ -134,7 +161,7 @@ class Link(asyncio.Protocol):
             self._transport = None
         if not self._greeted.done():
             self._greeted.set_result(why or ConnectionError(f"{self.addr} has hung up"))
-        for future, _, _ in self._pending.values():
+        for future, *_ in self._pending.values():
             if not future.done():
                 future.set_result(None)
         self._pending.clear()
@@ -144,8 +171,11 @@ class Link(asyncio.Protocol):
         self._silent_ticks += 1
         if not self._received:  # Nothing is overdue behind a response that is still arriving.
             self._ticks += 1
-        allowed = self.silence_ticks * (3 if self._received else 1)
-        self.fell_silent = self._silent_ticks > allowed or any(due < self._ticks for _, _, due in self._pending.values())
+        self._calm_ticks = 0 if self._silent_ticks > self._least_silence else self._calm_ticks + 1
+        if self._calm_ticks >= _CALM_TICKS:
+            self.silence_ticks = self._least_silence
+        allowed = min(self.silence_ticks * (3 if self._received else 1), self._most_silence)
+        self.fell_silent = self._silent_ticks > allowed or any(due < self._ticks for _, _, due, _ in self._pending.values())
         if self.fell_silent:
             self.end()
 
@@ -184,6 +214,7 @@ class Link(asyncio.Protocol):
             self.to_worker(response.tag, response.worker)
         elif pending := self._pending.pop(response.tag, None):
             self._unanswered_bytes -= pending[1]
+            self._dated_at = max(self._dated_at, pending[3])
             if not pending[0].done():
                 pending[0].set_result(response)
         elif response.HasField("layout"):

@@ -24,17 +24,9 @@ from .errors import KeelsonError, invalid
 STOP_TIMEOUT = 25.0
 # A consumer that has stopped waits so long for the answers to its last reports.
 GRACE_SECONDS = 3
+_SLICE_SECONDS = 0.02
 
 _cut_short: contextvars.ContextVar[threading.Event] = contextvars.ContextVar("keelson_cut_short")
-_wall_clock_lead = time.time() - time.monotonic()
-
-
-def lease_clock() -> float:
-    """Never goes back, and also counts the time for which the machine was suspended."""
-    global _wall_clock_lead
-    wall, steady = time.time(), time.monotonic()
-    _wall_clock_lead = lead = max(_wall_clock_lead, wall - steady)
-    return steady + lead
 
 
 def check_canceled() -> None:
@@ -74,9 +66,14 @@ class _Mailbox:
 
     def _drain(self) -> None:
         self._woken = False
+        until = time.monotonic() + _SLICE_SECONDS
         try:
             for _ in range(len(self._calls)):  # Those that come meanwhile must not keep the loop from its other work.
                 self._calls.popleft()()
+                if time.monotonic() > until:
+                    self._woken = True
+                    self.loop.call_soon(self._drain)
+                    return
         except BaseException:
             self.loop.call_soon(self._drain)
             raise
@@ -119,22 +116,30 @@ class Service:
             raise error
         return running.result()
 
-    async def _invoke(self, prepare: Callable[[], object]) -> None:
-        await settle(self._handle(prepare()) if self._is_async else await self.on_thread(lambda: self._handle(prepare())))
+    async def _invoke(self, prepare: Callable[[], object], has_lease: Callable[[], bool]) -> None:
+        result = self._handle(prepare()) if self._is_async else await self.on_thread(lambda: self._handle(prepare()))
+        if not self._is_async and inspect.iscoroutine(result):  # A lambda has only made it, and its code begins here.
+            if _cut_short.get().is_set():
+                result.close()
+                raise asyncio.CancelledError
+            if not has_lease():
+                result.close()
+                raise NotBegun
+        await settle(result)
 
 
 class Handling:
     """One call of a handler, as the consumer's loop sees it. `prepare` gives its argument, on its thread and just before it begins."""
 
-    def __init__(self, service: Service, prepare: Callable[[], object]) -> None:
+    def __init__(self, service: Service, prepare: Callable[[], object], has_lease: Callable[[], bool]) -> None:
         self.outcome: asyncio.Future[BaseException | None] = service._to_consumer.loop.create_future()
         self.is_cut_short = self.was_canceled = False
         self._service = service
-        service._to_user.post(partial(self._begin, prepare))
+        service._to_user.post(partial(self._begin, prepare, has_lease))
 
-    def _begin(self, prepare: Callable[[], object]) -> None:
+    def _begin(self, prepare: Callable[[], object], has_lease: Callable[[], bool]) -> None:
         service = self._service
-        self._task = service._to_user.loop.create_task(service._invoke(prepare), context=service._context.copy())
+        self._task = service._to_user.loop.create_task(service._invoke(prepare, has_lease), context=service._context.copy())
         self._task.add_done_callback(self._end)
 
     def _end(self, task: asyncio.Task[None]) -> None:

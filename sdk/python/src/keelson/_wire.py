@@ -5,6 +5,8 @@ import types
 from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from importlib.resources import files
+from time import monotonic
+from time import time as wall_clock
 from typing import Any, TypeAlias
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
@@ -51,6 +53,15 @@ _EPOCH = datetime.fromtimestamp(0, UTC)
 _MILLISECOND = timedelta(milliseconds=1)
 _MAX_TIME_MS = 253_402_300_800_000 - 1
 MAX_SECONDS = 100 * 365 * 24 * 3600
+_wall_clock_lead = wall_clock() - monotonic()
+
+
+def lease_clock() -> float:
+    """Never goes back, and also counts the time for which the machine was suspended."""
+    global _wall_clock_lead
+    wall, steady = wall_clock(), monotonic()
+    _wall_clock_lead = lead = max(_wall_clock_lead, wall - steady)
+    return steady + lead
 
 
 def word(message: Message, field: str, prefix: str) -> Any:

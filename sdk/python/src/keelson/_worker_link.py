@@ -10,14 +10,18 @@ from typing import Any, Protocol
 
 from ._connection import Backoff, Connection
 from ._link import Link
-from ._services import GRACE_SECONDS, Service, lease_clock
-from ._wire import Message, Request, word
+from ._services import GRACE_SECONDS, Service
+from ._wire import Message, Request, lease_clock, word
 from .errors import KeelsonError
 
 log = logging.getLogger("keelson")
 _PING_MS = 250
 # To leave a node costs the leases, so a worker waits as long as those last.
 _LEAST_SILENCE_TICKS = 6
+# Nothing else stops the calls of a worker that is cut off.
+_MOST_SILENCE_TICKS = 16
+# A loop that is behind but gets on is said to be blocked for only so long. The node then stops claiming, and hands nothing back.
+_BUSY_PINGS = 4
 
 
 class Clearance:
@@ -27,13 +31,17 @@ class Clearance:
         self.key: str = attempt.idempotency_key
         self._link, self._until = link, attempt.begin_by_us / 1e6
         self._taken = threading.Lock()
+        self.revoked = False
 
     def take(self) -> bool:
         """Reports true to one caller, on whichever thread, and that one must send the attempt's result."""
         return self._taken.acquire(blocking=False)
 
+    def is_withdrawn(self) -> bool:
+        return self.revoked or self._link.ended
+
     def holds(self) -> bool:
-        return not self._link.service.is_stopping and not self._link.ended and bool(lease_clock() < self._until)
+        return not self._link.service.is_stopping and not self.is_withdrawn() and bool(lease_clock() < self._until)
 
 
 class Listener(Protocol):
@@ -44,7 +52,7 @@ class Listener(Protocol):
     def lose_link(self) -> None: ...
 
     def running_now(self) -> int:
-        """Gives the tag of the main line whose run has the loop, or 0. It is called on the link's thread."""
+        """Gives the tag of the branch whose code has the loop, or 0. It is called on the link's thread."""
 
 
 class WorkerLink:
@@ -54,7 +62,9 @@ class WorkerLink:
         self._clearances: dict[int, Clearance] = {}
         self._stopped: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
         self._unanswered_pings = 0
-        link.to_worker, link.silence_ticks = self._receive, max(link.silence_ticks, _LEAST_SILENCE_TICKS)
+        self._unbegun: set[int] = set()
+        link.to_worker = self._receive
+        link.bound_silence(_LEAST_SILENCE_TICKS, _MOST_SILENCE_TICKS)
 
     @property
     def ended(self) -> bool:
@@ -81,13 +91,16 @@ class WorkerLink:
         self._write(ping={"clock_us": int(lease_clock() * 1e6), "blocked_ms": blocked_ms, "blocked_by": self._listener.running_now()})
 
     def _revoke(self, tag: int) -> None:
-        if (clearance := self._clearances.pop(tag, None)) and clearance.take():
-            self._write_late(tag)
+        if clearance := self._clearances.pop(tag, None):
+            clearance.revoked = True
+            if clearance.take():
+                self._write_late(tag)
 
     def _tick(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(_PING_MS / 1000, self._tick)
-        for tag in [tag for tag, clearance in self._clearances.items() if not clearance.holds()]:
-            self._revoke(tag)
+        for tag, clearance in self._clearances.items():
+            if not clearance.holds() and clearance.take():
+                self._write_late(tag)
         self._write_ping()
         self._unanswered_pings += 1
         self.service._to_user.post(partial(setattr, self, "_unanswered_pings", 0))
@@ -98,11 +111,23 @@ class WorkerLink:
         content = getattr(message, kind)
         if kind == "attempt":
             content = self._clearances[tag] = Clearance(self, content)
-        elif kind == "outcome" or (kind == "abort" and not content):
+        elif kind == "begin":
+            self._unbegun.add(tag)
+        elif kind in ("outcome", "evict") or (kind == "abort" and not content):
+            self._unbegun.discard(tag)
             self._revoke(tag)
         elif kind == "stopped":
             self._stopped.set_result(content)
-        self.service._to_user.post(partial(self._listener.hear, tag, kind, content))
+        self.service._to_user.post(partial(self._pass_on, tag, kind, content))
+
+    def _pass_on(self, tag: int, kind: str, content: Any) -> None:
+        """It is called on the client's loop."""
+        self._unanswered_pings = min(self._unanswered_pings, _BUSY_PINGS)
+        if kind == "begin":
+            if tag not in self._unbegun or self.ended:
+                return
+            self._unbegun.discard(tag)
+        self._listener.hear(tag, kind, content)
 
     async def serve(self, hello: Message) -> None:
         """Returns when the link has ended, or the worker has stopped."""

@@ -11,7 +11,7 @@ from functools import partial
 from operator import call
 from typing import Any, Literal, TypeVar
 
-from ._attempt import StepCode
+from ._attempt import StepCode, branch_of
 from ._branch import Branch
 from ._services import STOP_TIMEOUT
 from ._wire import Duration, Message, Request, build, millis, word
@@ -113,12 +113,12 @@ class Dispatcher:
         self.branches: dict[int, Branch] = {}
         self.driving: Branch | None = None
         """The branch whose code between steps is running."""
-        self.tasks: dict[asyncio.Task[Any] | None, int] = {}
-        """The tasks of attempts, with the tags of their main lines."""
+        self.tasks: set[asyncio.Task[None]] = set()
+        """The loop alone would not keep the tasks of attempts from the garbage collector."""
 
     def running_now(self) -> int:
-        branch = self.driving
-        return branch.main if branch else self.tasks.get(asyncio.current_task(self.client._loop), 0)
+        branch = self.driving or branch_of(asyncio.current_task(self.client._loop))
+        return branch.tag if branch and branch.dispatcher is self else 0
 
     def lose_link(self) -> None:
         for branch in reversed(list(self.branches.values())):

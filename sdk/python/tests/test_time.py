@@ -1,0 +1,139 @@
+"""An attempt is charged only its own time, and old news permits nothing."""
+
+import asyncio
+import socket
+import threading
+import time
+
+import pytest
+from conftest import execute, flow, working
+
+import keelson
+from keelson import _link, _worker_link
+from keelson._link import Link
+from keelson._wire import Response
+
+
+@pytest.fixture
+def pings(monkeypatch):
+    """Has what the worker's pings say. The proxy cannot tell, since it is on the loop that these tests block."""
+    said, write = [], _worker_link.WorkerLink._write
+
+    def note(link, tag=0, **message):
+        said.extend([message["ping"]] if "ping" in message else [])
+        write(link, tag, **message)
+
+    monkeypatch.setattr(_worker_link.WorkerLink, "_write", note)
+    return said
+
+
+def block_for(pings, count):
+    until = len(pings) + count
+    while len(pings) < until:
+        time.sleep(0.005)
+    return pings[-1]
+
+
+async def test_a_ping_names_the_branch_whose_subtask_blocks_the_loop(client, pings):
+    async def subtask():
+        return block_for(pings, 2)["blocked_by"]
+
+    async def call(_):
+        return await asyncio.create_task(subtask())
+
+    async def code(run):
+        tags = await run.parallel("both", lambda run: run.call("a", call), lambda run: run.call("b", call))
+        return str(len(set(tags) - {0}))
+
+    assert await execute(client, code) == "2"
+
+
+async def test_a_backlog_is_not_taken_for_a_blocked_loop(client, pings):
+    reported = []
+
+    async def code(run):
+        before = len(pings)
+        ping = block_for(pings, 1)
+        reported.append(ping["blocked_ms"] - 250 * (len(pings) - before))
+        return "done"
+
+    for i in range(16):
+        await flow.start(client, f"{{same}}{i}", None)
+    async with working(client, code):
+        await asyncio.gather(*(flow.execute(client, f"{{same}}{i}", None) for i in range(16)))
+    assert sorted(reported)[-4] <= 1000
+
+
+async def test_the_coroutine_of_a_lambda_does_not_begin_after_its_clearance(client, pings):
+    made, blocked, began, loop = [], threading.Event(), [], asyncio.get_running_loop()
+
+    def block():
+        blocked.set()
+        block_for(pings, 5)
+
+    async def charge(number):
+        began.append(number)
+
+    def make(_):
+        made.append(len(made))
+        if len(made) == 1:
+            loop.call_soon_threadsafe(block)
+            blocked.wait()
+        return charge(made[-1])
+
+    async def code(run):
+        for _ in range(5):  # On a crowded machine the function itself may outlast the clearance, and then counts as under way.
+            made.clear(), began.clear(), blocked.clear()
+            await run.call("charge", make)
+            if began and 0 not in began:
+                return "made anew"
+        return "began late"
+
+    assert await execute(client, code) == "made anew"
+
+
+async def test_patience_is_bounded_for_a_worker_and_ends_after_a_calm_minute():
+    def ticks_to_leave(link):
+        return next(ticks for ticks in range(1000) if link._tick() or link.ended)
+
+    worker, calm = Link("a:1", 64), Link("a:1", 64)
+    worker.bound_silence(6, 16)
+    calm._upgraded = True
+    for _ in range(120):
+        calm._tick()
+        calm._timer.cancel()
+        calm.data_received(bytes(4))
+    assert (ticks_to_leave(worker), ticks_to_leave(calm)) == (16, 4)
+
+
+async def test_a_write_after_a_long_standstill_is_not_dated_by_an_old_frame(proxy, monkeypatch):
+    async with keelson.connect(proxy.addr) as client:
+        link, clock, losses = client._connection._link, _link.lease_clock, [True]
+        proxy.loses = lambda request, _: request.HasField("command") and losses and losses.pop()
+        monkeypatch.setattr(_link, "lease_clock", lambda: clock() + 700)
+        link._deliver(Response(time_ms=link.time_ms - 700_000))
+        assert await keelson.Counters("").add(client, "n", 1) == 1
+
+
+async def test_a_slow_lookup_outlives_its_dialing(keelson_node, monkeypatch):
+    lookups, port = [], keelson_node.split(":")[1]
+
+    async def look_up(*_, **options):
+        lookups.append(answer := asyncio.Event())
+        await answer.wait()
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", int(port)))]
+
+    async def end_of_round(_):
+        lookups[0].set()
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", look_up)
+    monkeypatch.setattr(keelson._connection.Backoff, "wait", end_of_round)
+    async with keelson.connect(f"localhost:{port}"):
+        pass
+
+
+async def test_a_client_names_its_cluster_when_it_dials_again(proxy):
+    async with keelson.connect(proxy.addr) as client:
+        client._connection._link.end()
+        await keelson.Counters("").get(client, "n")
+        assert f"Keelson-Cluster: {client._connection.layout.cluster_id}".encode() in b"".join(proxy.heads)
