@@ -7,7 +7,7 @@ import time
 from dataclasses import dataclass
 
 import pytest
-from conftest import await_status, eventually, execute, flow, working
+from conftest import await_block, await_status, eventually, execute, flow, working
 
 import keelson
 from keelson._branch import Branch
@@ -235,3 +235,16 @@ async def test_a_program_that_cancels_all_its_tasks_costs_no_attempt(client, kin
             task.cancel()
         await asyncio.wait([worker])
     assert await execute(client, code) == "ok"
+
+
+async def test_the_old_value_of_a_put_through_the_outbox_never_leaves_the_process(proxy):
+    sent = []
+    proxy.sees = lambda request: sent.append(request.SerializeToString())
+
+    async def replace(tx):
+        await keelson.Keys("", str).put(tx.outbox, "card", "new", if_value="4242" * 4)
+
+    async with keelson.connect(proxy.addr) as client, working(client, lambda run: run.commit("replace", replace)):
+        await flow.start(client, "r", None)
+        await await_block(client, "condition")
+    assert b"replace" in b"".join(sent) and b"4242" * 4 not in b"".join(sent)

@@ -33,6 +33,9 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 	if r.Revoked {
 		y.Reason = nil // Whatever the worker has to say is out of date.
 	}
+	if _, waits := y.Reason.(*api.Yield_Waiting); !y.Settled && !waits {
+		r.noteStrayCalls()
+	}
 	if !y.Settled {
 		r.unsettle()
 	}
@@ -144,6 +147,7 @@ func (r *run) continueAsNew() {
 	r.extendTape(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
+	r.KeysMayBeNew = r.KeysMayBeNew || r.mayHaveLeftLostPath()
 	r.Predecessors, r.KeptTimeouts = nil, nil
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0

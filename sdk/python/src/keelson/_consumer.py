@@ -7,8 +7,9 @@ from contextlib import suppress
 from typing import Any
 
 from ._connection import WAIT_MS, Connection
-from ._services import GRACE_SECONDS, Handling, NotBegun, Service, lease_clock
-from ._wire import Message, Request, build
+from ._failures import stops_the_program
+from ._services import GRACE_SECONDS, Handling, NotBegun, Service
+from ._wire import Message, Request, build, lease_clock
 from .errors import CodecError, KeelsonError
 from .payload import Sealer
 
@@ -142,7 +143,8 @@ class Consumer:
         return decoded
 
     async def _work(self, job: Message) -> None:
-        handling, holding = Handling(self._service, lambda: self._prepare(job)), list[asyncio.Task[None]]()
+        handling = Handling(self._service, lambda: self._prepare(job), lambda: lease_clock() < self._lease_ends[job.lease])
+        holding = list[asyncio.Task[None]]()
         self._handling.add(handling)
         timer = asyncio.get_running_loop().call_later(
             self._until_extension(job), lambda: holding.append(asyncio.create_task(self._hold(job, handling)))
@@ -170,7 +172,7 @@ class Consumer:
         if isinstance(error, NotBegun) and error.__cause__:
             self._warn(f"job {job.id} is given back, since the payload codec could not open it", error.__cause__)
             await asyncio.wait([self._service.stopping], timeout=_CODEC_PAUSE)
-        is_shutdown = isinstance(error, KeyboardInterrupt) or (self._service.is_stopping and isinstance(error, asyncio.CancelledError))
+        is_shutdown = stops_the_program(error) or (self._service.is_stopping and handling.was_canceled)
         if job.lease not in self._lapsed and (isinstance(error, NotBegun) or handling.is_cut_short or is_shutdown):
             return {"lease": job.lease, "unseen": True}
         self._warn(f"attempt {job.attempt} at job {job.id} has failed", error)
