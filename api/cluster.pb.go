@@ -111,9 +111,11 @@ type Layout struct {
 	// The keys of nodes that were removed, oldest first, and at most 1,024. A certificate with one of them gives no rights.
 	RevokedKeys []string `protobuf:"bytes,83,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	// The ids of the last changes that operators made with one, oldest first, and at most 256. Only between nodes.
-	Changes       []uint64 `protobuf:"fixed64,90,rep,packed,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Changes []uint64 `protobuf:"fixed64,90,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	// For partitions that were down meanwhile. Oldest first, and at most 8. It is set from format 10 on.
+	LoweredRetentions []*LoweredRetentions `protobuf:"bytes,120,rep,name=lowered_retentions,json=loweredRetentions,proto3" json:"lowered_retentions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Layout) Reset() {
@@ -275,6 +277,13 @@ func (x *Layout) GetRevokedKeys() []string {
 func (x *Layout) GetChanges() []uint64 {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Layout) GetLoweredRetentions() []*LoweredRetentions {
+	if x != nil {
+		return x.LoweredRetentions
 	}
 	return nil
 }
@@ -2643,12 +2652,74 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_api_cluster_proto_rawDescGZIP(), []int{29}
 }
 
+// LoweredRetentions are the retentions that were in force until one of them was lowered.
+type LoweredRetentions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last version of the layout that had them.
+	Version                uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	IdempotencyRetentionMs int64  `protobuf:"varint,2,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3" json:"idempotency_retention_ms,omitempty"`
+	RunRetentionMs         int64  `protobuf:"varint,3,opt,name=run_retention_ms,json=runRetentionMs,proto3" json:"run_retention_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *LoweredRetentions) Reset() {
+	*x = LoweredRetentions{}
+	mi := &file_api_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoweredRetentions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoweredRetentions) ProtoMessage() {}
+
+func (x *LoweredRetentions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoweredRetentions.ProtoReflect.Descriptor instead.
+func (*LoweredRetentions) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *LoweredRetentions) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LoweredRetentions) GetIdempotencyRetentionMs() int64 {
+	if x != nil {
+		return x.IdempotencyRetentionMs
+	}
+	return 0
+}
+
+func (x *LoweredRetentions) GetRunRetentionMs() int64 {
+	if x != nil {
+		return x.RunRetentionMs
+	}
+	return 0
+}
+
 var File_api_cluster_proto protoreflect.FileDescriptor
 
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\x9b\x05\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xe9\x05\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2675,7 +2746,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vrestored_ms\x18R \x01(\x03R\n" +
 	"restoredMs\x12!\n" +
 	"\frevoked_keys\x18S \x03(\tR\vrevokedKeys\x12\x18\n" +
-	"\achanges\x18Z \x03(\x06R\achanges\"@\n" +
+	"\achanges\x18Z \x03(\x06R\achanges\x12L\n" +
+	"\x12lowered_retentions\x18x \x03(\v2\x1d.keelson.v1.LoweredRetentionsR\x11loweredRetentions\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +
@@ -2902,7 +2974,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x02 \x01(\x03R\bmaxAgeMs\"\a\n" +
-	"\x05Empty*6\n" +
+	"\x05Empty\"\x91\x01\n" +
+	"\x11LoweredRetentions\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
+	"\x18idempotency_retention_ms\x18\x02 \x01(\x03R\x16idempotencyRetentionMs\x12(\n" +
+	"\x10run_retention_ms\x18\x03 \x01(\x03R\x0erunRetentionMs*6\n" +
 	"\x04Duty\x12\r\n" +
 	"\tDUTY_HOST\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2940,115 +3016,117 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_cluster_proto_goTypes = []any{
-	(Duty)(0),             // 0: keelson.v1.Duty
-	(*Layout)(nil),        // 1: keelson.v1.Layout
-	(*Ancestor)(nil),      // 2: keelson.v1.Ancestor
-	(*Node)(nil),          // 3: keelson.v1.Node
-	(*Partition)(nil),     // 4: keelson.v1.Partition
-	(*Settings)(nil),      // 5: keelson.v1.Settings
-	(*ReplicaStatus)(nil), // 6: keelson.v1.ReplicaStatus
-	(*Ailment)(nil),       // 7: keelson.v1.Ailment
-	(*Work)(nil),          // 8: keelson.v1.Work
-	(*SlowEntries)(nil),   // 9: keelson.v1.SlowEntries
-	(*Latency)(nil),       // 10: keelson.v1.Latency
-	(*NodeStatus)(nil),    // 11: keelson.v1.NodeStatus
-	(*Detour)(nil),        // 12: keelson.v1.Detour
-	(*Build)(nil),         // 13: keelson.v1.Build
-	(*ClusterStatus)(nil), // 14: keelson.v1.ClusterStatus
-	(*Operation)(nil),     // 15: keelson.v1.Operation
-	(*Operations)(nil),    // 16: keelson.v1.Operations
-	(*Init)(nil),          // 17: keelson.v1.Init
-	(*Configure)(nil),     // 18: keelson.v1.Configure
-	(*Zones)(nil),         // 19: keelson.v1.Zones
-	(*SetDuty)(nil),       // 20: keelson.v1.SetDuty
-	(*SetReplicas)(nil),   // 21: keelson.v1.SetReplicas
-	(*Split)(nil),         // 22: keelson.v1.Split
-	(*Upgrade)(nil),       // 23: keelson.v1.Upgrade
-	(*HandOver)(nil),      // 24: keelson.v1.HandOver
-	(*Vouch)(nil),         // 25: keelson.v1.Vouch
-	(*VouchAll)(nil),      // 26: keelson.v1.VouchAll
-	(*Standstill)(nil),    // 27: keelson.v1.Standstill
-	(*WaitingGroup)(nil),  // 28: keelson.v1.WaitingGroup
-	(*Scrub)(nil),         // 29: keelson.v1.Scrub
-	(*Empty)(nil),         // 30: keelson.v1.Empty
-	(*Token)(nil),         // 31: keelson.v1.Token
-	(*EntryItem)(nil),     // 32: keelson.v1.EntryItem
-	(*Holding)(nil),       // 33: keelson.v1.Holding
-	(*Quarantine)(nil),    // 34: keelson.v1.Quarantine
-	(*AppliedBounds)(nil), // 35: keelson.v1.AppliedBounds
-	(*Recover)(nil),       // 36: keelson.v1.Recover
-	(*Refuse)(nil),        // 37: keelson.v1.Refuse
-	(*Reopen)(nil),        // 38: keelson.v1.Reopen
-	(*Recovery)(nil),      // 39: keelson.v1.Recovery
+	(Duty)(0),                 // 0: keelson.v1.Duty
+	(*Layout)(nil),            // 1: keelson.v1.Layout
+	(*Ancestor)(nil),          // 2: keelson.v1.Ancestor
+	(*Node)(nil),              // 3: keelson.v1.Node
+	(*Partition)(nil),         // 4: keelson.v1.Partition
+	(*Settings)(nil),          // 5: keelson.v1.Settings
+	(*ReplicaStatus)(nil),     // 6: keelson.v1.ReplicaStatus
+	(*Ailment)(nil),           // 7: keelson.v1.Ailment
+	(*Work)(nil),              // 8: keelson.v1.Work
+	(*SlowEntries)(nil),       // 9: keelson.v1.SlowEntries
+	(*Latency)(nil),           // 10: keelson.v1.Latency
+	(*NodeStatus)(nil),        // 11: keelson.v1.NodeStatus
+	(*Detour)(nil),            // 12: keelson.v1.Detour
+	(*Build)(nil),             // 13: keelson.v1.Build
+	(*ClusterStatus)(nil),     // 14: keelson.v1.ClusterStatus
+	(*Operation)(nil),         // 15: keelson.v1.Operation
+	(*Operations)(nil),        // 16: keelson.v1.Operations
+	(*Init)(nil),              // 17: keelson.v1.Init
+	(*Configure)(nil),         // 18: keelson.v1.Configure
+	(*Zones)(nil),             // 19: keelson.v1.Zones
+	(*SetDuty)(nil),           // 20: keelson.v1.SetDuty
+	(*SetReplicas)(nil),       // 21: keelson.v1.SetReplicas
+	(*Split)(nil),             // 22: keelson.v1.Split
+	(*Upgrade)(nil),           // 23: keelson.v1.Upgrade
+	(*HandOver)(nil),          // 24: keelson.v1.HandOver
+	(*Vouch)(nil),             // 25: keelson.v1.Vouch
+	(*VouchAll)(nil),          // 26: keelson.v1.VouchAll
+	(*Standstill)(nil),        // 27: keelson.v1.Standstill
+	(*WaitingGroup)(nil),      // 28: keelson.v1.WaitingGroup
+	(*Scrub)(nil),             // 29: keelson.v1.Scrub
+	(*Empty)(nil),             // 30: keelson.v1.Empty
+	(*LoweredRetentions)(nil), // 31: keelson.v1.LoweredRetentions
+	(*Token)(nil),             // 32: keelson.v1.Token
+	(*EntryItem)(nil),         // 33: keelson.v1.EntryItem
+	(*Holding)(nil),           // 34: keelson.v1.Holding
+	(*Quarantine)(nil),        // 35: keelson.v1.Quarantine
+	(*AppliedBounds)(nil),     // 36: keelson.v1.AppliedBounds
+	(*Recover)(nil),           // 37: keelson.v1.Recover
+	(*Refuse)(nil),            // 38: keelson.v1.Refuse
+	(*Reopen)(nil),            // 39: keelson.v1.Reopen
+	(*Recovery)(nil),          // 40: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	4,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	5,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	31, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	32, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	2,  // 4: keelson.v1.Layout.ancestors:type_name -> keelson.v1.Ancestor
-	0,  // 5: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	32, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
-	8,  // 7: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	33, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
-	34, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
-	35, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
-	7,  // 11: keelson.v1.ReplicaStatus.ailment:type_name -> keelson.v1.Ailment
-	10, // 12: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
-	9,  // 13: keelson.v1.Work.slow:type_name -> keelson.v1.SlowEntries
-	3,  // 14: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	6,  // 15: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	13, // 16: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
-	12, // 17: keelson.v1.NodeStatus.detours:type_name -> keelson.v1.Detour
-	27, // 18: keelson.v1.ClusterStatus.standstill:type_name -> keelson.v1.Standstill
-	1,  // 19: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	11, // 20: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	15, // 21: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	15, // 22: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	19, // 23: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
-	0,  // 24: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	28, // 25: keelson.v1.Standstill.groups:type_name -> keelson.v1.WaitingGroup
-	17, // 26: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	30, // 27: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	30, // 28: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	30, // 29: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	18, // 30: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	25, // 31: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	26, // 32: keelson.v1.Cluster.VouchAll:input_type -> keelson.v1.VouchAll
-	29, // 33: keelson.v1.Cluster.Scrub:input_type -> keelson.v1.Scrub
-	24, // 34: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	20, // 35: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	21, // 36: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	22, // 37: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	30, // 38: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	23, // 39: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
-	36, // 40: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	37, // 41: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
-	38, // 42: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
-	1,  // 43: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	14, // 44: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	11, // 45: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 46: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	5,  // 47: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	30, // 48: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	27, // 49: keelson.v1.Cluster.VouchAll:output_type -> keelson.v1.Standstill
-	30, // 50: keelson.v1.Cluster.Scrub:output_type -> keelson.v1.Empty
-	30, // 51: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 52: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 53: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 54: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	16, // 55: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	1,  // 56: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
-	39, // 57: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	34, // 58: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
-	1,  // 59: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
-	43, // [43:60] is the sub-list for method output_type
-	26, // [26:43] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	31, // 5: keelson.v1.Layout.lowered_retentions:type_name -> keelson.v1.LoweredRetentions
+	0,  // 6: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
+	33, // 7: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
+	8,  // 8: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
+	34, // 9: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	35, // 10: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
+	36, // 11: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
+	7,  // 12: keelson.v1.ReplicaStatus.ailment:type_name -> keelson.v1.Ailment
+	10, // 13: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
+	9,  // 14: keelson.v1.Work.slow:type_name -> keelson.v1.SlowEntries
+	3,  // 15: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	6,  // 16: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	13, // 17: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
+	12, // 18: keelson.v1.NodeStatus.detours:type_name -> keelson.v1.Detour
+	27, // 19: keelson.v1.ClusterStatus.standstill:type_name -> keelson.v1.Standstill
+	1,  // 20: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	11, // 21: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	15, // 22: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	15, // 23: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	19, // 24: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
+	0,  // 25: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	28, // 26: keelson.v1.Standstill.groups:type_name -> keelson.v1.WaitingGroup
+	17, // 27: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	30, // 28: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	30, // 29: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	30, // 30: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	18, // 31: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	25, // 32: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	26, // 33: keelson.v1.Cluster.VouchAll:input_type -> keelson.v1.VouchAll
+	29, // 34: keelson.v1.Cluster.Scrub:input_type -> keelson.v1.Scrub
+	24, // 35: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	20, // 36: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	21, // 37: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	22, // 38: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	30, // 39: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	23, // 40: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	37, // 41: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	38, // 42: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
+	39, // 43: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
+	1,  // 44: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	14, // 45: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	11, // 46: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 47: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	5,  // 48: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	30, // 49: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	27, // 50: keelson.v1.Cluster.VouchAll:output_type -> keelson.v1.Standstill
+	30, // 51: keelson.v1.Cluster.Scrub:output_type -> keelson.v1.Empty
+	30, // 52: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 53: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 54: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 55: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	16, // 56: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 57: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	40, // 58: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	35, // 59: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
+	1,  // 60: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
+	44, // [44:61] is the sub-list for method output_type
+	27, // [27:44] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -3068,7 +3146,7 @@ func file_api_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

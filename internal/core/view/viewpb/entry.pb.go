@@ -493,9 +493,12 @@ type Config struct {
 	// As in the layout.
 	RestoredMs int64 `protobuf:"varint,80,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
 	// The last split of this partition, and of each that it has come from. Only the state has them.
-	Splits        []*SplitPoint `protobuf:"bytes,7,rep,name=splits,proto3" json:"splits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Splits []*SplitPoint `protobuf:"bytes,7,rep,name=splits,proto3" json:"splits,omitempty"`
+	// The longest retentions that have been lowered since the partition's last config. It may never have had them.
+	LoweredKeyRetentionMs int64 `protobuf:"varint,120,opt,name=lowered_key_retention_ms,json=loweredKeyRetentionMs,proto3" json:"lowered_key_retention_ms,omitempty"`
+	LoweredRunRetentionMs int64 `protobuf:"varint,121,opt,name=lowered_run_retention_ms,json=loweredRunRetentionMs,proto3" json:"lowered_run_retention_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -596,6 +599,20 @@ func (x *Config) GetSplits() []*SplitPoint {
 		return x.Splits
 	}
 	return nil
+}
+
+func (x *Config) GetLoweredKeyRetentionMs() int64 {
+	if x != nil {
+		return x.LoweredKeyRetentionMs
+	}
+	return 0
+}
+
+func (x *Config) GetLoweredRunRetentionMs() int64 {
+	if x != nil {
+		return x.LoweredRunRetentionMs
+	}
+	return 0
 }
 
 // SplitPoint is where in its history a partition has committed a split.
@@ -1801,7 +1818,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\fR\x04next\"7\n" +
 	"\tDeduction\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\aamounts\x18\x02 \x03(\x04R\aamounts\"\xe9\x02\n" +
+	"\aamounts\x18\x02 \x03(\x04R\aamounts\"\xdb\x03\n" +
 	"\x06Config\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -1815,7 +1832,9 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
 	"restoredMs\x120\n" +
-	"\x06splits\x18\a \x03(\v2\x18.keelson.view.SplitPointR\x06splits\"V\n" +
+	"\x06splits\x18\a \x03(\v2\x18.keelson.view.SplitPointR\x06splits\x127\n" +
+	"\x18lowered_key_retention_ms\x18x \x01(\x03R\x15loweredKeyRetentionMs\x127\n" +
+	"\x18lowered_run_retention_ms\x18y \x01(\x03R\x15loweredRunRetentionMs\"V\n" +
 	"\n" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +

@@ -440,6 +440,20 @@ func (m *Config) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoweredRunRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoweredRunRetentionMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.LoweredKeyRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoweredKeyRetentionMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.RestoredMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredMs))
 		i--
@@ -1738,6 +1752,12 @@ func (m *Config) SizeVT() (n int) {
 	}
 	if m.RestoredMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredMs))
+	}
+	if m.LoweredKeyRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoweredKeyRetentionMs))
+	}
+	if m.LoweredRunRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoweredRunRetentionMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3524,6 +3544,44 @@ func (m *Config) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoredMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoweredKeyRetentionMs", wireType)
+			}
+			m.LoweredKeyRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoweredKeyRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoweredRunRetentionMs", wireType)
+			}
+			m.LoweredRunRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoweredRunRetentionMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7451,6 +7509,44 @@ func (m *Config) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoredMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoweredKeyRetentionMs", wireType)
+			}
+			m.LoweredKeyRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoweredKeyRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoweredRunRetentionMs", wireType)
+			}
+			m.LoweredRunRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoweredRunRetentionMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

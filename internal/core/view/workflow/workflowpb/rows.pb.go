@@ -3280,7 +3280,11 @@ type Schedule struct {
 	// While it rests between two batches of missed starts: when it is on the agenda, in place of next_at_ms.
 	RestsUntilMs int64 `protobuf:"varint,14,opt,name=rests_until_ms,json=restsUntilMs,proto3" json:"rests_until_ms,omitempty"`
 	// It was set, or has come due, in format 10 or later. So no history that a restore has lost has moved its times.
-	KeepsTimes    bool `protobuf:"varint,15,opt,name=keeps_times,json=keepsTimes,proto3" json:"keeps_times,omitempty"`
+	KeepsTimes bool `protobuf:"varint,15,opt,name=keeps_times,json=keepsTimes,proto3" json:"keeps_times,omitempty"`
+	// The earlier expressions that have yet to make up for missed times, oldest first. They have no workflow or input of their own.
+	Replaced []*Schedule `protobuf:"bytes,16,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	// In one of those: when it was replaced.
+	ReplacedAtMs  int64 `protobuf:"varint,17,opt,name=replaced_at_ms,json=replacedAtMs,proto3" json:"replaced_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3369,6 +3373,20 @@ func (x *Schedule) GetKeepsTimes() bool {
 		return x.KeepsTimes
 	}
 	return false
+}
+
+func (x *Schedule) GetReplaced() []*Schedule {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Schedule) GetReplacedAtMs() int64 {
+	if x != nil {
+		return x.ReplacedAtMs
+	}
+	return 0
 }
 
 // BulkOrder is what a partition knows of a bulk action, and passes on to the next. See bulk.go.
@@ -4046,7 +4064,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\acursors\x18G \x03(\v2\x1d.keelson.view.workflow.CursorR\acursors\"8\n" +
 	"\x06Cursor\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
-	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\xa3\x02\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\x86\x03\n" +
 	"\bSchedule\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
@@ -4059,7 +4077,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\amade_up\x18\r \x01(\rR\x06madeUp\x12$\n" +
 	"\x0erests_until_ms\x18\x0e \x01(\x03R\frestsUntilMs\x12\x1f\n" +
 	"\vkeeps_times\x18\x0f \x01(\bR\n" +
-	"keepsTimes\"\xa4\x01\n" +
+	"keepsTimes\x12;\n" +
+	"\breplaced\x18\x10 \x03(\v2\x1f.keelson.view.workflow.ScheduleR\breplaced\x12$\n" +
+	"\x0ereplaced_at_ms\x18\x11 \x01(\x03R\freplacedAtMs\"\xa4\x01\n" +
 	"\tBulkOrder\x12$\n" +
 	"\x04bulk\x18\x01 \x01(\v2\x10.keelson.v1.BulkR\x04bulk\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\x12\x18\n" +
@@ -4219,14 +4239,15 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	4,  // 57: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
 	27, // 58: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
 	47, // 59: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	48, // 60: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	29, // 61: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	49, // 62: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	28, // 60: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
+	48, // 61: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	29, // 62: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	49, // 63: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
