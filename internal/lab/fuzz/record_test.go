@@ -108,7 +108,7 @@ func (w *trial) observe(p *partition) {
 			w.fail("steps", "%s has %d events and counts %d", r.ID, len(events), r.Steps)
 		}
 		places := map[string]bool{}
-		for _, e := range events {
+		for i, e := range events {
 			place := fmt.Sprint(e.Place.Branch, e.Place.Number)
 			if places[place] {
 				w.fail("place", "%s has %s twice", r.ID, place)
@@ -117,9 +117,13 @@ func (w *trial) observe(p *partition) {
 			switch token := generate.TokenOf(e.Result); {
 			case strings.HasPrefix(token, "step"):
 				w.recorded[token] = true
+			case strings.HasPrefix(token, "sig") && losesLater(e, events[i:]): // It may have been given back.
+				if at, ok := w.readAt[token]; !ok || at == fmt.Sprint(place, "@", e.TimeMs) {
+					w.readAt[token] = ""
+				}
 			case strings.HasPrefix(token, "sig"):
 				at := fmt.Sprint(place, "@", e.TimeMs)
-				if old, ok := w.readAt[token]; ok && old != at {
+				if old, ok := w.readAt[token]; ok && old != at && old != "" {
 					w.fail("signal", "%s was read twice", token)
 				}
 				w.readAt[token] = at
@@ -152,4 +156,10 @@ func (p *partition) awaited() map[state.Topic]string {
 		}
 	}
 	return all
+}
+
+func losesLater(e *api.Event, later []*api.Event) bool {
+	return slices.ContainsFunc(later, func(l *api.Event) bool {
+		return l.Kind == api.StepKind_STEP_KIND_WIN && l.Failure != nil && strings.HasPrefix(e.Place.Branch, l.Place.Branch)
+	})
 }

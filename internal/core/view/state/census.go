@@ -13,7 +13,7 @@ type Tally struct {
 	Steps, Started uint32
 	Ended          [api.RunStatus_RUN_STATUS_TERMINATED + 1]uint32
 	// Undelivered counts, by their reasons, the messages that have become dead letters.
-	Undelivered [api.Undelivered_REASON_IN_DOUBT + 1]uint32
+	Undelivered [api.Undelivered_REASON_COMPENSATION_FAILED + 1]uint32
 }
 
 // Subject is a workflow or a queue, as the census knows it.

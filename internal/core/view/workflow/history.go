@@ -26,6 +26,7 @@ func (r *run) record(event *api.Event) {
 	event.Version = r.versionAt(place)
 	r.noteOutcome(event)
 	r.judgeStrayCall(event)
+	r.listIfCompensationFails(event)
 	r.forgetRefusal(place)
 	r.extendHistory(event)
 	if place.Branch == "" && r.Lease != 0 {

@@ -92,6 +92,7 @@ func (r *run) finish(f *api.Finish) {
 	if ending.Failure.GetKind() == api.Failure_KIND_CANCELED {
 		ending.Status = api.RunStatus_RUN_STATUS_CANCELED
 	}
+	r.listIfCompensationHasFailed(ending.Failure)
 	r.end(ending)
 }
 

@@ -54,15 +54,15 @@ func (r *run) unread() (count uint32, size uint64) {
 	return count, size
 }
 
-// putSignal keeps a signal for a later wait, and returns its number.
-func (r *run) putSignal(s *api.Signal) uint64 {
+// putSignal keeps a signal for a later wait. Those with lower numbers are read first.
+// The caller has just drawn a number from the counter, which names the mailbox if that is new.
+func (r *run) putSignal(s *api.Signal, number uint64, mark []byte) {
 	tx, field := r.tx, &r.Signals
 	if s.Start != nil {
 		field = &r.SignalsWithStart
 	}
-	number := tx.Next()
 	if *field == nil {
-		*field = &pb.Mailbox{Number: number, Keys: new(pb.Tape)}
+		*field = &pb.Mailbox{Number: tx.Last(), Keys: new(pb.Tape)}
 	}
 	m := *field
 	arrival := state.Borrow[pb.Arrival](tx)
@@ -82,8 +82,7 @@ func (r *run) putSignal(s *api.Signal) uint64 {
 		m.Updates++
 	}
 	m.UnreadBytes += uint64(len(s.Payload) + len(s.Start.GetInput()))
-	r.rememberKey(m.Keys, s.Name, s.Key)
-	return number
+	r.rememberKey(m.Keys, s.Name, s.Key, mark)
 }
 
 // olderSignal gives the first unread signal of a name, without its Arrival, if that is older than the oldest so far.

@@ -21,6 +21,9 @@ func (r *run) win(step *api.Step) *api.Event {
 	if slices.ContainsFunc(r.Winners, func(w *pb.Winner) bool { return racePrefix(w) == racePrefix(winner) }) {
 		event.Result, event.Failure = nil, lostRace
 		r.record(event)
+		if r.tx.Mended() {
+			r.giveBackSignals(step.Place.Branch)
+		}
 		return event
 	}
 	r.record(event)

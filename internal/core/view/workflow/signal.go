@@ -62,8 +62,9 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 		r.acceptUpdate(s)
 	}
 	r.fireTimers()
-	if !r.endWait(s) {
-		if number := r.putSignal(s); result.Started {
+	if mark := r.markOf(s); !r.endWait(s, mark) {
+		number := r.tx.Next()
+		if r.putSignal(s, number, mark); result.Started {
 			r.StartedBySignal = number
 		}
 	}
@@ -104,7 +105,7 @@ func (r *run) nextReader() string {
 
 // endWait gives a signal to the first wait that is open for it, and tells whether one has read it.
 // It passes over a wait whose deadline may really be over, which decideWait will look at.
-func (r *run) endWait(s *api.Signal) (read bool) {
+func (r *run) endWait(s *api.Signal, mark []byte) (read bool) {
 	for _, o := range r.Open {
 		if awaitsSignal(o.Step, s.Name) && r.goesByWallClocks(o) && r.tx.UncertainUpTo() >= o.Step.WakeAtMs {
 			o.UndecidedUntilMs = r.tx.Now + uncertainPauseMs
@@ -115,7 +116,7 @@ func (r *run) endWait(s *api.Signal) (read bool) {
 		if i < 0 {
 			return false
 		}
-		_, read = r.recordSignal(r.Open[i], s.Name, &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key, UpdateId: s.UpdateId})
+		_, read = r.recordSignal(r.Open[i], s.Name, &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key, UpdateId: s.UpdateId}, mark)
 		r.addNews()
 	}
 	return true
@@ -123,14 +124,14 @@ func (r *run) endWait(s *api.Signal) (read bool) {
 
 // recordSignal ends a wait with a signal. If the history has no room, the signal stays unread, and the wait is withdrawn,
 // or in a compensation fails.
-func (r *run) recordSignal(o *pb.Open, name string, signal *pb.Arrival) (event *api.Event, read bool) {
+func (r *run) recordSignal(o *pb.Open, name string, signal *pb.Arrival, mark []byte) (event *api.Event, read bool) {
 	if !o.Compensating && !r.fits(o, signal) {
 		r.withdraw(o)
 		return nil, false
 	}
 	event = r.winningEvent(o, signal)
 	if read = event.Failure == nil; read {
-		r.rememberKey(r.SignalKeys, name, signal.Key)
+		r.rememberKey(r.SignalKeys, name, signal.Key, mark)
 		event.SignalKey, event.UpdateId = signal.Key, signal.UpdateId
 		if len(o.Step.Sources) > 0 {
 			event.Source = &api.Source{Signal: name}
@@ -236,41 +237,22 @@ func (r *run) keyTapes() [3]*pb.Tape {
 	return [...]*pb.Tape{r.SignalKeys, r.Signals.GetKeys(), r.SignalsWithStart.GetKeys()}
 }
 
-func (r *run) isDuplicate(name, key string) bool {
-	if key == "" {
-		return false
-	}
-	for _, tape := range r.keyTapes() {
-		if tape == nil || tapeSize(tape) == 0 { // The usual signal is its run's first, and is not even hashed.
-			continue
-		}
-		sum := r.hashKey(name, key)
-		for piece := range r.piecesBackward(tape) {
-			if indexOfKey(piece, sum) >= 0 {
-				return true
-			}
-		}
-		if r.oldKey(tape, sum) != nil {
-			return true
-		}
-	}
-	return false
-}
-
 func indexOfKey(piece, key []byte) int {
 	for at := 0; at < len(piece); at += hashBytes {
-		if bytes.Equal(piece[at:at+hashBytes], key) {
+		if bytes.Equal(piece[at:at+keyBytes], key[:keyBytes]) {
 			return at
 		}
 	}
 	return -1
 }
 
-func (r *run) rememberKey(tape *pb.Tape, name, key string) {
+func (r *run) rememberKey(tape *pb.Tape, name, key string, mark []byte) {
 	if key == "" {
 		return
 	}
-	r.extendTape(tape, r.hashKey(name, key))
+	entry := r.hashKey(name, key)
+	copy(entry[keyBytes:], mark)
+	r.extendTape(tape, entry)
 	if tapeSize(tape) > maxSignalKeyBytes {
 		for sum := range slices.Chunk(r.chunk(tape, tape.First), hashBytes) {
 			r.keepOldKey(tape, sum)
@@ -286,23 +268,35 @@ func (r *run) oldKeyRow(tape *pb.Tape, sum []byte) state.Key {
 	return r.tx.Key(OldSignalKeys).Uint(tape.Number).Bytes(sum...).In(r.slot)
 }
 
-// oldKey gives nil unless the key has left the tape, and is still kept.
-func (r *run) oldKey(tape *pb.Tape, sum []byte) *pb.OldSignalKey {
+func withoutMark(sum []byte) []byte { return slices.Concat(sum[:keyBytes], forgottenKey[keyBytes:]) }
+
+// oldKey gives nil unless the key has left the tape, and is still kept. Format 9 has named its row by the whole hash.
+func (r *run) oldKey(tape *pb.Tape, sum []byte) (state.Key, *pb.OldSignalKey) {
 	if tape.First == 0 {
-		return nil
+		return nil, nil
 	}
-	if old := new(pb.OldSignalKey); r.tx.Load(r.oldKeyRow(tape, sum), old) {
-		return old
+	old := new(pb.OldSignalKey)
+	if row := r.oldKeyRow(tape, sum); r.tx.Load(row, old) {
+		return row, old
 	}
-	return nil
+	if row := r.oldKeyRow(tape, withoutMark(sum)); r.tx.Mended() && r.tx.Load(row, old) {
+		return row, old
+	}
+	return nil, nil
 }
 
 func (r *run) keepOldKey(tape *pb.Tape, sum []byte) {
-	if bytes.Equal(sum, forgottenKey) || r.oldKey(tape, sum) != nil {
+	if bytes.Equal(sum, forgottenKey) {
+		return
+	}
+	if _, old := r.oldKey(tape, sum); old != nil {
 		return
 	}
 	tx, row := r.tx, r.oldKeyRow(tape, sum)
 	old := &pb.OldSignalKey{SinceMs: tx.Aging(), ScheduledMs: tx.Aged(tx.Settings().IdempotencyRetentionMs)}
+	if tx.Mended() {
+		row, old.PayloadMark = r.oldKeyRow(tape, withoutMark(sum)), sum[keyBytes:]
+	}
 	tx.Save(row, old)
 	tx.Reschedule(state.Chores, row, 0, old.ScheduledMs)
 }
@@ -332,9 +326,9 @@ func (r *run) forgetKey(name, key string) {
 			}
 			return slices.Concat(piece[:at], forgottenKey, piece[at+hashBytes:])
 		})
-		if old := r.oldKey(tape, sum); old != nil {
-			r.tx.Delete(r.oldKeyRow(tape, sum))
-			r.tx.Reschedule(state.Chores, r.oldKeyRow(tape, sum), old.ScheduledMs, 0)
+		if row, old := r.oldKey(tape, sum); old != nil {
+			r.tx.Delete(row)
+			r.tx.Reschedule(state.Chores, row, old.ScheduledMs, 0)
 		}
 	}
 }

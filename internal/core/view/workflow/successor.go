@@ -79,7 +79,8 @@ func (r *run) succeedBySignal(s *api.Signal) (started bool) {
 	if s.UpdateId != "" {
 		r.acceptUpdate(s)
 	}
-	own := r.putSignal(s)
+	own := r.tx.Next()
+	r.putSignal(s, own, r.markOf(s))
 	next, oldest := r.oldestSignalStart()
 	next.Meanwhile = &pb.Run{StartedBySignal: oldest}
 	r.takeID(next)

@@ -44,7 +44,7 @@ func (u *update) counts() bool {
 // judgeRepeat tells whether a signal or an update is a duplicate.
 func (r *run) judgeRepeat(s *api.Signal) (duplicate bool, _ *api.Error) {
 	if s.UpdateId == "" {
-		return r.isDuplicate(s.Name, s.Key), nil
+		return r.judgeKey(s)
 	}
 	u := loadUpdate(r.tx, r.id, s.Name, s.UpdateId)
 	if u.counts() && !sameDigest(u.PayloadDigest, s.PayloadDigest) && !bytes.Equal(u.PayloadHash, hash(s.Payload, "")) {

@@ -1,0 +1,62 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+func (c *cluster) lettersAtHome() []*api.Job {
+	return c.ok(c.ask(&api.ListDead{Queue: api.UndeliveredQueue, Limit: 10})).GetListDead().Jobs
+}
+
+func TestALoserGivesBackOnlyTheSignalsThatItHasNotActedOn(t *testing.T) {
+	c, _, h := story(t)
+	for _, payload := range []string{"used", "first", "doubtful", "second"} {
+		c.signal(h.id(), "s", payload)
+	}
+	h.step("0.0/0", signalOr("s", minute))
+	h.step("0.0/1", call("act", ""))
+	h.step("0.0/2", signalOr("s", minute))
+	h.step("0.1/0", signalOr("s", minute))
+	h.step("0.2/0", win())
+	h.step("0.0/3", win())
+	h.step("0.1/1", canceledCall())
+	h.step("0.1/2", win())
+	h.step("0", join())
+	want(t, "the next waits", show(h.step("1", signalOr("s", minute)).Event, h.step("2", signalOr("s", minute)).Event), "1:s=first 2:s=second")
+	want(t, "the one in doubt", string(c.lettersAtHome()[0].Payload), "doubtful")
+}
+
+func TestASignalsKeyIsRefusedForAnotherPayload(t *testing.T) {
+	c, _, h := story(t)
+	send := func(key, payload, digest string) *api.Reply {
+		return c.tryEffect(&api.Signal{RunId: h.id(), Name: "s", Key: key, Payload: []byte(payload), PayloadDigest: []byte(digest)})
+	}
+	send("plain", "100", "")
+	send("digest", "\xffKeelson a", "100")
+	send("sealed", "\xffKeelson a", "")
+	for _, at := range []string{"0", "1", "2", "3"} {
+		for _, repeat := range []*api.Reply{send("plain", "100", ""), send("digest", "\xffKeelson b", "100"),
+			send("digest", "\xffKeelson b", ""), send("sealed", "\xffKeelson b", ""), send("plain", "\xffKeelson b", "100")} {
+			want(t, "a repeat is accepted", c.ok(repeat).Results[0].GetSignal().Accepted, false)
+		}
+		c.refused(send("plain", "250", ""), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+		c.refused(send("digest", "\xffKeelson b", "250"), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+		h.step(at, signalOr("s", minute))
+	}
+}
+
+func TestAFailedCompensationOutlastsItsRun(t *testing.T) {
+	for _, inStep := range []bool{true, false} {
+		c, _, h := anotherStory(t)
+		if cmd := compensating(call("refund", "")); inStep {
+			cmd.Step.Failure = &api.Failure{Message: "declined"}
+			h.step("0", cmd)
+		}
+		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Message: "boom\ncompensation: declined"}}})
+		c.pass(2 * retention)
+		want(t, "letters", len(c.lettersAtHome()), 1)
+		want(t, "the reason", c.lettersAtHome()[0].Undelivered.Reason, api.Undelivered_REASON_COMPENSATION_FAILED)
+	}
+}
