@@ -188,8 +188,8 @@ func (s sealer) sealWrite(w write) (err error) {
 			answer.Result, err = s.seal(answer.Result)
 		}
 	case *api.Effect_Signal:
-		if e.Signal.UpdateId != "" {
-			e.Signal.PayloadDigest = s.inputDigest(e.Signal.RunId+"\x00"+e.Signal.UpdateId, e.Signal.Payload)
+		if id := cmp.Or(e.Signal.UpdateId, e.Signal.Key); id != "" {
+			e.Signal.PayloadDigest = s.inputDigest(e.Signal.RunId+"\x00"+id, e.Signal.Payload)
 		}
 		e.Signal.Payload, err = s.seal(e.Signal.Payload)
 		err = cmp.Or(err, s.sealStart(e.Signal.RunId, e.Signal.Start))
@@ -220,6 +220,10 @@ func (s sealer) sealStart(runID string, start *api.Start) (err error) {
 
 // sealFailure seals a failure in place. Its codes stay, so that operators can still see what has gone wrong.
 func (s sealer) sealFailure(failure *api.Failure) (err error) {
+	if s.codec != nil && strings.Contains(failure.Message, api.CompensationFailedWords) && !failure.HasCause(api.CompensationFailedCode) &&
+		len(failure.Causes) < api.MaxCauses {
+		failure.Causes = append(failure.Causes, &api.Cause{Code: api.CompensationFailedCode})
+	}
 	failure.Message = s.sealText(failure.Message)
 	for _, cause := range failure.Causes {
 		if len(cause.Details) > 0 && err == nil {

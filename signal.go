@@ -26,6 +26,7 @@ func NewSignal[T any](name string) Signal[T] { return Signal[T]{name} }
 // SignalOptions make a signal safe to repeat, to send early, or to send with a start.
 type SignalOptions struct {
 	// Key makes the signal a duplicate if one with the same name and key waits to be read, or has been read by a run with this id.
+	// If that one had another payload, the send fails with [ErrIdempotencyMismatch].
 	Key string
 	// BeforeStart keeps the signal for a run that has not started. Without it, that is ErrNotFound.
 	//

@@ -31,6 +31,8 @@ const (
 	UndeliveredIDTaken UndeliveredReason = "id_taken"
 	// UndeliveredFailed is for any other write from an outbox that failed, such as an add to a key that holds no number.
 	UndeliveredFailed UndeliveredReason = "failed"
+	// UndeliveredCompensationFailed is for a compensation that has failed for good. Its target is the run, and its payload that run's input.
+	UndeliveredCompensationFailed UndeliveredReason = "compensation_failed"
 )
 
 // UndeliveredInfo describes a job of [Undelivered].

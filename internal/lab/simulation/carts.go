@@ -77,6 +77,7 @@ func (t *task) sendCopy(id, key string, withStart bool) {
 	if withStart {
 		sent.Start, expected = c.cartStart(id, token), nil
 	}
+	expected = append(expected, api.Code_CODE_IDEMPOTENCY_MISMATCH) // Each copy has its own payload.
 	c.carts.copies = append(c.carts.copies, sent)
 	sent.reply = t.try(command(&api.Effect{Kind: &api.Effect_Signal{Signal: sent.Signal}}), t.someCopies(), expected...)
 }
@@ -181,7 +182,8 @@ func (t *task) auditCarts(undelivered map[string][]*api.Job) {
 		c.counts["undelivered signals"] += len(letters[payload])
 	}
 	for _, sent := range c.carts.copies {
-		c.require(sent.reply == nil || sent.reply.Error != nil || accounted[sent.Key], signalsOnce, "%v was called a duplicate of nothing", sent.Signal)
+		keyIsUsed := sent.reply != nil && (sent.reply.Error == nil || sent.reply.Error.Code == api.Code_CODE_IDEMPOTENCY_MISMATCH)
+		c.require(!keyIsUsed || accounted[sent.Key], signalsOnce, "%v was called a duplicate of nothing", sent.Signal)
 	}
 }
 

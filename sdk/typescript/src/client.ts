@@ -100,11 +100,8 @@ export async function connect(options: ConnectOptions = {}): Promise<Client> {
   const zone = options.zone || env.KEELSON_ZONE || "";
   const oneConnection = isSet("KEELSON_ONE_CONNECTION") || !!options.oneConnection;
   const connection = await Connection.open({ addrs, credentials: await credentialsOf(options), zone, oneConnection }, options.signal);
-  return new Client(
-    new Driver(connection, options.namespace || env.KEELSON_NAMESPACE || "default"),
-    options.trace,
-    new Sealer(options.codec),
-  );
+  const driver = new Driver(connection, options.namespace || env.KEELSON_NAMESPACE || "default");
+  return new Client(driver, options.trace, new Sealer(options.codec, driver));
 }
 
 function isSet(variable: string): boolean {

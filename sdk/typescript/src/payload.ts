@@ -1,10 +1,10 @@
 import { createHash } from "node:crypto";
 import { brand } from "./copies.js";
-import { MAX_TEXT_BYTES, storable } from "./driver/limits.js";
+import { MAX_CAUSES, MAX_TEXT_BYTES, storable } from "./driver/limits.js";
 import { mayBlock } from "./driver/renewer.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Effect } from "./gen/api/command_pb.js";
-import { FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";
+import { CauseSchema, FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";
 import { create, toBinary } from "./protobuf.js";
 
 /**
@@ -42,6 +42,10 @@ export class CodecError extends Error {
 const SEALED_PREFIX = Buffer.from("\xffKeelson", "latin1");
 /** Does the same for fields that must be text. Base64 follows it. */
 const SEALED_TEXT_PREFIX = "keelson.encoded:";
+/** The first format in which signals with one key are compared. */
+const SIGNAL_DIGESTS_SINCE = 10;
+/** Tells a run's home that a message which it cannot read has the error of a compensation. */
+const COMPENSATION_FAILED = "keelson.compensation_failed";
 
 /** @internal Plain bytes never begin with the prefix, so that tells them from sealed ones. */
 export function isSealed(data: Uint8Array): boolean {
@@ -50,7 +54,11 @@ export function isSealed(data: Uint8Array): boolean {
 
 /** @internal Applies a client's codec, if it has one: it seals payloads on their way out, and opens them on their way in. */
 export class Sealer {
-  constructor(readonly codec?: PayloadCodec) {}
+  /** A worker that only replays has no cluster. */
+  constructor(
+    readonly codec?: PayloadCodec,
+    private readonly cluster?: { hasFormat(format: number): boolean },
+  ) {}
 
   seal(plain: Uint8Array): Uint8Array {
     if (isSealed(plain)) throw invalid("a value cannot begin with the bytes that mark the output of a payload codec");
@@ -110,6 +118,8 @@ export class Sealer {
     if (kind.case === "push" && kind.value.runId && this.codec) kind.value.inputDigest = this.#digest(kind.value.runId, kind.value.payload);
     if (kind.case === "signal" && kind.value.updateId && this.codec)
       kind.value.payloadDigest = this.#digest(`${kind.value.runId}\0${kind.value.updateId}`, kind.value.payload);
+    if (kind.case === "signal" && kind.value.key && this.codec && this.cluster?.hasFormat(SIGNAL_DIGESTS_SINCE))
+      kind.value.payloadDigest = this.#digest(`${kind.value.runId}\0${kind.value.key}`, kind.value.payload);
     if (kind.case === "answerUpdate" && kind.value.failure) kind.value.failure = this.sealFailure(kind.value.failure);
     else if (kind.case === "answerUpdate") kind.value.result = this.seal(kind.value.result);
     if (kind.case === "push" || kind.case === "signal") kind.value.payload = this.seal(kind.value.payload);
@@ -124,7 +134,12 @@ export class Sealer {
 
   /** A failure's codes stay, so that operators can still see what has gone wrong. */
   sealFailure(failure: Failure): Failure {
-    return changed(failure, this.sealText(failure.message), (details) => this.seal(details));
+    const sealed = changed(failure, this.sealText(failure.message), (details) => this.seal(details));
+    const { causes } = sealed;
+    const hidesCompensation = this.codec && failure.message.includes("\ncompensation: ");
+    if (hidesCompensation && causes.length < MAX_CAUSES && !causes.some(({ code }) => code === COMPENSATION_FAILED))
+      causes.push(create(CauseSchema, { code: COMPENSATION_FAILED }));
+    return sealed;
   }
 
   openFailure(failure: Failure): Failure {

@@ -167,10 +167,11 @@ func (s *simulation) sendSignal(id string) {
 	if s.oneIn(4) {
 		signal.Start = &api.Start{Workflow: flow}
 	}
-	if reply := s.tryEffect(signal); reply.Error != nil {
-		s.refused(reply, api.Code_CODE_RUN_ENDED)
-	} else if reply.Results[0].GetSignal().Accepted {
+	switch reply := s.tryEffect(signal); {
+	case reply.Error == nil: // No two have one payload, so none may be dropped as a duplicate.
 		s.signals = append(s.signals, payload)
+	case reply.Error.Code != api.Code_CODE_IDEMPOTENCY_MISMATCH:
+		s.refused(reply, api.Code_CODE_RUN_ENDED)
 	}
 }
 

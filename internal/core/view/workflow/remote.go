@@ -258,6 +258,8 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 		r, signal := readerOf(tx, kind.Signal)
 		if _, err := r.signal(signal); err.GetCode() == api.Code_CODE_RUN_ENDED {
 			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_RUN_ENDED, err.Message)
+		} else if err.GetCode() == api.Code_CODE_IDEMPOTENCY_MISMATCH {
+			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_FAILED, err.Message)
 		} else if err != nil {
 			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_ID_TAKEN, err.Message)
 		}

@@ -29,7 +29,11 @@ const (
 // Signal handles a signal whose sender hears the answer. The caller undoes a failure.
 func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
 	r, s := readerOf(tx, s)
-	if !r.started() && !s.BeforeStart && s.Start == nil {
+	// An update's outcome may be kept for longer than its run.
+	isKnown := func() bool {
+		return tx.Mended() && s.UpdateId != "" && loadUpdate(tx, r.id, s.Name, s.UpdateId).counts()
+	}
+	if !r.started() && !s.BeforeStart && s.Start == nil && !isKnown() {
 		return nil, errNoRun(s.RunId)
 	}
 	before, _ := r.unread()

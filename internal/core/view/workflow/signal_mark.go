@@ -13,6 +13,8 @@ const (
 	keyBytes         = hashBytes - payloadMarkBytes
 	// sealedPrefix begins a payload that has been through a codec, which may encode one value differently each time.
 	sealedPrefix = "\xffKeelson"
+	// sealedTextPrefix does the same for a message.
+	sealedTextPrefix = "keelson.encoded:"
 )
 
 // markOf gives nil for a signal that cannot be compared.

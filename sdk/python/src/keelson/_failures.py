@@ -63,6 +63,9 @@ def _text(error: BaseException) -> str:
 def record(sealer: Sealer, *errors: BaseException) -> dict[str, Any]:
     failure = as_failure(errors)
     causes = [{"code": code, "details": details and sealer.seal(details)} for code, details in failure._causes.items()]
+    hides_compensation = sealer.codec is not None and "\ncompensation: " in failure.message
+    if hides_compensation and not failure.has(_COMPENSATION_FAILED) and len(causes) < _MAX_CAUSES:
+        causes.append({"code": _COMPENSATION_FAILED, "details": b""})
     return {"message": sealer.seal_text(failure.message), "causes": causes}
 
 

@@ -81,8 +81,8 @@ class Sealer:
             start.input_digest, start.input = self.digest(part.run_id, start.input), self.seal(start.input)
         if kind == "push" and part.run_id:
             part.input_digest = self.digest(part.run_id, part.payload)
-        if kind == "signal" and part.update_id:
-            part.payload_digest = self.digest(f"{part.run_id}\0{part.update_id}", part.payload)
+        if kind == "signal" and (part.update_id or part.key):
+            part.payload_digest = self.digest(f"{part.run_id}\0{part.update_id or part.key}", part.payload)
         if kind in ("push", "signal"):
             part.payload = self.seal(part.payload)
         elif kind == "put":

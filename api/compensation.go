@@ -1,0 +1,15 @@
+package api
+
+import "slices"
+
+const (
+	// CompensationFailedWords stand before each error that a compensation has added to the message of its run's failure.
+	CompensationFailedWords = "\ncompensation: "
+	// CompensationFailedCode is the cause that says the same of a message which a codec has hidden.
+	CompensationFailedCode = "keelson.compensation_failed"
+)
+
+// HasCause tells whether a failure is known by a code.
+func (f *Failure) HasCause(code string) bool {
+	return slices.ContainsFunc(f.GetCauses(), func(c *Cause) bool { return c.GetCode() == code })
+}
