@@ -51,8 +51,7 @@ Each has a verdict here: fixed, a stated limit, part of a planned feature, or op
 
 ## A signal's key
 
-**This change was taken back**, and is [a patch](../alternatives/compare-signal-payloads.patch). The guide of `3eb67e4f` says that payloads are not compared. A program that follows it gives
-each signal its own key, and so gains nothing. But its repeats may differ, as by a time of sending, and the refusal would fail its step and compensate a sound run. The rest describes the patch.
+This change was taken back for format 9, since a repeat may differ, as by a time of sending. [Format 10 has it](../bugs/KN2-a-used-key-with-another-payload.md), with another code. The rest describes the first version.
 
 Two payments with one order's id as their key gave "duplicate" and no error. The second is now `already_exists`, as a start with another input is, or from an outbox a dead letter.
 

@@ -10,3 +10,17 @@ func (d *Driver) HasFormat(format uint32) bool { return d.Layout().GetFormat() >
 func (d *Driver) isRetryable(refusal *api.Error) bool {
 	return refusal.Code.Retryable() || refusal.NeedsFormat != 0 && d.HasFormat(refusal.NeedsFormat)
 }
+
+// signalDigestsSince is the first format in which signals with one key are compared.
+const signalDigestsSince = 10
+
+// dropEarlyDigests is here since not every sealer knows the format. That of a thin client does not.
+func (d *Driver) dropEarlyDigests(cmd *api.Command) {
+	for _, effects := range [...][]*api.Effect{cmd.Effects, cmd.Step.GetSent()} {
+		for _, effect := range effects {
+			if s := effect.GetSignal(); s.GetKey() != "" && s.PayloadDigest != nil && !d.HasFormat(signalDigestsSince) {
+				s.PayloadDigest = nil
+			}
+		}
+	}
+}

@@ -97,6 +97,7 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 		return 0, err
 	}
 	cmd.Id = widestID
+	d.dropEarlyDigests(cmd)
 	if err := cmd.Check(); err != nil {
 		return 0, err
 	}

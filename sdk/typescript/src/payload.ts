@@ -1,6 +1,6 @@
 import { createHash } from "node:crypto";
 import { brand } from "./copies.js";
-import { MAX_CAUSES, MAX_TEXT_BYTES, storable } from "./driver/limits.js";
+import { MAX_TEXT_BYTES, storable } from "./driver/limits.js";
 import { mayBlock } from "./driver/renewer.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Effect } from "./gen/api/command_pb.js";
@@ -46,6 +46,7 @@ const SEALED_TEXT_PREFIX = "keelson.encoded:";
 const SIGNAL_DIGESTS_SINCE = 10;
 /** Tells a run's home that a message which it cannot read has the error of a compensation. */
 const COMPENSATION_FAILED = "keelson.compensation_failed";
+const MAX_CAUSES = 64;
 
 /** @internal Plain bytes never begin with the prefix, so that tells them from sealed ones. */
 export function isSealed(data: Uint8Array): boolean {

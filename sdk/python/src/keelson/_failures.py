@@ -12,6 +12,9 @@ from .errors import ApplicationError, CodecError, Failure, KeelsonError, Misuse,
 from .payload import Sealer
 
 _MAX_CHAIN = 64
+_MAX_CAUSES = 64
+# Tells a run's home that a message which it cannot read has the error of a compensation.
+_COMPENSATION_FAILED = "keelson.compensation_failed"
 _SHOWN_FRAMES = 6
 _TYPOS = (NameError, AttributeError, TypeError, ImportError, NotImplementedError)
 _ANY: Values[Any] = Values(Any)
