@@ -61,6 +61,7 @@ func (d *Driver) takeBehalf(ctx context.Context, cmd *api.Command) *behalf {
 
 // doOnBehalf leaves it to the client to begin again after TOO_OLD, which is safe unless the outcome is unknown.
 func (d *Driver) doOnBehalf(ctx context.Context, cmd *api.Command, b *behalf, turn *Turn) (*api.Reply, error) {
+	d.dropEarlyDigests(cmd)
 	size, refusal := prepare(cmd)
 	if refusal != nil {
 		return nil, &api.Error{Code: refusal.Code, Message: refusal.Message, OutcomeUnknown: b.inDoubt}

@@ -54,6 +54,7 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 		reply, err := d.doOnBehalf(ctx, cmd, b, turn)
 		return reply, b.inDoubt, err
 	}
+	d.dropEarlyDigests(cmd)
 	size, refusal := prepare(cmd)
 	if refusal != nil {
 		return nil, false, refusal
@@ -97,7 +98,6 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 		return 0, err
 	}
 	cmd.Id = widestID
-	d.dropEarlyDigests(cmd)
 	if err := cmd.Check(); err != nil {
 		return 0, err
 	}

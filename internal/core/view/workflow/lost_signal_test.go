@@ -60,3 +60,18 @@ func TestAFailedCompensationOutlastsItsRun(t *testing.T) {
 		want(t, "the reason", c.lettersAtHome()[0].Undelivered.Reason, api.Undelivered_REASON_COMPENSATION_FAILED)
 	}
 }
+
+func TestAnUpdateIsKnownAfterItsRunsRetention(t *testing.T) {
+	c, _, h := story(t)
+	c.retainApart(second, retention)
+	ask := &api.Signal{RunId: h.id(), Name: "bid", UpdateId: "u"}
+	c.do(ask)
+	h.step("0", signalOr("bid", minute))
+	h.step("1", sending(commit("award"), &api.AnswerUpdate{Name: "bid", UpdateId: "u"}))
+	h.finish("")
+	c.pass(10 * minute)
+	c.refused(c.ask(&api.DescribeRun{RunId: h.id()}), api.Code_CODE_NOT_FOUND)
+	want(t, "the repeat is accepted", c.ok(c.tryEffect(ask)).Results[0].GetSignal().Accepted, false)
+	ask.Payload = []byte("another")
+	c.refused(c.tryEffect(ask), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+}

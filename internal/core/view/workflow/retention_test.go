@@ -11,11 +11,13 @@ import (
 )
 
 // retain sets the retentions of runs and of idempotency keys in every partition.
-func (c *cluster) retain(ms int64) {
+func (c *cluster) retain(ms int64) { c.retainApart(ms, ms) }
+
+func (c *cluster) retainApart(runsMs, keysMs int64) {
 	for p, part := range c.partitions {
 		part.config = proto.CloneOf(part.config)
 		part.config.LayoutVersion++
-		part.config.Settings.RunRetentionMs, part.config.Settings.IdempotencyRetentionMs = ms, ms
+		part.config.Settings.RunRetentionMs, part.config.Settings.IdempotencyRetentionMs = runsMs, keysMs
 		c.apply(p, &viewpb.Entry{Config: part.config})
 	}
 }
