@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/relay"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -41,6 +43,10 @@ func sendNotice(tx *state.Tx, messages ...*pb.Message) {
 
 func noticeSlot(namespace string, notice *pb.Notice) uint32 {
 	switch notice.Kind.(type) {
+	case *pb.Notice_Held:
+		return heldSlot(namespace, notice)
+	case *pb.Notice_Jam:
+		return jamSlot(namespace, notice.GetJam().Kept)
 	case *pb.Notice_Left, *pb.Notice_MoreOrders, *pb.Notice_Lingers:
 		return notice.Membership.Slot
 	case *pb.Notice_Ended, *pb.Notice_Search, *pb.Notice_RollCall, *pb.Notice_Needs, *pb.Notice_Adopt:
@@ -94,12 +100,16 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 		further = takeLeft(tx, notice.Membership)
 	case *pb.Notice_Lingers:
 		takeLingers(tx, notice.Membership)
+	case *pb.Notice_Held:
+		further = takeHeld(tx, notice, kind.Held)
+	case *pb.Notice_Jam:
+		further = takeJam(tx, notice.RunId, kind.Jam)
 	case *pb.Notice_Adopt:
 		further = takeAdopt(tx, notice)
 	case *pb.Notice_Adoption:
 		further = takeAdoption(tx, notice, kind.Adoption)
 	case *pb.Notice_Ended:
-		load(tx, notice.Follower.RunId).childEnded(notice.RunId, notice.Follower, kind.Ended)
+		further = takeEnded(tx, notice.RunId, notice.Follower, kind.Ended)
 	case *pb.Notice_Search:
 		further = load(tx, notice.Follower.RunId).takeSearch(notice, kind.Search)
 	case *pb.Notice_Needs:
@@ -173,7 +183,9 @@ func (r *run) addFollower(follower *pb.Follower) {
 	})
 	switch {
 	case i >= 0:
+		follower.SharedUid = r.Followers[i].SharedUid
 		r.Followers[i] = follower
+	case r.shareEntry(follower):
 	case r.makeRoomForFollower():
 		r.Followers = append(r.Followers, follower)
 	default:
@@ -213,9 +225,11 @@ func (r *run) makeRoomForFollower() bool {
 }
 
 func (r *run) waitingFollowers() (n int) {
+	counted := map[string]bool{}
 	for _, f := range r.Followers {
-		if !f.Gone && !f.Asked {
+		if !f.Gone && !f.Asked && !counted[f.RunId] {
 			n++
+			counted[f.RunId] = r.tx.Mended()
 		}
 	}
 	return n
@@ -297,6 +311,10 @@ func refuseFollower(tx *state.Tx, id string, follower *pb.Follower, err *api.Err
 func refusalMessage(id string, follower *pb.Follower, err *api.Error) *pb.Message {
 	refusal := failure(api.Failure_KIND_REFUSED, err.Message)
 	refusal.Details = api.Encode(err)
+	if follower.SharedUid != "" { // It is for this one alone.
+		follower = proto.CloneOf(follower)
+		follower.SharedUid = ""
+	}
 	return endMessage(id, follower, nil, refusal)
 }
 
@@ -437,6 +455,7 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	if r.ended() {
 		return
 	}
+	r.OwesRoom = false // If another child is held, that says so again.
 	r.fireTimers()
 	for _, o := range slices.Clone(r.Open) {
 		if awaitsChild(o.Step, id, uid) && o.UndecidedUntilMs == 0 {

@@ -47,7 +47,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
 		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
 		r.takeOverScope(source)
-		if source.IsChild && !source.ended() {
+		if (source.IsChild || tx.Mended() && source.isFollowed()) && !source.ended() {
 			r.standInFor(source)
 		}
 		r.SharesLimit = source.SharesLimit

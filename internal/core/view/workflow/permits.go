@@ -24,6 +24,9 @@ import (
 
 // settlePermits asks for those that the run needs, and returns those that it has no use for.
 func (r *run) settlePermits() {
+	if r.OwesRoom && r.Lease == 0 {
+		r.OwesRoom, r.StandsAside, r.Permits = false, true, limit.Withdraw(r.tx, r.Permits)
+	}
 	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
 	switch {
 	case r.ended():

@@ -206,6 +206,7 @@ func (r *run) save() {
 			"fork the run from an earlier step, or terminate it"))
 	}
 	r.settlePermits()
+	r.planTellingHeld()
 	var now indexState
 	r.readIndexState(&now)
 	r.reindex(&now)
@@ -279,6 +280,9 @@ func dueRunID(last state.Parts) string { return asText(last[:len(last)-1]) }
 // nextDue is the earliest of the run's times, or 0. So a run is on an agenda once, however many timers it has.
 func (r *run) nextDue() int64 {
 	due := max(r.ExpiresAtMs, r.WakeAtMs, r.ProbeAtMs)
+	if r.TellHeldAtMs != 0 && (due == 0 || r.TellHeldAtMs < due) {
+		due = r.TellHeldAtMs
+	}
 	for _, o := range r.Open {
 		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && !isHeldBack(o) && (due == 0 || at < due) {
 			due = at
@@ -325,6 +329,7 @@ func (r *run) due(at int64) (rows int) {
 		r.probe(false)
 		return 1
 	}
+	r.tellHeld()
 	waited := !r.claimable()
 	r.fireTimers()
 	if waited && r.claimable() {

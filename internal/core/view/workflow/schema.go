@@ -32,6 +32,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	releases:        {Name: "releases", Parts: "nn", Value: new(pb.Release)},
 	Scopes:          {Name: "scopes", Parts: "nu", Value: new(pb.Scope)},
 	Members:         {Name: "scope-members", Parts: "nuu", Value: new(pb.Member)},
+	Jams:            {Name: "jams", Parts: "nnnnn", Value: new(pb.Grace)},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	Updates:         {Name: "updates", Parts: "nnnn", Value: new(pb.Update)},

@@ -1,6 +1,8 @@
 package workflow
 
 import (
+	"slices"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -14,16 +16,24 @@ import (
 // standInFor is for a fork that has taken over its source's effects, and is about to end that.
 func (r *run) standInFor(source *run) {
 	source.StandInUid = r.uid()
-	r.IsChild, r.Detached, r.Height = true, source.Detached, source.Height
-	r.Membership, source.Membership = source.Membership, nil
+	r.IsChild, r.Detached, r.Height = source.IsChild, source.Detached, source.Height
 	for _, follower := range source.Followers {
 		source.beKnownTo(follower)
 	}
+	if !source.IsChild { // Its followers' starts have used it, and they give it no orders.
+		r.Followers, source.Followers = source.Followers, nil
+		return
+	}
+	r.Membership, source.Membership = source.Membership, nil
 	// The source keeps its parent only to be recognized as that one's child.
 	r.Followers, source.Followers = source.Followers, []*pb.Follower{source.parent()}
 	if source.Cancel != nil { // A parent sends its cancel only once.
 		r.cancel(source.Cancel)
 	}
+}
+
+func (r *run) isFollowed() bool {
+	return slices.ContainsFunc(r.Followers, func(f *pb.Follower) bool { return !f.Gone })
 }
 
 func (r *run) beKnownTo(follower *pb.Follower) {

@@ -77,6 +77,9 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 	if outcome := r.holdBack(step); outcome != nil {
 		return outcome, nil
 	}
+	if outcome := r.yieldIfOwesRoom(step); outcome != nil {
+		return outcome, nil
+	}
 	return r.takeStep(cmd, execute)
 }
 
@@ -294,7 +297,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 // another run, since that one tells its followers and its children at once.
 func (r *run) mayBeReachedBy(effect *api.Effect) bool {
 	signal, start := effect.GetSignal(), effect.GetStart()
-	mayStandIn := r.tx.Mended() && r.IsChild && len(r.Predecessors) > 0
+	mayStandIn := r.tx.Mended() && len(r.Predecessors) > 0
 	return signal.GetRunId() == r.id || signal != nil && mayStandIn || signal.GetStart() != nil ||
 		start.GetIfRunning() != api.IdPolicy_ID_POLICY_UNSPECIFIED || start.GetIfEnded() != api.IdPolicy_ID_POLICY_UNSPECIFIED
 }

@@ -160,8 +160,9 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 		return true
 	}
 	needed := eventBytes(step) + size
-	if step.Place.Branch != "" && !step.Compensating {
-		needed += overflowMargin // Other branches may be in the middle of calls.
+	// Other branches may be in the middle of calls. But the margin is there for outcomes that are too small to be kept apart.
+	if step.Place.Branch != "" && !step.Compensating && (size > tailBytes || !r.tx.Mended()) {
+		needed += overflowMargin
 	}
 	step.Kind = api.StepKind_STEP_KIND_CALL // Like a call, it has begun while there was room. The next step blocks the run.
 	step.Result = outcome.Result            // Its size decides which reserves it may use.

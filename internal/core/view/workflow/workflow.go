@@ -69,6 +69,7 @@ const (
 	Scopes                                            // number
 	Members                                           // scope's number, member's number
 	Updates                                           // run id, name, update's id
+	Jams                                              // the workflow and key of a room that is kept, and those of one that is awaited
 )
 
 // Those of searches.
@@ -108,6 +109,9 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return 1
 	case Updates:
 		expireUpdate(tx, row)
+		return 1
+	case Jams:
+		tx.Delete(row)
 		return 1
 	case Members:
 		remnantDue(tx, row)

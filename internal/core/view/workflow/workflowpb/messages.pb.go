@@ -618,6 +618,8 @@ type Notice struct {
 	//	*Notice_Lingers
 	//	*Notice_Adopt
 	//	*Notice_Adoption
+	//	*Notice_Held
+	//	*Notice_Jam
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
 	// With those three, and with the start of a child that is not detached.
 	Membership *Membership `protobuf:"bytes,14,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -814,6 +816,24 @@ func (x *Notice) GetAdoption() *Adoption {
 	return nil
 }
 
+func (x *Notice) GetHeld() *Held {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Held); ok {
+			return x.Held
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetJam() *Jam {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Jam); ok {
+			return x.Jam
+		}
+	}
+	return nil
+}
+
 func (x *Notice) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
@@ -934,6 +954,15 @@ type Notice_Adoption struct {
 	Adoption *Adoption `protobuf:"bytes,19,opt,name=adoption,proto3,oneof"`
 }
 
+type Notice_Held struct {
+	// This goes to a scope, or else to the follower, or else to the run itself.
+	Held *Held `protobuf:"bytes,80,opt,name=held,proto3,oneof"`
+}
+
+type Notice_Jam struct {
+	Jam *Jam `protobuf:"bytes,81,opt,name=jam,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -962,6 +991,133 @@ func (*Notice_Adopt) isNotice_Kind() {}
 
 func (*Notice_Adoption) isNotice_Kind() {}
 
+func (*Notice_Held) isNotice_Kind() {}
+
+func (*Notice_Jam) isNotice_Kind() {}
+
+// Held says that the run cannot end before some run gets this room.
+type Held struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Room  *Room                  `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	// If that stays so, it is told again within this time.
+	ForMs         int64  `protobuf:"varint,2,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	Hops          uint32 `protobuf:"varint,3,opt,name=hops,proto3" json:"hops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Held) ProtoMessage() {}
+
+func (x *Held) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Held) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+func (x *Held) GetForMs() int64 {
+	if x != nil {
+		return x.ForMs
+	}
+	return 0
+}
+
+func (x *Held) GetHops() uint32 {
+	if x != nil {
+		return x.Hops
+	}
+	return 0
+}
+
+// Jam says that a run keeps one room while it waits for another. Without the second, the notice's run asks for all such.
+type Jam struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kept          *Room                  `protobuf:"bytes,1,opt,name=kept,proto3" json:"kept,omitempty"`
+	Awaited       *Room                  `protobuf:"bytes,2,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	ForMs         int64                  `protobuf:"varint,3,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Jam) Reset() {
+	*x = Jam{}
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Jam) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Jam) ProtoMessage() {}
+
+func (x *Jam) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Jam.ProtoReflect.Descriptor instead.
+func (*Jam) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Jam) GetKept() *Room {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Jam) GetAwaited() *Room {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Jam) GetForMs() int64 {
+	if x != nil {
+		return x.ForMs
+	}
+	return 0
+}
+
 // Adoption answers a run that has asked for a place in a scope. The notice has the membership that the run has asked about.
 type Adoption struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -975,7 +1131,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1143,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1156,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Adoption) GetMembership() *Membership {
@@ -1034,7 +1190,7 @@ type MoreOrders struct {
 
 func (x *MoreOrders) Reset() {
 	*x = MoreOrders{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1202,7 @@ func (x *MoreOrders) String() string {
 func (*MoreOrders) ProtoMessage() {}
 
 func (x *MoreOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1215,7 @@ func (x *MoreOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoreOrders.ProtoReflect.Descriptor instead.
 func (*MoreOrders) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoreOrders) GetOrder() api.Failure_Kind {
@@ -1113,7 +1269,7 @@ type CycleSearch struct {
 
 func (x *CycleSearch) Reset() {
 	*x = CycleSearch{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1281,7 @@ func (x *CycleSearch) String() string {
 func (*CycleSearch) ProtoMessage() {}
 
 func (x *CycleSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1294,7 @@ func (x *CycleSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSearch.ProtoReflect.Descriptor instead.
 func (*CycleSearch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CycleSearch) GetHeight() uint64 {
@@ -1180,7 +1336,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1348,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1361,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Link) GetRunId() string {
@@ -1241,7 +1397,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[9]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1409,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[9]
+	mi := &file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1422,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Probe) GetStep() *api.Step {
@@ -1370,7 +1526,7 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12%\n" +
-	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xf2\a\n" +
+	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xd5\b\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1388,7 +1544,9 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05needs\x18\x10 \x01(\v2\x1c.keelson.view.workflow.RoomsH\x00R\x05needs\x12\x1a\n" +
 	"\alingers\x18\x11 \x01(\bH\x00R\alingers\x12\x16\n" +
 	"\x05adopt\x18\x12 \x01(\x04H\x00R\x05adopt\x12=\n" +
-	"\badoption\x18\x13 \x01(\v2\x1f.keelson.view.workflow.AdoptionH\x00R\badoption\x12A\n" +
+	"\badoption\x18\x13 \x01(\v2\x1f.keelson.view.workflow.AdoptionH\x00R\badoption\x121\n" +
+	"\x04held\x18P \x01(\v2\x1b.keelson.view.workflow.HeldH\x00R\x04held\x12.\n" +
+	"\x03jam\x18Q \x01(\v2\x1a.keelson.view.workflow.JamH\x00R\x03jam\x12A\n" +
 	"\n" +
 	"membership\x18\x0e \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12\x10\n" +
@@ -1402,7 +1560,15 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetitionB\x06\n" +
-	"\x04kind\"h\n" +
+	"\x04kind\"b\n" +
+	"\x04Held\x12/\n" +
+	"\x04room\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04room\x12\x15\n" +
+	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\x12\x12\n" +
+	"\x04hops\x18\x03 \x01(\rR\x04hops\"\x84\x01\n" +
+	"\x03Jam\x12/\n" +
+	"\x04kept\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04kept\x125\n" +
+	"\aawaited\x18\x02 \x01(\v2\x1b.keelson.view.workflow.RoomR\aawaited\x12\x15\n" +
+	"\x06for_ms\x18\x03 \x01(\x03R\x05forMs\"h\n" +
 	"\bAdoption\x12A\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2!.keelson.view.workflow.MembershipR\n" +
@@ -1445,84 +1611,92 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP() []
 	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescData
 }
 
-var file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_core_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Message)(nil),           // 0: keelson.view.workflow.Message
 	(*Request)(nil),           // 1: keelson.view.workflow.Request
 	(*Outcome)(nil),           // 2: keelson.view.workflow.Outcome
 	(*Visit)(nil),             // 3: keelson.view.workflow.Visit
 	(*Notice)(nil),            // 4: keelson.view.workflow.Notice
-	(*Adoption)(nil),          // 5: keelson.view.workflow.Adoption
-	(*MoreOrders)(nil),        // 6: keelson.view.workflow.MoreOrders
-	(*CycleSearch)(nil),       // 7: keelson.view.workflow.CycleSearch
-	(*Link)(nil),              // 8: keelson.view.workflow.Link
-	(*Probe)(nil),             // 9: keelson.view.workflow.Probe
-	(*api.Effect)(nil),        // 10: keelson.v1.Effect
-	(*viewpb.OrderPlace)(nil), // 11: keelson.view.OrderPlace
-	(*BulkOrder)(nil),         // 12: keelson.view.workflow.BulkOrder
-	(*api.Trace)(nil),         // 13: keelson.v1.Trace
-	(*viewpb.Repetition)(nil), // 14: keelson.view.Repetition
-	(*api.Step)(nil),          // 15: keelson.v1.Step
-	(*api.Condition)(nil),     // 16: keelson.v1.Condition
-	(*api.Event)(nil),         // 17: keelson.v1.Event
-	(*api.Error)(nil),         // 18: keelson.v1.Error
-	(*viewpb.Vouch)(nil),      // 19: keelson.view.Vouch
-	(*Follower)(nil),          // 20: keelson.view.workflow.Follower
-	(*api.Start)(nil),         // 21: keelson.v1.Start
-	(*api.Failure)(nil),       // 22: keelson.v1.Failure
-	(*Arrival)(nil),           // 23: keelson.view.workflow.Arrival
-	(*Rooms)(nil),             // 24: keelson.view.workflow.Rooms
-	(*Membership)(nil),        // 25: keelson.view.workflow.Membership
-	(*viewpb.Permit)(nil),     // 26: keelson.view.Permit
-	(api.Failure_Kind)(0),     // 27: keelson.v1.Failure.Kind
-	(*Winner)(nil),            // 28: keelson.view.workflow.Winner
+	(*Held)(nil),              // 5: keelson.view.workflow.Held
+	(*Jam)(nil),               // 6: keelson.view.workflow.Jam
+	(*Adoption)(nil),          // 7: keelson.view.workflow.Adoption
+	(*MoreOrders)(nil),        // 8: keelson.view.workflow.MoreOrders
+	(*CycleSearch)(nil),       // 9: keelson.view.workflow.CycleSearch
+	(*Link)(nil),              // 10: keelson.view.workflow.Link
+	(*Probe)(nil),             // 11: keelson.view.workflow.Probe
+	(*api.Effect)(nil),        // 12: keelson.v1.Effect
+	(*viewpb.OrderPlace)(nil), // 13: keelson.view.OrderPlace
+	(*BulkOrder)(nil),         // 14: keelson.view.workflow.BulkOrder
+	(*api.Trace)(nil),         // 15: keelson.v1.Trace
+	(*viewpb.Repetition)(nil), // 16: keelson.view.Repetition
+	(*api.Step)(nil),          // 17: keelson.v1.Step
+	(*api.Condition)(nil),     // 18: keelson.v1.Condition
+	(*api.Event)(nil),         // 19: keelson.v1.Event
+	(*api.Error)(nil),         // 20: keelson.v1.Error
+	(*viewpb.Vouch)(nil),      // 21: keelson.view.Vouch
+	(*Follower)(nil),          // 22: keelson.view.workflow.Follower
+	(*api.Start)(nil),         // 23: keelson.v1.Start
+	(*api.Failure)(nil),       // 24: keelson.v1.Failure
+	(*Arrival)(nil),           // 25: keelson.view.workflow.Arrival
+	(*Rooms)(nil),             // 26: keelson.view.workflow.Rooms
+	(*Membership)(nil),        // 27: keelson.view.workflow.Membership
+	(*viewpb.Permit)(nil),     // 28: keelson.view.Permit
+	(*Room)(nil),              // 29: keelson.view.workflow.Room
+	(api.Failure_Kind)(0),     // 30: keelson.v1.Failure.Kind
+	(*Winner)(nil),            // 31: keelson.view.workflow.Winner
 }
 var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
 	2,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
-	10, // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
+	12, // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
 	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
-	9,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
-	11, // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
-	12, // 6: keelson.view.workflow.Message.bulk:type_name -> keelson.view.workflow.BulkOrder
-	13, // 7: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	14, // 8: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
-	15, // 9: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	16, // 10: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	10, // 11: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	15, // 12: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	17, // 13: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	18, // 14: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	19, // 15: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
-	15, // 16: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	14, // 17: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
-	20, // 18: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	21, // 19: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	22, // 20: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	23, // 21: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	7,  // 22: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	22, // 23: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
-	6,  // 24: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
-	24, // 25: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
-	5,  // 26: keelson.view.workflow.Notice.adoption:type_name -> keelson.view.workflow.Adoption
-	25, // 27: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
-	26, // 28: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	11, // 29: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	14, // 30: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	25, // 31: keelson.view.workflow.Adoption.membership:type_name -> keelson.view.workflow.Membership
-	27, // 32: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
-	28, // 33: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
-	8,  // 34: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	8,  // 35: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	20, // 36: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	15, // 37: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 38: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	19, // 39: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	11, // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
+	13, // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
+	14, // 6: keelson.view.workflow.Message.bulk:type_name -> keelson.view.workflow.BulkOrder
+	15, // 7: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	16, // 8: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
+	17, // 9: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	18, // 10: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	12, // 11: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	17, // 12: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	19, // 13: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	20, // 14: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	21, // 15: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
+	17, // 16: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	16, // 17: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
+	22, // 18: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	23, // 19: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	24, // 20: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	25, // 21: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	9,  // 22: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	24, // 23: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
+	8,  // 24: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
+	26, // 25: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
+	7,  // 26: keelson.view.workflow.Notice.adoption:type_name -> keelson.view.workflow.Adoption
+	5,  // 27: keelson.view.workflow.Notice.held:type_name -> keelson.view.workflow.Held
+	6,  // 28: keelson.view.workflow.Notice.jam:type_name -> keelson.view.workflow.Jam
+	27, // 29: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
+	28, // 30: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	13, // 31: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	16, // 32: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	29, // 33: keelson.view.workflow.Held.room:type_name -> keelson.view.workflow.Room
+	29, // 34: keelson.view.workflow.Jam.kept:type_name -> keelson.view.workflow.Room
+	29, // 35: keelson.view.workflow.Jam.awaited:type_name -> keelson.view.workflow.Room
+	27, // 36: keelson.view.workflow.Adoption.membership:type_name -> keelson.view.workflow.Membership
+	30, // 37: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
+	31, // 38: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
+	10, // 39: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	10, // 40: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	22, // 41: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	17, // 42: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 43: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	21, // 44: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_messages_proto_init() }
@@ -1557,6 +1731,8 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Lingers)(nil),
 		(*Notice_Adopt)(nil),
 		(*Notice_Adoption)(nil),
+		(*Notice_Held)(nil),
+		(*Notice_Jam)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1564,7 +1740,7 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
