@@ -14,6 +14,9 @@ func beginNextWait(tx *state.Tx, call *api.Step, outcome *api.StepOutcome) {
 	if outcome.Event == nil || outcome.Yielded || outcome.Event.SizeVT() > maxCarrierBytes {
 		return
 	}
+	if tx.Mended() && tx.Limited() && load(tx, call.Hold.RunId).OwesRoom { // The wait would not begin.
+		return
+	}
 	cmd, wait, place := state.Borrow[api.Command](tx), state.Borrow[api.Step](tx), state.Borrow[api.Place](tx)
 	*wait = api.Step{
 		Hold: call.Hold, Place: place, Name: call.ThenName, Kind: api.StepKind_STEP_KIND_WAIT,

@@ -1,0 +1,88 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+func (c *cluster) limitKey(key string, concurrency uint32) {
+	c.do(&api.Limit{Scope: &api.LimitScope{Workflow: flow, Key: key}, Concurrency: concurrency, Rate: 1000})
+	c.letHeldRunsTell()
+}
+
+func (c *cluster) letHeldRunsTell() {
+	for range 8 {
+		c.settle()
+		c.pass(second)
+	}
+	c.settle()
+}
+
+func (c *cluster) beginWithKey(id, key string) *held {
+	c.do(&api.Start{RunId: id, Workflow: flow, FairnessKey: key})
+	c.letHeldRunsTell()
+	return c.takeAt(id)
+}
+
+func childWithKey(id, key string) *api.Command {
+	cmd := child(id)
+	cmd.Step.Sent[0].GetStart().FairnessKey = key
+	return cmd
+}
+
+func TestAParentMakesRoomWhenAConcurrencyIsAddedLater(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 0)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	start := childWithKey(kid, "a")
+	start.Step.Sent[0].GetStart().DelayMs = minute
+	h.step("0", start)
+	h.step("1", yielding(awaitChild(kid)))
+	c.limitKey("a", 1)
+	c.pass(minute)
+	c.letHeldRunsTell()
+	c.wantStatus(kid, ready)
+}
+
+func TestARunMakesRoomForAnExistingOneWithItsKey(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	c.do(&api.Start{RunId: kid, Workflow: flow, FairnessKey: "a"})
+	h.step("0", adopt(kid))
+	h.step("1", yielding(awaitChild(kid)))
+	c.letHeldRunsTell()
+	c.wantStatus(kid, ready)
+}
+
+func TestABusyParentMakesRoomBetweenItsCalls(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.startAndAwait(0, childWithKey(kid, "a"))
+	c.letHeldRunsTell()
+	want(t, "a call that was under way is recorded", h.step("0.1/0", call("poll", "")).Event != nil, true)
+	want(t, "the next step takes the run away", h.step("0.1/1", signalOr("tick", 200)).Yielded, true)
+	c.letHeldRunsTell()
+	c.wantStatus(h.id(), waiting)
+	c.takeAt(kid).finish("")
+	c.letHeldRunsTell()
+	c.wantStatus(h.id(), ready)
+}
+
+func TestTwoLimitsDoNotJamEachOther(t *testing.T) {
+	c, ofA, ofB := newCluster(t), in(site, "of-a"), in(third, "of-b")
+	c.limitKey("a", 1)
+	c.limitKey("b", 1)
+	a, b := c.beginWithKey(in(home, "a"), "a"), c.beginWithKey(in(home, "b"), "b")
+	a.step("0", childWithKey(ofA, "b"))
+	a.step("1", yielding(awaitChild(ofA)))
+	b.step("0", childWithKey(ofB, "a"))
+	c.letHeldRunsTell()
+	c.wantStatus(ofA, waiting) // There is no circle yet, so both parents keep their room.
+	c.wantStatus(ofB, waiting)
+	b.step("1", yielding(awaitChild(ofB)))
+	c.letHeldRunsTell()
+	want(t, "a child has room", c.describe(ofA).Status == ready || c.describe(ofB).Status == ready, true)
+}
