@@ -53,6 +53,10 @@ type Options struct {
 	DoubtClock bool
 	// ReplyRoom is for a Driver that works for many clients, and gives the room of the one that a request is for, or nil.
 	ReplyRoom func(context.Context) ReplyRoom
+	// Standing, if set, gives the context that ends with the rights of a request's caller, or nil. See Awaits.
+	Standing func(context.Context) context.Context
+	// OnCallerGone, if set, is called when a caller has given up an attempt that was sent. It must not block.
+	OnCallerGone func()
 	// CallersStopwatch, if set, gives the Stopwatch for a request whose context has none, or nil.
 	CallersStopwatch func() *Stopwatch
 }
@@ -78,7 +82,7 @@ func (d *Driver) roomOf(ctx context.Context) ReplyRoom {
 	return d.opts.ReplyRoom(ctx)
 }
 
-// spread comes before a goroutine is started for each of some partitions.
+// spread comes before a goroutine is started for each of some partitions or jobs.
 func (d *Driver) spread(ctx context.Context, parts int) error {
 	if room := d.roomOf(ctx); room != nil && parts > 1 {
 		if err := room.Spread(ctx, parts); err != nil {
@@ -145,12 +149,13 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	if len(opts.Addrs) == 0 {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "there is no address to connect to")
 	}
+	d := &Driver{opts: opts, attempted: make(chan struct{}, 1), linkFailed: make(chan struct{}, 1)}
 	if opts.Dial == nil {
 		if err := CheckAddrs(opts.Addrs); err != nil {
 			return nil, err
 		}
-		opts.Dial = func(ctx context.Context, addr string) (*transport.Conn, error) {
-			return opts.Client.Dial(ctx, addr, api.CallsPath, nil)
+		d.opts.Dial = func(ctx context.Context, addr string) (*transport.Conn, error) {
+			return opts.Client.Dial(ctx, addr, api.CallsPath, http.Header{api.ClusterHeader: {d.Layout().GetClusterId()}})
 		}
 	}
 	if _, ok := ctx.Deadline(); !ok {
@@ -158,7 +163,6 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 		ctx, cancel = context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
 	}
-	d := &Driver{opts: opts, attempted: make(chan struct{}, 1), linkFailed: make(chan struct{}, 1)}
 	d.routes.Store(&routes{replaced: make(chan struct{})})
 	d.finders.all = map[queueName]*jobFinder{}
 	first, err := d.dial(ctx, opts.Addrs)
