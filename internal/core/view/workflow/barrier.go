@@ -78,9 +78,6 @@ func (r *run) holdBack(step *api.Step) *api.StepOutcome {
 		o.Step.WakeAtMs, o.Step.LastError = heldBack, whyHeldBack
 		return r.leaveOpen(step)
 	}
-	if r.takesEffect(step) { // Changed code must not take another path from here.
-		r.open(step).Step.LastError = whyHeldBack
-	}
 	r.Undoing = true
 	r.leaveForBarrier()
 	r.cancelChildrenOfFailure()

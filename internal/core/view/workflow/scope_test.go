@@ -184,10 +184,7 @@ func TestCompensationsWaitForTheWholeTree(t *testing.T) {
 				grandchild.finish("paid after all")
 				c.wantAwaitedChildren(parent.id())
 				parent = w.take()
-				want(c.t, "what the wait has recorded", show(parent.History...), "0:child")
-				want(c.t, "the refund is open, so that no other path is taken", len(parent.OpenSteps), 1)
-				open := parent.OpenSteps[0]
-				want(c.t, "it can be taken at once", fmt.Sprint(open.Place.Number, open.Compensating, open.Attempts, open.WakeAtMs), "1 true 0 0")
+				want(c.t, "what the wait has left", fmt.Sprint(show(parent.History...), parent.OpenSteps), "0:child[]")
 				parent.step("1", refund())
 				want(c.t, "refunds", c.value(in(home, "refunds")), "1")
 				parent.fail()
