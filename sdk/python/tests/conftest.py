@@ -54,17 +54,28 @@ async def await_status(client, status, run_id="r"):
     await eventually(ask, status)
 
 
+async def await_block(client, why):
+    async def ask():
+        info = await client.runs.describe("r")
+        assert not info.ended_at, info
+        return info.failure is not None and info.failure.kind == "panic" and why in str(info.failure)
+
+    await eventually(ask, True)
+
+
 class Proxy:
     """Stands before the node. It hangs up in place of a response for which `loses` is true."""
 
     def __init__(self, node):
         self.node, self.loses, self.links = node, lambda request, response: False, []
+        self.sees = lambda request: None
 
     async def serve(self, from_client, to_client):
         self.links.append(asyncio.current_task())
         requests = {}
 
         def note(request):
+            self.sees(request)
             requests.setdefault(request.tag, request)
 
         def judge(response):
