@@ -2813,38 +2813,54 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			}
 			choice := d.pools.workflowpb_Notice_Adoption.Take(d.round)
 			choice.Adoption, m.Kind = inner, choice
-		case 14<<3 | 2:
+		case 80<<3 | 2:
 			d.formats |= fieldFormats[312]
+			inner := d.workflowpbHeld(body)
+			if inner == nil || m.Kind != nil {
+				return nil
+			}
+			choice := d.pools.workflowpb_Notice_Held.Take(d.round)
+			choice.Held, m.Kind = inner, choice
+		case 81<<3 | 2:
+			d.formats |= fieldFormats[313]
+			inner := d.workflowpbJam(body)
+			if inner == nil || m.Kind != nil {
+				return nil
+			}
+			choice := d.pools.workflowpb_Notice_Jam.Take(d.round)
+			choice.Jam, m.Kind = inner, choice
+		case 14<<3 | 2:
+			d.formats |= fieldFormats[314]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[313]
+			d.formats |= fieldFormats[315]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[314]
+			d.formats |= fieldFormats[316]
 			inner := d.viewpbPermit(body)
 			if inner == nil {
 				return nil
 			}
 			m.Permits = d.pools.to_viewpb_Permit.Append(d.round, m.Permits, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[315]
+			d.formats |= fieldFormats[317]
 			m.Queue = body
 		case 130<<3 | 2:
-			d.formats |= fieldFormats[316]
+			d.formats |= fieldFormats[318]
 			inner := d.viewpbOrderPlace(body)
 			if inner == nil || m.OrderPlace != nil {
 				return nil
 			}
 			m.OrderPlace = inner
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[317]
+			d.formats |= fieldFormats[319]
 			m.Predecessors = d.pools.bytes.Append(d.round, m.Predecessors, raw(body))
 		case 70<<3 | 2:
-			d.formats |= fieldFormats[318]
+			d.formats |= fieldFormats[320]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
@@ -2877,30 +2893,30 @@ func (d *Decoder) workflowpbProbe(s string) *workflowpb.Probe {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[319]
+			d.formats |= fieldFormats[321]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[320]
+			d.formats |= fieldFormats[322]
 			m.Number = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[321]
+			d.formats |= fieldFormats[323]
 			m.Site = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[322]
+			d.formats |= fieldFormats[324]
 			m.Returning = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[323]
+			d.formats |= fieldFormats[325]
 			inner := d.workflowpbVisit(body)
 			if inner == nil || m.Ended != nil {
 				return nil
 			}
 			m.Ended = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[324]
+			d.formats |= fieldFormats[326]
 			inner := d.viewpbVouch(body)
 			if inner == nil || m.Vouch != nil {
 				return nil
@@ -2925,13 +2941,13 @@ func (d *Decoder) viewpbOrderPlace(s string) *viewpb.OrderPlace {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[325]
+			d.formats |= fieldFormats[327]
 			m.Job = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[326]
+			d.formats |= fieldFormats[328]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[327]
+			d.formats |= fieldFormats[329]
 			m.Failures = uint32(v)
 		default:
 			return nil
@@ -2960,23 +2976,23 @@ func (d *Decoder) workflowpbBulkOrder(s string) *workflowpb.BulkOrder {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[328]
+			d.formats |= fieldFormats[330]
 			inner := d.apiBulk(body)
 			if inner == nil || m.Bulk != nil {
 				return nil
 			}
 			m.Bulk = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[329]
+			d.formats |= fieldFormats[331]
 			m.CreatedAtMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[330]
+			d.formats |= fieldFormats[332]
 			m.Stopped = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[331]
+			d.formats |= fieldFormats[333]
 			m.OverBelow = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[332]
+			d.formats |= fieldFormats[334]
 			m.Again = v != 0
 		default:
 			return nil
@@ -3005,17 +3021,17 @@ func (d *Decoder) viewpbRepetition(s string) *viewpb.Repetition {
 		}
 		switch tag {
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[333]
+			d.formats |= fieldFormats[335]
 			inner := d.viewpbLoss(body)
 			if inner == nil {
 				return nil
 			}
 			m.Losses = d.pools.to_viewpb_Loss.Append(d.round, m.Losses, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[334]
+			d.formats |= fieldFormats[336]
 			m.MayDiffer = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[335]
+			d.formats |= fieldFormats[337]
 			m.MayHaveMoved = v != 0
 		default:
 			return nil
@@ -3044,21 +3060,21 @@ func (d *Decoder) apiKeyCondition(s string) *api.KeyCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[336]
+			d.formats |= fieldFormats[338]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[337]
+			d.formats |= fieldFormats[339]
 			m.Version = d.pools.uint64.Take(d.round)
 			*m.Version = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[338]
+			d.formats |= fieldFormats[340]
 			m.Value = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[339]
+			d.formats |= fieldFormats[341]
 			m.AtLeast = d.pools.int64.Take(d.round)
 			*m.AtLeast = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[340]
+			d.formats |= fieldFormats[342]
 			m.AtMost = d.pools.int64.Take(d.round)
 			*m.AtMost = int64(v)
 		default:
@@ -3088,10 +3104,10 @@ func (d *Decoder) apiStreamCondition(s string) *api.StreamCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[341]
+			d.formats |= fieldFormats[343]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[342]
+			d.formats |= fieldFormats[344]
 			m.End = v
 		default:
 			return nil
@@ -3120,7 +3136,7 @@ func (d *Decoder) apiLeaseCondition(s string) *api.LeaseCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[343]
+			d.formats |= fieldFormats[345]
 			m.Lease = body
 		default:
 			return nil
@@ -3149,20 +3165,20 @@ func (d *Decoder) apiPut(s string) *api.Put {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[344]
+			d.formats |= fieldFormats[346]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[345]
+			d.formats |= fieldFormats[347]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[346]
+			d.formats |= fieldFormats[348]
 			m.TtlMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[347]
+			d.formats |= fieldFormats[349]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[348]
+			d.formats |= fieldFormats[350]
 			m.IfValue = raw(body)
 		default:
 			return nil
@@ -3191,10 +3207,10 @@ func (d *Decoder) apiDelete(s string) *api.Delete {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[349]
+			d.formats |= fieldFormats[351]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[350]
+			d.formats |= fieldFormats[352]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		default:
@@ -3224,21 +3240,21 @@ func (d *Decoder) apiAdd(s string) *api.Add {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[351]
+			d.formats |= fieldFormats[353]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[352]
+			d.formats |= fieldFormats[354]
 			m.Delta = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[353]
+			d.formats |= fieldFormats[355]
 			m.Min = d.pools.int64.Take(d.round)
 			*m.Min = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[354]
+			d.formats |= fieldFormats[356]
 			m.Max = d.pools.int64.Take(d.round)
 			*m.Max = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[355]
+			d.formats |= fieldFormats[357]
 			m.TtlMs = int64(v)
 		default:
 			return nil
@@ -3267,13 +3283,13 @@ func (d *Decoder) apiAppend(s string) *api.Append {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[356]
+			d.formats |= fieldFormats[358]
 			m.Stream = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[357]
+			d.formats |= fieldFormats[359]
 			m.Records = d.pools.bytes.Append(d.round, m.Records, raw(body))
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[358]
+			d.formats |= fieldFormats[360]
 			m.IfEnd = d.pools.uint64.Take(d.round)
 			*m.IfEnd = v
 		default:
@@ -3303,34 +3319,34 @@ func (d *Decoder) apiPush(s string) *api.Push {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[359]
+			d.formats |= fieldFormats[361]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[360]
+			d.formats |= fieldFormats[362]
 			m.Payload = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[361]
+			d.formats |= fieldFormats[363]
 			m.Route = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[362]
+			d.formats |= fieldFormats[364]
 			m.DelayMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[363]
+			d.formats |= fieldFormats[365]
 			m.Priority = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[364]
+			d.formats |= fieldFormats[366]
 			m.OrderKey = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[365]
+			d.formats |= fieldFormats[367]
 			m.FairnessKey = body
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[366]
+			d.formats |= fieldFormats[368]
 			m.MaxAttempts = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[367]
+			d.formats |= fieldFormats[369]
 			m.RunId = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[368]
+			d.formats |= fieldFormats[370]
 			m.InputDigest = raw(body)
 		default:
 			return nil
@@ -3359,16 +3375,16 @@ func (d *Decoder) apiPop(s string) *api.Pop {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[369]
+			d.formats |= fieldFormats[371]
 			m.Queue = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[370]
+			d.formats |= fieldFormats[372]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[371]
+			d.formats |= fieldFormats[373]
 			m.LeaseMs = int64(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[372]
+			d.formats |= fieldFormats[374]
 			m.Route = body
 		default:
 			return nil
@@ -3397,7 +3413,7 @@ func (d *Decoder) apiAck(s string) *api.Ack {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[373]
+			d.formats |= fieldFormats[375]
 			m.Lease = body
 		default:
 			return nil
@@ -3426,10 +3442,10 @@ func (d *Decoder) apiExtend(s string) *api.Extend {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[374]
+			d.formats |= fieldFormats[376]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[375]
+			d.formats |= fieldFormats[377]
 			m.LeaseMs = int64(v)
 		default:
 			return nil
@@ -3458,17 +3474,17 @@ func (d *Decoder) apiRelease(s string) *api.Release {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[376]
+			d.formats |= fieldFormats[378]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[377]
+			d.formats |= fieldFormats[379]
 			m.DelayMs = d.pools.int64.Take(d.round)
 			*m.DelayMs = int64(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[378]
+			d.formats |= fieldFormats[380]
 			m.Error = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[379]
+			d.formats |= fieldFormats[381]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -3497,40 +3513,40 @@ func (d *Decoder) apiStart(s string) *api.Start {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[380]
+			d.formats |= fieldFormats[382]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[381]
+			d.formats |= fieldFormats[383]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[382]
+			d.formats |= fieldFormats[384]
 			m.Input = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[383]
+			d.formats |= fieldFormats[385]
 			m.DelayMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[384]
+			d.formats |= fieldFormats[386]
 			m.FairnessKey = body
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[385]
+			d.formats |= fieldFormats[387]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfRunning = api.IdPolicy(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[386]
+			d.formats |= fieldFormats[388]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfEnded = api.IdPolicy(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[387]
+			d.formats |= fieldFormats[389]
 			m.InputDigest = raw(body)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[388]
+			d.formats |= fieldFormats[390]
 			m.Detached = v != 0
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[389]
+			d.formats |= fieldFormats[391]
 			inner := d.apiTag(body)
 			if inner == nil {
 				return nil
@@ -3563,35 +3579,35 @@ func (d *Decoder) apiSignal(s string) *api.Signal {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[390]
+			d.formats |= fieldFormats[392]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[391]
+			d.formats |= fieldFormats[393]
 			m.Name = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[392]
+			d.formats |= fieldFormats[394]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[393]
+			d.formats |= fieldFormats[395]
 			m.Key = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[394]
+			d.formats |= fieldFormats[396]
 			m.BeforeStart = v != 0
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[395]
+			d.formats |= fieldFormats[397]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[396]
+			d.formats |= fieldFormats[398]
 			inner := d.apiStart(body)
 			if inner == nil || m.Start != nil {
 				return nil
 			}
 			m.Start = inner
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[397]
+			d.formats |= fieldFormats[399]
 			m.UpdateId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[398]
+			d.formats |= fieldFormats[400]
 			m.PayloadDigest = raw(body)
 		default:
 			return nil
@@ -3620,10 +3636,10 @@ func (d *Decoder) apiTag(s string) *api.Tag {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[399]
+			d.formats |= fieldFormats[401]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[400]
+			d.formats |= fieldFormats[402]
 			m.Value = body
 		default:
 			return nil
@@ -3652,16 +3668,16 @@ func (d *Decoder) apiAnswerUpdate(s string) *api.AnswerUpdate {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[401]
+			d.formats |= fieldFormats[403]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[402]
+			d.formats |= fieldFormats[404]
 			m.UpdateId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[403]
+			d.formats |= fieldFormats[405]
 			m.Result = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[404]
+			d.formats |= fieldFormats[406]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
@@ -3694,30 +3710,30 @@ func (d *Decoder) apiClaim(s string) *api.Claim {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[405]
+			d.formats |= fieldFormats[407]
 			m.Lease = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[406]
+			d.formats |= fieldFormats[408]
 			inner := d.apiClaim_Source(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sources = d.pools.to_api_Claim_Source.Append(d.round, m.Sources, inner)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[407]
+			d.formats |= fieldFormats[409]
 			m.Limit = uint32(v)
 		case 20<<3 | 0:
-			d.formats |= fieldFormats[408]
+			d.formats |= fieldFormats[410]
 			m.Busy = v != 0
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[409]
+			d.formats |= fieldFormats[411]
 			inner := d.apiPrefetch(body)
 			if inner == nil {
 				return nil
 			}
 			m.Prefetch = d.pools.to_api_Prefetch.Append(d.round, m.Prefetch, inner)
 		case 12<<3 | 0:
-			d.formats |= fieldFormats[410]
+			d.formats |= fieldFormats[412]
 			m.OpensCalls = v != 0
 		default:
 			return nil
@@ -3746,37 +3762,37 @@ func (d *Decoder) apiRenew(s string) *api.Renew {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[411]
+			d.formats |= fieldFormats[413]
 			m.Lease = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[412]
+			d.formats |= fieldFormats[414]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[413]
+			d.formats |= fieldFormats[415]
 			m.GiveUp = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[414]
+			d.formats |= fieldFormats[416]
 			m.Worker = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[415]
+			d.formats |= fieldFormats[417]
 			m.Workflows = d.pools.string.Append(d.round, m.Workflows, body)
 		case 6<<3 | 1:
-			d.formats |= fieldFormats[416]
+			d.formats |= fieldFormats[418]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Crew = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[417]
+			d.formats |= fieldFormats[419]
 			m.Spare = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[418]
+			d.formats |= fieldFormats[420]
 			m.DozeMs = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[419]
+			d.formats |= fieldFormats[421]
 			m.RouseMs = int64(v)
 		case 70<<3 | 1:
-			d.formats |= fieldFormats[420]
+			d.formats |= fieldFormats[422]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -3808,22 +3824,22 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[421]
+			d.formats |= fieldFormats[423]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[422]
+			d.formats |= fieldFormats[424]
 			choice := d.pools.api_Yield_Waiting.Take(d.round)
 			choice.Waiting, m.Reason = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[423]
+			d.formats |= fieldFormats[425]
 			choice := d.pools.api_Yield_HandBack.Take(d.round)
 			choice.HandBack, m.Reason = v != 0, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[424]
+			d.formats |= fieldFormats[426]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Reason != nil {
 				return nil
@@ -3831,7 +3847,7 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 			choice := d.pools.api_Yield_Blocked.Take(d.round)
 			choice.Blocked, m.Reason = inner, choice
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[425]
+			d.formats |= fieldFormats[427]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -3860,18 +3876,18 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[426]
+			d.formats |= fieldFormats[428]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[427]
+			d.formats |= fieldFormats[429]
 			choice := d.pools.api_Finish_Result.Take(d.round)
 			choice.Result, m.Outcome = raw(body), choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[428]
+			d.formats |= fieldFormats[430]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Outcome != nil {
 				return nil
@@ -3879,14 +3895,14 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 			choice := d.pools.api_Finish_Failure.Take(d.round)
 			choice.Failure, m.Outcome = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[429]
+			d.formats |= fieldFormats[431]
 			choice := d.pools.api_Finish_ContinueAsNew.Take(d.round)
 			choice.ContinueAsNew, m.Outcome = raw(body), choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[430]
+			d.formats |= fieldFormats[432]
 			m.HasCompensations = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[431]
+			d.formats |= fieldFormats[433]
 			m.PassesOnFields = v != 0
 		default:
 			return nil
@@ -3915,18 +3931,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[432]
+			d.formats |= fieldFormats[434]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[433]
+			d.formats |= fieldFormats[435]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[434]
+			d.formats |= fieldFormats[436]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -3934,11 +3950,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[435]
+			d.formats |= fieldFormats[437]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[436]
+			d.formats |= fieldFormats[438]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -3967,19 +3983,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[437]
+			d.formats |= fieldFormats[439]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[438]
+			d.formats |= fieldFormats[440]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[439]
+			d.formats |= fieldFormats[441]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[442]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[443]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -4008,36 +4024,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[444]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[445]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[446]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[447]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[448]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[449]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[450]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[451]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -4066,26 +4082,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[452]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[453]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[454]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[455]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[456]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[457]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -4114,13 +4130,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[458]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[459]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[460]
 			m.FencingToken = v
 		default:
 			return nil
@@ -4149,19 +4165,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[461]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[462]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[463]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[464]
 			m.Uid = body
 		default:
 			return nil
@@ -4190,10 +4206,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[465]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[466]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -4226,13 +4242,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[467]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[468]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[469]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -4261,16 +4277,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[470]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[471]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[472]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[473]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -4299,32 +4315,32 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[474]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[475]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[476]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[477]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[478]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[479]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[480]
 			m.KeepBurst = v != 0
 		default:
 			return nil
@@ -4353,35 +4369,35 @@ func (d *Decoder) apiBulk(s string) *api.Bulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[481]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[482]
 			inner := d.apiListRuns(body)
 			if inner == nil || m.Filter != nil {
 				return nil
 			}
 			m.Filter = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[483]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Action = api.Bulk_Action(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[484]
 			m.Reason = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[485]
 			m.Signal = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[486]
 			m.Payload = raw(body)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[487]
 			m.PayloadDigest = raw(body)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[488]
 			m.Rate = uint32(v)
 		default:
 			return nil
@@ -4410,7 +4426,7 @@ func (d *Decoder) apiStopBulk(s string) *api.StopBulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[489]
 			m.Id = body
 		default:
 			return nil
@@ -4439,10 +4455,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[490]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[491]
 			m.Epoch = v
 		default:
 			return nil
@@ -4471,10 +4487,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[492]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[493]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -4503,19 +4519,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[494]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[495]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[496]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[497]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -4548,24 +4564,24 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[498]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[499]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[500]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[501]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[502]
 			m.ChildUid = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[503]
 			inner := d.apiSource(body)
 			if inner == nil {
 				return nil
@@ -4598,16 +4614,16 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[504]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[505]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[506]
 			m.Postponed = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[507]
 			m.NotBegun = v != 0
 		default:
 			return nil
@@ -4636,16 +4652,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[508]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[509]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[510]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[511]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -4674,34 +4690,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[512]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[513]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[514]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[515]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[516]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[517]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[518]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[519]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[520]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[521]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -4730,13 +4746,13 @@ func (d *Decoder) viewpbRecount(s string) *viewpb.Recount {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[522]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[523]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[524]
 			m.From = raw(body)
 		default:
 			return nil
@@ -4765,10 +4781,10 @@ func (d *Decoder) viewpbDeduction(s string) *viewpb.Deduction {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[525]
 			m.Key = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[526]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -4802,84 +4818,84 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[527]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[528]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[529]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[530]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[531]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[532]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[533]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[534]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[535]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[536]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[537]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[538]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[539]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[540]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[541]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[542]
 			m.ResultApart = uint32(v)
 		case 55<<3 | 2:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[543]
 			inner := d.apiSource(body)
 			if inner == nil || m.Source != nil {
 				return nil
 			}
 			m.Source = inner
 		case 56<<3 | 2:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[544]
 			m.UpdateId = body
 		case 65<<3 | 0:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[545]
 			m.NoSource = v != 0
 		default:
 			return nil
@@ -4908,47 +4924,47 @@ func (d *Decoder) apiError(s string) *api.Error {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[546]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Code = api.Code(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[547]
 			m.Message = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[548]
 			m.OutcomeUnknown = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[549]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Current != nil {
 				return nil
 			}
 			m.Current = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[550]
 			m.Offset = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[551]
 			m.TimeMs = int64(v)
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[552]
 			m.Epoch = v
 		case 41<<3 | 0:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[553]
 			m.ValueOmitted = v != 0
 		case 50<<3 | 0:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[554]
 			m.ClocksDisagree = v != 0
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[555]
 			m.NeedsFormat = uint32(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[556]
 			m.ConditionsHeld = v != 0
 		case 81<<3 | 0:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[557]
 			m.LeaderCommits = v != 0
 		default:
 			return nil
@@ -4969,13 +4985,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[558]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[559]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[560]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -5007,32 +5023,35 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[561]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[562]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[563]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[564]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[565]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[566]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[567]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[568]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[569]
 			m.KnownUid = body
+		case 10<<3 | 2:
+			d.formats |= fieldFormats[570]
+			m.SharedUid = body
 		default:
 			return nil
 		}
@@ -5060,39 +5079,39 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[571]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[572]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[573]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[574]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[575]
 			m.Key = body
 		case 51<<3 | 2:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[576]
 			m.UpdateId = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[577]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[578]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[579]
 			m.NearLogTime = v != 0
 		default:
 			return nil
@@ -5121,20 +5140,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[580]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[581]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[582]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[583]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -5167,26 +5186,26 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[584]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[585]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[586]
 			m.End = v
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[587]
 			inner := d.workflowpbWinner(body)
 			if inner == nil || m.Winner != nil {
 				return nil
 			}
 			m.Winner = inner
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[588]
 			m.Incarnation = raw(body)
 		default:
 			return nil
@@ -5215,14 +5234,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[589]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[590]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -5251,15 +5270,97 @@ func (d *Decoder) workflowpbAdoption(s string) *workflowpb.Adoption {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[591]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[592]
 			m.TooLate = v != 0
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) workflowpbHeld(s string) *workflowpb.Held {
+	m, i := d.pools.workflowpb_Held.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		var body string
+		if tag&2 != 0 {
+			end := i + uint(v)
+			if end > uint(len(s)) || i > end {
+				return nil
+			}
+			body, i = s[i:end], end
+		}
+		switch tag {
+		case 1<<3 | 2:
+			d.formats |= fieldFormats[593]
+			inner := d.workflowpbRoom(body)
+			if inner == nil || m.Room != nil {
+				return nil
+			}
+			m.Room = inner
+		case 2<<3 | 0:
+			d.formats |= fieldFormats[594]
+			m.ForMs = int64(v)
+		case 3<<3 | 0:
+			d.formats |= fieldFormats[595]
+			m.Hops = uint32(v)
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) workflowpbJam(s string) *workflowpb.Jam {
+	m, i := d.pools.workflowpb_Jam.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		var body string
+		if tag&2 != 0 {
+			end := i + uint(v)
+			if end > uint(len(s)) || i > end {
+				return nil
+			}
+			body, i = s[i:end], end
+		}
+		switch tag {
+		case 1<<3 | 2:
+			d.formats |= fieldFormats[596]
+			inner := d.workflowpbRoom(body)
+			if inner == nil || m.Kept != nil {
+				return nil
+			}
+			m.Kept = inner
+		case 2<<3 | 2:
+			d.formats |= fieldFormats[597]
+			inner := d.workflowpbRoom(body)
+			if inner == nil || m.Awaited != nil {
+				return nil
+			}
+			m.Awaited = inner
+		case 3<<3 | 0:
+			d.formats |= fieldFormats[598]
+			m.ForMs = int64(v)
 		default:
 			return nil
 		}
@@ -5279,16 +5380,16 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[599]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[600]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[601]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[593]
+			d.formats |= fieldFormats[602]
 			m.Awaited = v != 0
 		default:
 			return nil
@@ -5317,36 +5418,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[603]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[604]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[605]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[606]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[607]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[608]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[609]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[610]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -5372,10 +5473,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[611]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[612]
 			m.Number = v
 		default:
 			return nil
@@ -5404,13 +5505,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[613]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[614]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[615]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -5439,22 +5540,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[616]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[617]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[618]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[619]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[620]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[621]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -5483,10 +5584,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[622]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[623]
 			m.Last = v != 0
 		default:
 			return nil
@@ -5515,20 +5616,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[624]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[625]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[626]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[627]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[628]
 			m.Provenance = body
 		default:
 			return nil
@@ -5549,10 +5650,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[629]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[630]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -5573,10 +5674,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[631]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[632]
 			m.UpTo = v
 		default:
 			return nil
@@ -5605,10 +5706,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[633]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[634]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5637,13 +5738,13 @@ func (d *Decoder) apiSource(s string) *api.Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[635]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[636]
 			m.ChildRunId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[637]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5672,29 +5773,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[638]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[639]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[640]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[641]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[642]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[643]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[644]
 			m.Uid = body
 		default:
 			return nil
@@ -5723,16 +5824,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[645]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[646]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[647]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[648]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5761,10 +5862,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[649]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[650]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5797,13 +5898,13 @@ func (d *Decoder) workflowpbWinner(s string) *workflowpb.Winner {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[651]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[652]
 			m.Compensating = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[653]
 			m.StoppedWaiting = v != 0
 		default:
 			return nil
@@ -5832,10 +5933,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[654]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[655]
 			m.Key = body
 		default:
 			return nil
@@ -5864,43 +5965,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[656]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[657]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[658]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[659]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[660]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[661]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[662]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[654]
+			d.formats |= fieldFormats[663]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[655]
+			d.formats |= fieldFormats[664]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[656]
+			d.formats |= fieldFormats[665]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[657]
+			d.formats |= fieldFormats[666]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[658]
+			d.formats |= fieldFormats[667]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[659]
+			d.formats |= fieldFormats[668]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -5933,28 +6034,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[660]
+			d.formats |= fieldFormats[669]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[661]
+			d.formats |= fieldFormats[670]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[662]
+			d.formats |= fieldFormats[671]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[663]
+			d.formats |= fieldFormats[672]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[664]
+			d.formats |= fieldFormats[673]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[665]
+			d.formats |= fieldFormats[674]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[666]
+			d.formats |= fieldFormats[675]
 			m.Queue = body
 		default:
 			return nil
@@ -6109,6 +6210,8 @@ type pools struct {
 	workflowpb_Notice_Lingers    Pool[workflowpb.Notice_Lingers]
 	workflowpb_Notice_Adopt      Pool[workflowpb.Notice_Adopt]
 	workflowpb_Notice_Adoption   Pool[workflowpb.Notice_Adoption]
+	workflowpb_Notice_Held       Pool[workflowpb.Notice_Held]
+	workflowpb_Notice_Jam        Pool[workflowpb.Notice_Jam]
 	to_viewpb_Permit             Pool[*viewpb.Permit]
 	workflowpb_Probe             Pool[workflowpb.Probe]
 	viewpb_OrderPlace            Pool[viewpb.OrderPlace]
@@ -6184,6 +6287,8 @@ type pools struct {
 	workflowpb_Rooms             Pool[workflowpb.Rooms]
 	to_workflowpb_Room           Pool[*workflowpb.Room]
 	workflowpb_Adoption          Pool[workflowpb.Adoption]
+	workflowpb_Held              Pool[workflowpb.Held]
+	workflowpb_Jam               Pool[workflowpb.Jam]
 	workflowpb_Membership        Pool[workflowpb.Membership]
 	workflowpb_Visit             Pool[workflowpb.Visit]
 	viewpb_Loss                  Pool[viewpb.Loss]
@@ -6518,6 +6623,8 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Notice.lingers",
 	"keelson.view.workflow.Notice.adopt",
 	"keelson.view.workflow.Notice.adoption",
+	"keelson.view.workflow.Notice.held",
+	"keelson.view.workflow.Notice.jam",
 	"keelson.view.workflow.Notice.membership",
 	"keelson.view.workflow.Notice.uid",
 	"keelson.view.workflow.Notice.permits",
@@ -6774,6 +6881,7 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Follower.asked",
 	"keelson.view.workflow.Follower.known_id",
 	"keelson.view.workflow.Follower.known_uid",
+	"keelson.view.workflow.Follower.shared_uid",
 	"keelson.view.workflow.Arrival.time_ms",
 	"keelson.view.workflow.Arrival.result",
 	"keelson.view.workflow.Arrival.failure",
@@ -6796,6 +6904,12 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Rooms.only_started",
 	"keelson.view.workflow.Adoption.membership",
 	"keelson.view.workflow.Adoption.too_late",
+	"keelson.view.workflow.Held.room",
+	"keelson.view.workflow.Held.for_ms",
+	"keelson.view.workflow.Held.hops",
+	"keelson.view.workflow.Jam.kept",
+	"keelson.view.workflow.Jam.awaited",
+	"keelson.view.workflow.Jam.for_ms",
 	"keelson.view.workflow.Membership.slot",
 	"keelson.view.workflow.Membership.scope",
 	"keelson.view.workflow.Membership.number",
