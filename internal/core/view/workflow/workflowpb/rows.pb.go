@@ -275,8 +275,14 @@ type Run struct {
 	Guardian *Follower `protobuf:"bytes,424,opt,name=guardian,proto3" json:"guardian,omitempty"`
 	// That has yet to say whether it adopts the fork.
 	AwaitsAdoption bool `protobuf:"varint,425,opt,name=awaits_adoption,json=awaitsAdoption,proto3" json:"awaits_adoption,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// While a limit holds it back and others may wait for it: since when, and when it next tells them. See held.go.
+	HeldSinceMs  int64       `protobuf:"varint,426,opt,name=held_since_ms,json=heldSinceMs,proto3" json:"held_since_ms,omitempty"`
+	TellHeldAtMs int64       `protobuf:"varint,427,opt,name=tell_held_at_ms,json=tellHeldAtMs,proto3" json:"tell_held_at_ms,omitempty"`
+	PassedOn     []*PassedOn `protobuf:"bytes,428,rep,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	// A run that it waits for is held for its room, which it gives up when its worker lets go.
+	OwesRoom      bool `protobuf:"varint,429,opt,name=owes_room,json=owesRoom,proto3" json:"owes_room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1033,6 +1039,34 @@ func (x *Run) GetGuardian() *Follower {
 func (x *Run) GetAwaitsAdoption() bool {
 	if x != nil {
 		return x.AwaitsAdoption
+	}
+	return false
+}
+
+func (x *Run) GetHeldSinceMs() int64 {
+	if x != nil {
+		return x.HeldSinceMs
+	}
+	return 0
+}
+
+func (x *Run) GetTellHeldAtMs() int64 {
+	if x != nil {
+		return x.TellHeldAtMs
+	}
+	return 0
+}
+
+func (x *Run) GetPassedOn() []*PassedOn {
+	if x != nil {
+		return x.PassedOn
+	}
+	return nil
+}
+
+func (x *Run) GetOwesRoom() bool {
+	if x != nil {
+		return x.OwesRoom
 	}
 	return false
 }
@@ -2527,6 +2561,59 @@ func (x *Rooms) GetOnlyStarted() bool {
 	return false
 }
 
+// PassedOn says when a run last told others that it waits for one which is held for a room.
+type PassedOn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Room          *Room                  `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	AtMs          int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassedOn) Reset() {
+	*x = PassedOn{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassedOn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassedOn) ProtoMessage() {}
+
+func (x *PassedOn) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassedOn.ProtoReflect.Descriptor instead.
+func (*PassedOn) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PassedOn) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+func (x *PassedOn) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
 type Room struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -2538,7 +2625,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2637,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2650,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Room) GetWorkflow() string {
@@ -2610,7 +2697,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2709,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2722,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Scope) GetRunId() string {
@@ -2726,7 +2813,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2825,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2838,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Race) GetWinner() string {
@@ -2797,7 +2884,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2896,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2909,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetRunId() string {
@@ -2930,7 +3017,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3029,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3042,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Membership) GetSlot() uint32 {
@@ -3002,15 +3089,17 @@ type Follower struct {
 	// It has been asked whether it still waits, and counts toward no limit until it answers.
 	Asked bool `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`
 	// If it follows a fork that stands in for another run: the id and the uid of that run.
-	KnownId       string `protobuf:"bytes,8,opt,name=known_id,json=knownId,proto3" json:"known_id,omitempty"`
-	KnownUid      string `protobuf:"bytes,9,opt,name=known_uid,json=knownUid,proto3" json:"known_uid,omitempty"`
+	KnownId  string `protobuf:"bytes,8,opt,name=known_id,json=knownId,proto3" json:"known_id,omitempty"`
+	KnownUid string `protobuf:"bytes,9,opt,name=known_uid,json=knownUid,proto3" json:"known_uid,omitempty"`
+	// The entry also answers for the follower's other Child rows, which know the run by this uid. See shared_entry.go.
+	SharedUid     string `protobuf:"bytes,10,opt,name=shared_uid,json=sharedUid,proto3" json:"shared_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3111,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3124,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Follower) GetRunId() string {
@@ -3101,6 +3190,13 @@ func (x *Follower) GetKnownUid() string {
 	return ""
 }
 
+func (x *Follower) GetSharedUid() string {
+	if x != nil {
+		return x.SharedUid
+	}
+	return ""
+}
+
 // Lease is a worker's lease on the partition. It has ended when its row is gone, or a recovery has voided it.
 type Lease struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3127,7 +3223,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3235,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3248,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Lease) GetWorker() string {
@@ -3250,7 +3346,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3358,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3371,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -3307,14 +3403,18 @@ type Schedule struct {
 	// While it rests between two batches of missed starts: when it is on the agenda, in place of next_at_ms.
 	RestsUntilMs int64 `protobuf:"varint,14,opt,name=rests_until_ms,json=restsUntilMs,proto3" json:"rests_until_ms,omitempty"`
 	// It was set, or has come due, in format 10 or later. So no history that a restore has lost has moved its times.
-	KeepsTimes    bool `protobuf:"varint,15,opt,name=keeps_times,json=keepsTimes,proto3" json:"keeps_times,omitempty"`
+	KeepsTimes bool `protobuf:"varint,15,opt,name=keeps_times,json=keepsTimes,proto3" json:"keeps_times,omitempty"`
+	// The earlier expressions that have yet to make up for missed times, oldest first. They have no workflow or input of their own.
+	Replaced []*Schedule `protobuf:"bytes,16,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	// In one of those: when it was replaced.
+	ReplacedAtMs  int64 `protobuf:"varint,17,opt,name=replaced_at_ms,json=replacedAtMs,proto3" json:"replaced_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3426,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3439,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -3398,6 +3498,20 @@ func (x *Schedule) GetKeepsTimes() bool {
 	return false
 }
 
+func (x *Schedule) GetReplaced() []*Schedule {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Schedule) GetReplacedAtMs() int64 {
+	if x != nil {
+		return x.ReplacedAtMs
+	}
+	return 0
+}
+
 // BulkOrder is what a partition knows of a bulk action, and passes on to the next. See bulk.go.
 type BulkOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3415,7 +3529,7 @@ type BulkOrder struct {
 
 func (x *BulkOrder) Reset() {
 	*x = BulkOrder{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3541,7 @@ func (x *BulkOrder) String() string {
 func (*BulkOrder) ProtoMessage() {}
 
 func (x *BulkOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3554,7 @@ func (x *BulkOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkOrder.ProtoReflect.Descriptor instead.
 func (*BulkOrder) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BulkOrder) GetBulk() *api.Bulk {
@@ -3507,7 +3621,7 @@ type Bulk struct {
 
 func (x *Bulk) Reset() {
 	*x = Bulk{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3633,7 @@ func (x *Bulk) String() string {
 func (*Bulk) ProtoMessage() {}
 
 func (x *Bulk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3646,7 @@ func (x *Bulk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulk.ProtoReflect.Descriptor instead.
 func (*Bulk) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Bulk) GetOrder() *BulkOrder {
@@ -3640,7 +3754,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3766,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3779,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -3703,7 +3817,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3829,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3842,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -3756,7 +3870,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xe3!\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x8d#\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -3874,7 +3988,11 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x14children_canceled_at\x18\xa6\x03 \x01(\x04R\x12childrenCanceledAt\x12$\n" +
 	"\rparents_scope\x18\xa7\x03 \x01(\x04R\fparentsScope\x12<\n" +
 	"\bguardian\x18\xa8\x03 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bguardian\x12(\n" +
-	"\x0fawaits_adoption\x18\xa9\x03 \x01(\bR\x0eawaitsAdoptionB\x10\n" +
+	"\x0fawaits_adoption\x18\xa9\x03 \x01(\bR\x0eawaitsAdoption\x12#\n" +
+	"\rheld_since_ms\x18\xaa\x03 \x01(\x03R\vheldSinceMs\x12&\n" +
+	"\x0ftell_held_at_ms\x18\xab\x03 \x01(\x03R\ftellHeldAtMs\x12=\n" +
+	"\tpassed_on\x18\xac\x03 \x03(\v2\x1f.keelson.view.workflow.PassedOnR\bpassedOn\x12\x1c\n" +
+	"\towes_room\x18\xad\x03 \x01(\bR\bowesRoomB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"\xf7\x01\n" +
 	"\x05Pause\x125\n" +
@@ -4007,7 +4125,10 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bdetached\x18\b \x01(\bR\bdetached\"]\n" +
 	"\x05Rooms\x121\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x1b.keelson.view.workflow.RoomR\x05rooms\x12!\n" +
-	"\fonly_started\x18\x02 \x01(\bR\vonlyStarted\"4\n" +
+	"\fonly_started\x18\x02 \x01(\bR\vonlyStarted\"P\n" +
+	"\bPassedOn\x12/\n" +
+	"\x04room\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04room\x12\x13\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"4\n" +
 	"\x04Room\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xf3\x02\n" +
@@ -4049,7 +4170,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\x04R\x05scope\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x18\n" +
-	"\aawaited\x18\x04 \x01(\bR\aawaited\"\xf7\x01\n" +
+	"\aawaited\x18\x04 \x01(\bR\aawaited\"\x96\x02\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x1b\n" +
@@ -4059,7 +4180,10 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tloss_mark\x18\x06 \x01(\x04R\blossMark\x12\x14\n" +
 	"\x05asked\x18\a \x01(\bR\x05asked\x12\x19\n" +
 	"\bknown_id\x18\b \x01(\tR\aknownId\x12\x1b\n" +
-	"\tknown_uid\x18\t \x01(\tR\bknownUid\"\xdd\x02\n" +
+	"\tknown_uid\x18\t \x01(\tR\bknownUid\x12\x1d\n" +
+	"\n" +
+	"shared_uid\x18\n" +
+	" \x01(\tR\tsharedUid\"\xdd\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x02 \x03(\tR\tworkflows\x12\x1b\n" +
@@ -4076,7 +4200,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\acursors\x18G \x03(\v2\x1d.keelson.view.workflow.CursorR\acursors\"8\n" +
 	"\x06Cursor\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
-	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\xa3\x02\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\x86\x03\n" +
 	"\bSchedule\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
@@ -4089,7 +4213,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\amade_up\x18\r \x01(\rR\x06madeUp\x12$\n" +
 	"\x0erests_until_ms\x18\x0e \x01(\x03R\frestsUntilMs\x12\x1f\n" +
 	"\vkeeps_times\x18\x0f \x01(\bR\n" +
-	"keepsTimes\"\xa4\x01\n" +
+	"keepsTimes\x12;\n" +
+	"\breplaced\x18\x10 \x03(\v2\x1f.keelson.view.workflow.ScheduleR\breplaced\x12$\n" +
+	"\x0ereplaced_at_ms\x18\x11 \x01(\x03R\freplacedAtMs\"\xa4\x01\n" +
 	"\tBulkOrder\x12$\n" +
 	"\x04bulk\x18\x01 \x01(\v2\x10.keelson.v1.BulkR\x04bulk\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\x12\x18\n" +
@@ -4135,7 +4261,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte
 }
 
 var file_internal_core_view_workflow_workflowpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(Pause_Kind)(0),               // 0: keelson.view.workflow.Pause.Kind
 	(*Run)(nil),                   // 1: keelson.view.workflow.Run
@@ -4157,36 +4283,37 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Arrival)(nil),               // 17: keelson.view.workflow.Arrival
 	(*Child)(nil),                 // 18: keelson.view.workflow.Child
 	(*Rooms)(nil),                 // 19: keelson.view.workflow.Rooms
-	(*Room)(nil),                  // 20: keelson.view.workflow.Room
-	(*Scope)(nil),                 // 21: keelson.view.workflow.Scope
-	(*Race)(nil),                  // 22: keelson.view.workflow.Race
-	(*Member)(nil),                // 23: keelson.view.workflow.Member
-	(*Membership)(nil),            // 24: keelson.view.workflow.Membership
-	(*Follower)(nil),              // 25: keelson.view.workflow.Follower
-	(*Lease)(nil),                 // 26: keelson.view.workflow.Lease
-	(*Cursor)(nil),                // 27: keelson.view.workflow.Cursor
-	(*Schedule)(nil),              // 28: keelson.view.workflow.Schedule
-	(*BulkOrder)(nil),             // 29: keelson.view.workflow.BulkOrder
-	(*Bulk)(nil),                  // 30: keelson.view.workflow.Bulk
-	(*Recheck)(nil),               // 31: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 32: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 33: keelson.view.Doubt
-	(*api.Failure)(nil),           // 34: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 35: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 36: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 37: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 38: keelson.view.Loss
-	(*api.UpdateOutcome)(nil),     // 39: keelson.v1.UpdateOutcome
-	(*api.Place)(nil),             // 40: keelson.v1.Place
-	(api.RunStatus)(0),            // 41: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 42: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 43: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 44: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 45: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 46: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 47: keelson.v1.Schedule
-	(*api.Bulk)(nil),              // 48: keelson.v1.Bulk
-	(*api.ReleaseRunsResult)(nil), // 49: keelson.v1.ReleaseRunsResult
+	(*PassedOn)(nil),              // 20: keelson.view.workflow.PassedOn
+	(*Room)(nil),                  // 21: keelson.view.workflow.Room
+	(*Scope)(nil),                 // 22: keelson.view.workflow.Scope
+	(*Race)(nil),                  // 23: keelson.view.workflow.Race
+	(*Member)(nil),                // 24: keelson.view.workflow.Member
+	(*Membership)(nil),            // 25: keelson.view.workflow.Membership
+	(*Follower)(nil),              // 26: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 27: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 28: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 29: keelson.view.workflow.Schedule
+	(*BulkOrder)(nil),             // 30: keelson.view.workflow.BulkOrder
+	(*Bulk)(nil),                  // 31: keelson.view.workflow.Bulk
+	(*Recheck)(nil),               // 32: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 33: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 34: keelson.view.Doubt
+	(*api.Failure)(nil),           // 35: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 36: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 37: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 38: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 39: keelson.view.Loss
+	(*api.UpdateOutcome)(nil),     // 40: keelson.v1.UpdateOutcome
+	(*api.Place)(nil),             // 41: keelson.v1.Place
+	(api.RunStatus)(0),            // 42: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 43: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 44: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 45: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 46: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 47: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 48: keelson.v1.Schedule
+	(*api.Bulk)(nil),              // 49: keelson.v1.Bulk
+	(*api.ReleaseRunsResult)(nil), // 50: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	13, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -4196,67 +4323,70 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	9,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
 	9,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
 	14, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	25, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	33, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	26, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	34, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
 	7,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
 	2,  // 10: keelson.view.workflow.Run.pauses:type_name -> keelson.view.workflow.Pause
-	34, // 11: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	34, // 12: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	35, // 11: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	35, // 12: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	16, // 13: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	35, // 14: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	36, // 15: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	37, // 16: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	36, // 14: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	37, // 15: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	38, // 16: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	12, // 17: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	8,  // 18: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	38, // 19: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	39, // 19: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
 	13, // 20: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
 	6,  // 21: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	24, // 22: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
+	25, // 22: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
 	13, // 23: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
 	9,  // 24: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
 	3,  // 25: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
-	23, // 26: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
+	24, // 26: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
 	4,  // 27: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
-	25, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
-	0,  // 29: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
-	34, // 30: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
-	33, // 31: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
-	39, // 32: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	40, // 33: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	33, // 34: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	40, // 35: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	13, // 36: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	41, // 37: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	42, // 38: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	37, // 39: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	25, // 40: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	43, // 41: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	1,  // 42: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	24, // 43: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	44, // 44: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	45, // 45: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	33, // 46: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	41, // 47: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	34, // 48: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	34, // 49: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	37, // 50: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	13, // 51: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	19, // 52: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	20, // 53: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	24, // 54: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	22, // 55: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
-	46, // 56: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	4,  // 57: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
-	27, // 58: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	47, // 59: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	48, // 60: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	29, // 61: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	49, // 62: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	26, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
+	20, // 29: keelson.view.workflow.Run.passed_on:type_name -> keelson.view.workflow.PassedOn
+	0,  // 30: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
+	35, // 31: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
+	34, // 32: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	40, // 33: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	41, // 34: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	34, // 35: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	41, // 36: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	13, // 37: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	42, // 38: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	43, // 39: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	38, // 40: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	26, // 41: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	44, // 42: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	1,  // 43: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	25, // 44: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	45, // 45: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	46, // 46: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	34, // 47: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	42, // 48: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	35, // 49: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	35, // 50: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	38, // 51: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	13, // 52: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	19, // 53: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	21, // 54: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	21, // 55: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
+	25, // 56: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	23, // 57: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	47, // 58: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	4,  // 59: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	28, // 60: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	48, // 61: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	29, // 62: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
+	49, // 63: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	30, // 64: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	50, // 65: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
@@ -4271,7 +4401,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
