@@ -120,19 +120,28 @@ func (s sealer) show(stored []byte) []byte {
 	return stored
 }
 
-// sealText cannot fail. A message is only for people, so one that cannot be sealed is left out.
+// sealText is for a message that only people read, and that must not hold up its request. One that cannot be sealed is left out.
 func (s sealer) sealText(text string) string {
+	sealed, _ := s.sealMessage(text)
+	return sealed
+}
+
+// sealMessage gives a stand-in for a text that it cannot seal, and an error too if another try may do better.
+func (s sealer) sealMessage(text string) (string, error) {
 	if strings.HasPrefix(text, sealedTextPrefix) { // as when a client without a codec passes a message on
 		text = " " + strings.ToValidUTF8(text[:min(len(text), maxSealedText)], "") // It must not pass for a sealed one.
 	}
 	if s.codec == nil || text == "" {
-		return text
+		return text, nil
 	}
 	encoded, err := s.codec.Encode([]byte(strings.ToValidUTF8(text[:min(len(text), maxSealedText)], "")))
 	if sealed := sealedTextPrefix + base64.StdEncoding.EncodeToString(encoded); err == nil && len(sealed) <= api.MaxTextBytes {
-		return sealed
+		return sealed, nil
 	}
-	return "the message was left out, since the payload codec could not encode it"
+	if err != nil {
+		err = withOutcome(codecError(err), ErrNotApplied)
+	}
+	return "the message was left out, since the payload codec could not encode it", err
 }
 
 func (s sealer) openText(stored string) (string, error) {
@@ -224,7 +233,7 @@ func (s sealer) sealFailure(failure *api.Failure) (err error) {
 		len(failure.Causes) < api.MaxCauses {
 		failure.Causes = append(failure.Causes, &api.Cause{Code: api.CompensationFailedCode})
 	}
-	failure.Message = s.sealText(failure.Message)
+	failure.Message, err = s.sealMessage(failure.Message)
 	for _, cause := range failure.Causes {
 		if len(cause.Details) > 0 && err == nil {
 			cause.Details, err = s.seal(cause.Details)

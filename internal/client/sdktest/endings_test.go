@@ -197,3 +197,23 @@ func TestAJobAndAStartWithTheSameTextAreRepeats(t *testing.T) {
 		f.fails(errorOf(courier.Start(f.ctx, plain, fmt.Sprint("quoted", i), fmt.Sprintf("%q", text))), keelson.ErrAlreadyExists)
 	}
 }
+
+func TestACodecThatFailsOnceCostsNoFailureItsMessage(t *testing.T) {
+	var down, declined atomic.Bool
+	f := newFixture(t, inMemory).hooked(func() error {
+		if down.Swap(false) {
+			return errors.New("the key service is down")
+		}
+		return nil
+	})
+	f.serveCourier(0, func(run *keelson.Run, _ string) error {
+		return run.Call("charge", func(context.Context, string) error {
+			down.Store(!declined.Swap(true))
+			return keelson.Permanent(errors.New("stolen card"))
+		})
+	})
+	f.ok(errorOf(courier.Start(f.ctx, f.client, "r", "")))
+	if _, err := courier.Await(f.ctx, f.client, "r"); err == nil || !strings.Contains(err.Error(), "stolen card") {
+		t.Errorf("the run has ended with %v", err)
+	}
+}

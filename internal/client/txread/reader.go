@@ -199,7 +199,7 @@ func (r *Reader) AwaitRerun(ctx context.Context, conflict *api.Error) {
 	}
 	r.losses++
 	if r.losses > eagerReruns {
-		_ = r.pause.Wait(ctx) // the caller, or its next request, looks at the context
+		r.Driver.AwaitBackoff(ctx, &r.pause)
 	}
 }
 

@@ -177,7 +177,7 @@ func (c *chooser) join(ctx context.Context, p *api.Partition, spare bool) bool {
 		return false
 	}
 	c.served[p.Id] = true
-	c.running.Go(func() {
+	c.running.Go(c.contained(func() {
 		err := c.serve(ctx, p, spare)
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -186,7 +186,7 @@ func (c *chooser) join(ctx context.Context, p *api.Partition, spare bool) bool {
 			c.stop()
 		}
 		delete(c.served, p.Id)
-	})
+	}))
 	return true
 }
 
@@ -228,7 +228,7 @@ func (c *chooser) holdLease(ctx context.Context, p *api.Partition, spare bool) e
 	if shortHanded && !spare {
 		nudge(c.shortHanded)
 	}
-	c.running.Go(func() { l.work(ctx, func() bool { return c.canSpare(p.Id) }) })
+	c.running.Go(c.contained(func() { l.work(ctx, func() bool { return c.canSpare(p.Id) }) }))
 	select {
 	case <-l.split:
 		return errSplit

@@ -65,7 +65,7 @@ func (l *lease) claimMore(claimed []*api.Activation, full bool) {
 		if full {
 			most = claimLimit
 		}
-		l.claims.Go(func() { l.keepClaiming(most, true) })
+		l.claims.Go(l.contained(func() { l.keepClaiming(most, true) }))
 	}
 }
 

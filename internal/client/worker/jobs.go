@@ -188,7 +188,7 @@ func (s *step) keepJobs() (stop func()) {
 		return func() {}
 	}
 	ctx, stop := context.WithCancel(r.ctx)
-	go r.keepExtending(ctx, jobs)
+	go r.worker.contained(func() { r.keepExtending(ctx, jobs) })()
 	return stop
 }
 

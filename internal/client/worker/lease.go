@@ -97,25 +97,25 @@ func (w *worker) openLease(ctx context.Context, p *api.Partition, opening *api.R
 // work claims runs until the lease or ctx ends. canSpare says if the worker has enough other leases.
 func (l *lease) work(ctx context.Context, canSpare func() bool) {
 	var loops sync.WaitGroup
-	loops.Go(func() { l.end(l.keepRenewing(canSpare)) })
-	loops.Go(func() {
+	loops.Go(l.contained(func() { l.end(l.keepRenewing(canSpare)) }))
+	loops.Go(l.contained(func() {
 		select {
 		case <-l.split:
 			l.keepHalfAlive(&loops, l.slot, l.slotEnd)
 		case <-l.ctx.Done():
 		}
-	})
+	}))
 	for range parkedClaims {
-		l.claims.Go(func() { l.keepClaiming(claimLimit, false) })
+		l.claims.Go(l.contained(func() { l.keepClaiming(claimLimit, false) }))
 	}
-	loops.Go(func() {
+	loops.Go(l.contained(func() {
 		l.claims.Wait()
 		select {
 		case <-l.runs.none():
 			l.end(errSplit) // or else it is ending in any case
 		case <-l.ctx.Done():
 		}
-	})
+	}))
 	select {
 	case <-l.ctx.Done():
 	case <-ctx.Done():
@@ -254,7 +254,7 @@ func (l *lease) keepHalfAlive(loops *sync.WaitGroup, slot, end uint32) {
 		if err != nil {
 			l.end(err)
 		} else if next, nextEnd := result.GetRenew().GetSlotEnd(), end; next < end {
-			loops.Go(func() { l.keepHalfAlive(loops, next, nextEnd) })
+			loops.Go(l.contained(func() { l.keepHalfAlive(loops, next, nextEnd) }))
 			end = next
 		}
 	}

@@ -128,14 +128,14 @@ func (r *run) awaitProbation() {
 		r.worker.executions.clear(r.ctx)
 	}
 	r.tellOfProbation(&api.Probation{Stage: &api.Probation_Begin{Begin: true}, Crowded: r.probation.crowded})
-	go func() {
+	go r.worker.contained(func() {
 		select {
 		case <-time.After(time.Duration(terms.LengthMs) * time.Millisecond):
 			defer r.endProbation()
 			r.tellOfProbation(&api.Probation{Stage: &api.Probation_Survived{Survived: true}})
 		case <-r.probation.over:
 		}
-	}()
+	})()
 }
 
 // makeRoom waits until the run may have as much of the worker as its probation needs.

@@ -33,6 +33,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 	"keelson.dev/keelson/internal/client/driver"
 )
 
@@ -118,6 +119,8 @@ type worker struct {
 	running sync.WaitGroup
 	// stopping is closed once no further step may start.
 	stopping <-chan struct{}
+	// abort ends the worker without a word to the cluster.
+	abort func()
 	// failureLogs keeps an outage that fails every run from flooding the log.
 	failureLogs rate.Sometimes
 }
@@ -129,6 +132,10 @@ func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(withoutStopwatch(ctx))
 	defer stop()
 	w := &worker{Config: config, stopping: ctx.Done(), failureLogs: rate.Sometimes{Interval: logFailureEvery}}
+	w.abort = func() {
+		stop()
+		_ = w.Driver.Close() // It cannot fail.
+	}
 	w.calls.init(config.MaxCalls)
 	w.executions.abandoned = map[string]int{}
 	w.isolation.init()
@@ -137,6 +144,17 @@ func Run(ctx context.Context, config Config) error {
 	w.stays.most = config.MaxRuns / 4
 	context.AfterFunc(ctx, w.stays.close)
 	return newChooser(w, stop).run(ctx)
+}
+
+// contained gives a loop whose panic ends only this worker, if that runs within a node. Such a worker has a driver of its own.
+func (w *worker) contained(loop func()) func() {
+	if w.Remote == nil {
+		return loop
+	}
+	return func() {
+		defer contain.Panic(w.abort)
+		loop()
+	}
 }
 
 // withoutStopwatch is for the worker's own requests, which are no step's.
