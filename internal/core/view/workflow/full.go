@@ -24,9 +24,22 @@ func saysFull(f *api.Failure) bool {
 		(strings.Contains(words, "would take its history over") || strings.Contains(words, "since the history is full"))
 }
 
+// wouldUseUpReserve tells whether a failure or a value would take a place that is kept for the steps of a cancel. No worker
+// refuses such steps, and nothing is lost if one is taken again. A call may have been made, and so is not among them.
+func (r *run) wouldUseUpReserve(step *api.Step) bool {
+	if int(r.Steps)+len(r.Open) < api.MaxHistorySteps+api.ReserveHistorySteps/2 || !r.tx.Mended() ||
+		step.Compensating || r.cancelOf(step.Place.Branch, false) != nil {
+		return false
+	}
+	return step.Kind == api.StepKind_STEP_KIND_VALUE || step.Failure != nil && step.Kind != api.StepKind_STEP_KIND_CALL
+}
+
 // blockIfFull takes the run from its worker if the step says that it had no room. In a canceled run the step fails with the cancel.
 func (r *run) blockIfFull(step *api.Step) *api.StepOutcome {
 	open := r.openAt(step.Place)
+	if open == nil && r.wouldUseUpReserve(step) {
+		step.Failure = errTooManySteps(step).AsFailure()
+	}
 	if step.Compensating || !saysFull(step.Failure) || open != nil && repeats(step, open.Step) {
 		return nil
 	}

@@ -229,3 +229,23 @@ func TestEveryBranchThatWaitsForOneChildGetsItsLargeResult(t *testing.T) {
 		}
 	})
 }
+
+func TestStepsThatFailOrGiveValuesLeaveRoomForACancel(t *testing.T) {
+	for name, step := range map[string]*api.Step{
+		"failures": {Kind: api.StepKind_STEP_KIND_COMMIT, Failure: &api.Failure{Kind: api.Failure_KIND_APPLICATION, Message: "no such item"}},
+		"values":   {Kind: api.StepKind_STEP_KIND_VALUE},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w, h := story(t)
+			h.step("0", call("lock", ""))
+			full := h.fill(1, func() *api.Command {
+				return &api.Command{Step: &api.Step{Name: "item", Kind: step.Kind, Failure: step.Failure}}
+			})
+			want(t, "the steps before the block", full, api.MaxHistorySteps+api.ReserveHistorySteps/2)
+			c.control(h.id(), api.Control_ACTION_CANCEL)
+			h = w.take()
+			want(t, "the next step", h.step(fmt.Sprint(full), failedCall("item")).Event != nil, true)
+			want(t, "the compensation", h.step(fmt.Sprint(full+1), compensating(call("unlock", ""))).Event != nil, true)
+		})
+	}
+}

@@ -171,13 +171,17 @@ func (r *run) checkLimits(step *api.Step, isOpen bool) *api.Error {
 			"run them in batches, or as children", step.Name, r.id, api.MaxBranches)
 	}
 	if steps, _ := historyLimits(step); !isOpen && int(r.Steps)+len(r.Open) >= steps {
-		return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would take its history over %d steps: "+
-			"continue as new before that", step.Name, r.id, api.MaxHistorySteps)
+		return errTooManySteps(step)
 	}
 	if eventBytes(step) > r.room(step) && !r.overflows(step) {
 		return errHistoryFull(step)
 	}
 	return r.checkSources(step)
+}
+
+func errTooManySteps(step *api.Step) *api.Error {
+	return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would take its history over %d steps: "+
+		"continue as new before that", step.Name, step.Hold.RunId, api.MaxHistorySteps)
 }
 
 func errHistoryFull(step *api.Step) *api.Error {
