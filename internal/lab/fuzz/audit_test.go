@@ -18,6 +18,7 @@ const hoursMs = 2 * 3600_000
 func (w *trial) drain() {
 	w.settle()
 	w.checkQuiet()
+	w.checkRooms()
 	w.endRuns()
 	if w.recovered > 0 { // Operators are told to set their limits again.
 		for _, scope := range generate.Scopes {

@@ -47,7 +47,7 @@ func play(w *trial) (found string) {
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	playSeeds(t, func(*trial) {})
+	playSeeds(t, func(w *trial) { w.judgesOrder = true })
 }
 
 func playSeeds(t *testing.T, prepare func(*trial)) {

@@ -28,6 +28,8 @@ type record struct {
 	// acked has jobs' ids, and begun runs' incarnations.
 	acked, begun map[string]bool
 	forked       bool
+	// overruled has the ids of the runs whose wait an operator has ended.
+	overruled map[string]bool
 }
 
 type commit struct {
@@ -39,6 +41,7 @@ func newRecord() record {
 	return record{
 		answered: map[uint64][]byte{}, commits: map[string]commit{}, recorded: map[string]bool{}, accepted: map[string]bool{},
 		readAt: map[string]string{}, acked: map[string]bool{}, begun: map[string]bool{}, outcomes: map[string]*pb.Update{},
+		overruled: map[string]bool{},
 	}
 }
 
@@ -64,12 +67,16 @@ func (w *trial) checkReply(c *api.Command, r *api.Reply, hadRule bool) {
 	}
 	if c.Step != nil {
 		w.tally[strings.TrimPrefix(c.Step.Kind.String(), "STEP_KIND_")]++
+		w.checkOrder(c.Step, r.GetStep().GetEvent())
 		return
 	}
 	for i, result := range r.Results {
 		kind, _ := c.Effects[i].Describe()
 		w.tally[kind]++
 		w.forked = w.forked || kind == "fork"
+		if control := c.Effects[i].GetControl(); control.GetAction() == api.Control_ACTION_STOP_WAITING {
+			w.overruled[control.RunId] = true
+		}
 		if result.GetSignal().GetAccepted() && c.Effects[i].GetSignal().UpdateId == "" {
 			w.accepted[generate.TokenOf(c.Effects[i].GetSignal().Payload)] = true
 		}

@@ -24,6 +24,8 @@ type trial struct {
 	losesEntries   bool
 	// raiseAt is the round, from 1, with which the newest format begins, if the trial began in another.
 	raiseAt int
+	// judgesOrder is for a trial in which no compensation may overtake anything.
+	judgesOrder bool
 
 	parts       []*partition
 	now, steady int64
@@ -53,7 +55,7 @@ func (w *trial) Run(id string) rows.Run { return w.owner(api.NameSlot(rows.Names
 type breach string
 
 // voidAfterLoss are the checks of promises that a recovery from an old copy does not keep.
-var voidAfterLoss = []string{"repeat", "back", "limit", "signal", "effects", "gate count", "uid"}
+var voidAfterLoss = []string{"repeat", "back", "limit", "signal", "effects", "gate count", "uid", "order"}
 
 func (w *trial) fail(check, format string, args ...any) {
 	if w.recovered == 0 || !slices.Contains(voidAfterLoss, check) {

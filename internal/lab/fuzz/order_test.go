@@ -1,0 +1,79 @@
+package fuzz
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
+	core "keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/lab/fuzz/generate"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// checkOrder demands of a compensation which has just applied that all which its branch did before is over, in its children too.
+// It goes by histories and by the effects themselves, and not by the scopes that the views count in.
+func (w *trial) checkOrder(step *api.Step, recorded *api.Event) {
+	if !w.commands.OnlyTame || !w.judgesOrder || w.overruled[step.Hold.GetRunId()] ||
+		!recorded.GetCompensating() || recorded.Kind != api.StepKind_STEP_KIND_COMMIT || recorded.Failure != nil {
+		return
+	}
+	r := w.Run(step.Hold.RunId)
+	events := r.Events()
+	if i := slices.IndexFunc(events, func(e *api.Event) bool { return len(e.Result) > 0 && bytes.Equal(e.Result, step.Result) }); i >= 0 {
+		w.tally["compensations judged"]++
+		w.checkOver(r, slices.DeleteFunc(events[:i], func(e *api.Event) bool { return !strings.HasPrefix(e.Place.Branch, step.Place.Branch) }))
+	}
+}
+
+func (w *trial) checkOver(r rows.Run, events []*api.Event) {
+	letsChildrenGoOn := r.Ending.GetStatus() == api.RunStatus_RUN_STATUS_COMPLETED
+	for _, e := range events {
+		switch token := generate.TokenOf(e.Result); {
+		case e.Compensating || e.Failure != nil:
+		case e.Kind == api.StepKind_STEP_KIND_COMMIT && w.commits[token].hasOutbox && !w.hasArrived(token):
+			w.fail("order", "a compensation has overtaken the outbox of %s in %s", token, r.ID)
+		case e.Kind == api.StepKind_STEP_KIND_CHILD && !letsChildrenGoOn:
+			start := e.Effects[len(e.Effects)-1]
+			child := w.Run(start.Name)
+			if !child.IsChild || child.Detached || child.Heir != "" || child.Followers[0].ChildUid != start.Uid {
+				continue
+			}
+			if child.Live() {
+				w.fail("order", "a compensation has overtaken %s, a child of %s", child.ID, r.ID)
+			}
+			w.checkOver(child, child.Events())
+		}
+	}
+}
+
+func (w *trial) hasArrived(token string) (found bool) {
+	for _, p := range w.parts {
+		p.Each("records", func(k state.Key, v []byte) {
+			var record viewpb.StreamRecord
+			rows.Must(record.UnmarshalVT(v))
+			parts := k.Parts()
+			found = found || parts.Name()[len("{a}"):] == generate.SentStream && generate.TokenOf(record.Data) == token
+		})
+	}
+	return found
+}
+
+func TestTheOrderOfEffectsIsFoundWrongInFormat9(t *testing.T) {
+	t.Parallel()
+	open := func(s *store.Store) view.StateMachine { return core.OpenViews(format.Last, s, nil) }
+	for seed := range uint64(200) {
+		w := newTrial(seed, open, open)
+		if w.commands.Format, w.judgesOrder = format.Last, true; w.commands.OnlyTame && strings.HasPrefix(play(w), "order: ") {
+			t.Log("seed", seed)
+			return
+		}
+	}
+	t.Error("no compensation was seen to overtake anything")
+}
