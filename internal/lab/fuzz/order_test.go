@@ -17,6 +17,27 @@ import (
 	"keelson.dev/keelson/internal/storage/store"
 )
 
+// provokeOvertaking has a held run pay, and then has its parent, or else the run itself, refund at once.
+func (w *trial) provokeOvertaking(p *partition) {
+	held := slices.DeleteFunc(p.Runs(), func(r rows.Run) bool { return r.Lease == 0 || len(r.Branches) > 0 })
+	if len(held) == 0 {
+		return
+	}
+	transfer := func(r rows.Run, compensating bool) {
+		home := w.owner(r.Key.Slot())
+		if c := w.commands.Transfer(r, compensating); w.commands.Prepare(&home.Partition, c) {
+			w.submit(home, c)
+		}
+	}
+	r := generate.Pick(w.Dice, held...)
+	if transfer(r, false); r.IsChild && w.Run(r.Followers[0].RunId).Lease != 0 {
+		w.do(p, &api.Finish{Hold: &api.Hold{RunId: r.ID, Epoch: r.Epoch}, Outcome: new(api.Finish_Result)})
+		r = w.Run(r.Followers[0].RunId)
+		w.carry(p, w.owner(r.Key.Slot()), 100, false)
+	}
+	transfer(r, true)
+}
+
 // checkOrder demands of a compensation which has just applied that all which its branch did before is over, in its children too.
 // It goes by histories and by the effects themselves, and not by the scopes that the views count in.
 func (w *trial) checkOrder(step *api.Step, recorded *api.Event) {
@@ -68,7 +89,7 @@ func (w *trial) hasArrived(token string) (found bool) {
 func TestTheOrderOfEffectsIsFoundWrongInFormat9(t *testing.T) {
 	t.Parallel()
 	open := func(s *store.Store) view.StateMachine { return core.OpenViews(format.Last, s, nil) }
-	for seed := range uint64(200) {
+	for seed := range uint64(40) {
 		w := newTrial(seed, open, open)
 		if w.commands.Format, w.judgesOrder = format.Last, true; w.commands.OnlyTame && strings.HasPrefix(play(w), "order: ") {
 			t.Log("seed", seed)

@@ -109,6 +109,9 @@ func (w *trial) run() {
 			w.loseEntries(p)
 		}
 		w.submit(p, w.drawEntry(p)...)
+		if w.judgesOrder && w.commands.OnlyTame && w.OneIn(30) {
+			w.provokeOvertaking(p)
+		}
 		if w.OneIn(lazy) {
 			for _, to := range w.parts {
 				w.carry(p, to, 1+w.IntN(20), w.OneIn(4))

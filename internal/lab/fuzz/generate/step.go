@@ -177,3 +177,15 @@ func (g *Generator) wait(r rows.Run, s *api.Step) {
 		g.makeSelect(s.Wait, children)
 	}
 }
+
+// Transfer is the next step of a held run's main line: a commit at home whose outbox goes anywhere.
+func (g *Generator) Transfer(r rows.Run, compensating bool) *api.Command {
+	token := g.token("step")
+	appendTo := func(route, stream string) []*api.Effect {
+		return []*api.Effect{effect(&api.Append{Stream: "{" + route + "}" + stream, Records: [][]byte{[]byte(token + " ")}})}
+	}
+	return &api.Command{Effects: appendTo(api.Route(r.ID), SiteStream), Step: &api.Step{
+		Hold: &api.Hold{RunId: r.ID, Epoch: r.Epoch}, Place: &api.Place{Number: r.Next}, Name: "n", Kind: api.StepKind_STEP_KIND_COMMIT,
+		Compensating: compensating, Result: g.pad(token), Sent: appendTo(g.route(), SentStream),
+	}}
+}
