@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,7 +36,8 @@ func originOf(partition uint32, file *api.CopyFile) origin {
 
 // earlier is what the cluster's latest backups in the same folder have to share with a new one.
 type earlier struct {
-	files map[origin]earlierFile
+	// files has the holders of each file, the latest first.
+	files map[origin][]earlierFile
 	// sources has the node from which each partition last came.
 	sources map[uint32]uint32
 }
@@ -64,13 +67,14 @@ func (t *taking) findEarlier() earlier {
 			latest = latest[:min(len(latest), maxEarlier)]
 		}
 	}
-	found := earlier{map[origin]earlierFile{}, map[uint32]uint32{}}
+	found := earlier{map[origin][]earlierFile{}, map[uint32]uint32{}}
 	for _, b := range slices.Backward(latest) {
 		for _, c := range b.Copies {
 			dir := archive.CopyDir(t.FS, b.dir, c.Partition)
 			for _, file := range c.Files {
 				if file.WrittenNs != 0 {
-					found.files[originOf(c.Partition, file)], found.sources[c.Partition] = earlierFile{file, dir}, file.Node
+					from := originOf(c.Partition, file)
+					found.files[from], found.sources[c.Partition] = slices.Insert(found.files[from], 0, earlierFile{file, dir}), file.Node
 				}
 			}
 		}
@@ -78,13 +82,16 @@ func (t *taking) findEarlier() earlier {
 	return found
 }
 
-// share takes a file from an earlier backup, if one has it and it is still sound. It makes a hard link where it can.
+// share takes a file from an earlier backup, if one has it and it is still sound. It never links to the latest
+// holder's bytes on disk, so the backups take turns with two copies, and damage to one spares every other backup.
 func (f *fetch) share(ctx context.Context, file *api.CopyFile) (shared bool, err error) {
-	old, ok := f.earlier.files[originOf(f.copy.Partition, file)]
-	if !ok || ctx.Err() != nil {
+	holders := f.earlier.files[originOf(f.copy.Partition, file)]
+	if len(holders) == 0 || ctx.Err() != nil {
 		return false, ctx.Err()
 	}
-	if err := old.giveTo(f.FS, f.dir); err != nil {
+	apart := slices.IndexFunc(holders, holders[0].isApartFrom)
+	old := holders[max(apart, 0)]
+	if err := old.giveTo(f.FS, f.dir, apart > 0); err != nil {
 		f.copied.warn(fmt.Errorf("a file is fetched again, since an earlier backup cannot give it: %w", err))
 		return false, nil
 	}
@@ -94,13 +101,20 @@ func (f *fetch) share(ctx context.Context, file *api.CopyFile) (shared bool, err
 	return true, nil
 }
 
+// isApartFrom tells whether two files are known to have their own bytes on disk.
+func (e earlierFile) isApartFrom(other earlierFile) bool {
+	a, errA := os.Stat(filepath.Join(e.dir, e.Name))
+	b, errB := os.Stat(filepath.Join(other.dir, other.Name))
+	return errA == nil && errB == nil && !os.SameFile(a, b)
+}
+
 // giveTo does not use vfs.LinkOrCopy, which gives up at the error of a file system that has no links.
-func (e earlierFile) giveTo(disk vfs.FS, dir string) error {
+func (e earlierFile) giveTo(disk vfs.FS, dir string, mayLink bool) error {
 	if err := archive.CheckFile(disk, e.dir, e.CopyFile, io.Discard); err != nil {
 		return err
 	}
 	from, to := disk.PathJoin(e.dir, e.Name), disk.PathJoin(dir, e.Name)
-	if disk.Link(from, to) == nil {
+	if mayLink && disk.Link(from, to) == nil {
 		return nil
 	}
 	return vfs.Copy(disk, from, to)

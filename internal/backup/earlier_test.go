@@ -22,6 +22,29 @@ import (
 
 var ledger = keelson.NewStreams[[]byte]("")
 
+func TestOneBadSectorSparesOneOfAnyTwoBackupsInARow(t *testing.T) {
+	t.Parallel()
+	s, parent := start(t, nodetest.Options{Nodes: 1, Partitions: 1}), t.TempDir()
+	s.check(errorOf(ledger.Append(t.Context(), s.connect(), "ledger", [][]byte{parcel(0)})))
+	var segments []os.FileInfo
+	for _, day := range []string{"monday", "tuesday", "wednesday", "thursday"} {
+		manifest, err := s.meddledJob(filepath.Join(parent, day), func(call) error { return nil }).Take(t.Context(), unpaced)
+		s.check(err)
+		for _, c := range manifest.Copies {
+			if i := slices.IndexFunc(c.Files, func(file *api.CopyFile) bool { return file.Size > parcelBytes }); i >= 0 {
+				info, err := os.Stat(filepath.Join(parent, day, "partition-1", c.Files[i].Name))
+				s.check(err)
+				segments = append(segments, info)
+			}
+		}
+	}
+	for i := range 3 {
+		if os.SameFile(segments[i], segments[i+1]) || i > 0 && !os.SameFile(segments[i-1], segments[i+1]) {
+			t.Errorf("backup %d must share with the last but one, and not with the last", i+2)
+		}
+	}
+}
+
 func TestALaterBackupFetchesOnlyWhatNoEarlierOneHas(t *testing.T) {
 	t.Parallel()
 	s, parent := start(t, nodetest.Options{Nodes: 3, Partitions: 1}), t.TempDir()
@@ -56,7 +79,7 @@ func TestALaterBackupFetchesOnlyWhatNoEarlierOneHas(t *testing.T) {
 		t.Fatalf("the first backup has %q, and the second has fetched %q of %q", first, fetched, all)
 	}
 
-	s.check(os.Truncate(filepath.Join(parent, "tuesday", "partition-1", first[0]), 1))
+	s.check(os.Truncate(filepath.Join(parent, "monday", "partition-1", first[0]), 1))
 	if _, fetched := take("wednesday", false); !slices.Equal(fetched, first) {
 		t.Errorf("%q was damaged, and %q was fetched", first, fetched)
 	}

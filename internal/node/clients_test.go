@@ -39,7 +39,7 @@ func (e evictions) Handle(_ context.Context, record slog.Record) error {
 func TestBadClientsAreClosedAndAGoodOneIsServed(t *testing.T) {
 	const (
 		budget  = 8 << 20
-		upgrade = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n"
+		upgrade = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\nKeelson-Revision: 3\r\n\r\n"
 		post    = "POST /keelson.v1.Keys/Get HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
 		getBody = `{"key":"large"}`
 	)

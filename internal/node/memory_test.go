@@ -118,7 +118,7 @@ func TestRequestsThatNeverEndWaitForMemoryAndALighterOneDoesNot(t *testing.T) {
 	t.Parallel()
 	const (
 		budget, clients = 128 << 20, 64
-		upgrade         = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n"
+		upgrade         = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\nKeelson-Revision: 3\r\n\r\n"
 		post            = "POST /keelson.v1.Keys/Put HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
 	)
 	for name, opening := range map[string]string{

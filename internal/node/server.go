@@ -105,6 +105,11 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 	if m == nil {
 		return
 	}
+	noRevision := r.Header.Get(transport.RevisionHeader) == ""
+	if noRevision && gateway.NeedsRevision(m.Layout()) && r.Header.Get("Upgrade") == transport.Protocol {
+		http.Error(w, gateway.ErrOldSDK.Message, http.StatusUpgradeRequired)
+		return
+	}
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return // Accept has answered.
@@ -114,7 +119,7 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		guest.Hold(lobby.TLSBytes)
 	}
 	caller := access.CallerOf(r.Context())
-	client := gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest, NoRevision: r.Header.Get(transport.RevisionHeader) == ""}
+	client := gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest, NoRevision: noRevision}
 	if workFor := func(namespace string) { guest.WorkFor(caller.Tenant(namespace)) }; caller.Token != nil {
 		workFor("")
 	} else {

@@ -49,7 +49,7 @@ get {"key": "undone"} -> "11"
 func TestADetachedChildBlocksItsParentUntilTheRaise(t *testing.T) {
 	t.Parallel()
 	eachFullSDK(t, func(t *testing.T, sdk string) {
-		c, _ := startReleasedCluster(t, process.LastRelease, 1)
+		c, _ := startReleasedCluster(t, process.Format5, 1)
 		user := userOf(t, startSubject(t, sdk), c)
 		defer user.begin("work").stop()
 		block := func(run string) {

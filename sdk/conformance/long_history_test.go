@@ -12,7 +12,7 @@ import (
 func TestARunWithALongHistoryGoesThroughAnUpgradeAndBackToTheLastReleasesWorkers(t *testing.T) {
 	t.Parallel()
 	eachSDK(t, func(t *testing.T, sdk string) {
-		c, _ := startReleasedCluster(t, process.LastRelease, 1)
+		c, _ := startReleasedCluster(t, process.Format5, 1)
 		user := userOf(t, startSubject(t, "go"), c)
 		worker := user.begin("work")
 		steps := 64

@@ -27,7 +27,7 @@ func TestPythonsOwnTests(t *testing.T) {
 
 func TestPythonWorksThroughTheOneNewNodeOfAnOlderCluster(t *testing.T) {
 	t.Parallel()
-	c, _ := startReleasedCluster(t, process.LastRelease, 3)
+	c, _ := startReleasedCluster(t, process.Format5, 3)
 	check(t, c.Nodes[2].Terminate())
 	startThisBuild(t, c.Nodes[2])
 	operate(t, c, "cluster", "wait")

@@ -46,6 +46,31 @@ func startThisBuild(t *testing.T, n *cluster.Node) {
 	check(t, n.Start(t.Context()))
 }
 
+// startUnraisedCluster has nodes of this build, and the last release's format.
+func startUnraisedCluster(t *testing.T, opts cluster.Options) *cluster.Cluster {
+	t.Helper()
+	var err error
+	opts.Program, err = process.LastRelease.Program(process.Keelson)
+	check(t, err)
+	c := clustertest.Start(t, opts)
+	for _, n := range c.Nodes {
+		check(t, n.Terminate())
+		startThisBuild(t, n)
+	}
+	check(t, c.AwaitCaughtUp(t.Context()))
+	return c
+}
+
+func eachUpgradable(t *testing.T, test func(*testing.T, process.Release)) {
+	t.Parallel()
+	for _, release := range process.Upgradable {
+		t.Run(string(release), func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
+}
+
 func raise(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
 	operate(t, c, "cluster", "upgrade", fmt.Sprint(format.Newest), "--force")
@@ -98,7 +123,7 @@ func finishWork(user client, lost call) {
 
 func TestTheBackupOfEachReleaseRestoresAndItsWorkGoesOn(t *testing.T) {
 	t.Parallel()
-	for _, release := range []process.Release{process.Format1, process.Format5} {
+	for _, release := range []process.Release{process.Format1, process.Format5, process.Format9} {
 		t.Run(string(release), func(t *testing.T) {
 			t.Parallel()
 			eachFullSDK(t, func(t *testing.T, sdk string) {
@@ -120,10 +145,13 @@ func TestTheBackupOfEachReleaseRestoresAndItsWorkGoesOn(t *testing.T) {
 }
 
 func TestTheLastReleasesFolderOpensAfterAKillAndItsSDKsFinishItsWorkAfterTheRaise(t *testing.T) {
-	t.Parallel()
+	eachUpgradable(t, openAfterAKill)
+}
+
+func openAfterAKill(t *testing.T, release process.Release) {
 	eachFullSDK(t, func(t *testing.T, sdk string) {
-		c, _ := startReleasedCluster(t, process.LastRelease, 1)
-		lost := leaveWork(t, c, process.LastRelease, sdk)
+		c, _ := startReleasedCluster(t, release, 1)
+		lost := leaveWork(t, c, release, sdk)
 		check(t, c.Nodes[0].Kill())
 		startThisBuild(t, c.Nodes[0])
 		raise(t, c)
@@ -132,9 +160,10 @@ func TestTheLastReleasesFolderOpensAfterAKillAndItsSDKsFinishItsWorkAfterTheRais
 	})
 }
 
-func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) {
-	t.Parallel()
-	c, _ := startReleasedCluster(t, process.LastRelease, 3)
+func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) { eachUpgradable(t, upgradeUnderOldAndNewSDKs) }
+
+func upgradeUnderOldAndNewSDKs(t *testing.T, release process.Release) {
+	c, _ := startReleasedCluster(t, release, 3)
 	var users []client
 	var workers []call
 	for sdk := range fullSDKs {
@@ -219,7 +248,7 @@ func TestSearchesAreRefusedUntilTheRaiseAndThenFindTheRunsOfFormat5(t *testing.T
 // The two releases' SDKs say the same when they connect.
 func TestOnlyAnSDKThatIsTooOldIsRefused(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{Partitions: 3, Secure: true})
+	c := startUnraisedCluster(t, cluster.Options{Partitions: 3, Secure: true})
 	eachFullSDK(t, func(t *testing.T, sdk string) {
 		const refused = `error {"code": "invalid", "unknown": false, "message": "~this SDK is too old"}`
 		place := func() object { return with(with(newPlace(c), "ca", c.Credentials.CA), "token", c.Credentials.Token) }
@@ -249,6 +278,18 @@ func TestOnlyAnSDKThatIsTooOldIsRefused(t *testing.T) {
 			user.begin(`history {"run": "r"}`).want(`[]`)
 			return true
 		})
+	})
+}
+
+func TestAfterTheRaiseAnSDKThatStatesNoRevisionIsRefused(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	eachFullSDK(t, func(t *testing.T, sdk string) {
+		for _, release := range []process.Release{process.Format1, process.Format5} {
+			user := client{startReleasedSubject(t, release, sdk), t, newPlace(c)}
+			user.begin(`get {"key": "k"}`).want(`error {"message": "~this SDK is too old"}`)
+		}
+		client{startReleasedSubject(t, process.LastRelease, sdk), t, newPlace(c)}.begin(`add {"key": "k", "by": 1}`).want("1")
 	})
 }
 

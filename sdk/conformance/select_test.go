@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
@@ -37,7 +36,7 @@ func TestSelectsAndRacesBlockTheirRunsUntilTheRaise(t *testing.T) {
 // Each run's old code has a step of the new one's name in its place, and no version guards the change.
 func TestAWorkerOfTheLastReleaseBlocksARunWithASelectOrARace(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	c := startUnraisedCluster(t, cluster.Options{Nodes: 1})
 	const (
 		start  = `start {"run": %q, "steps": [{"op": "change", "count": 1, "target": 1, "old": [%s], "steps": [%s]}, {"op": "wait"}]}`
 		wait   = `{"op": "wait"}`

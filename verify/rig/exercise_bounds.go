@@ -154,7 +154,7 @@ func wildRequests(s *script) {
 		}
 		conn := need(net.Dial("tcp", s.Addrs[i%len(s.Addrs)]))
 		_ = conn.SetDeadline(time.Now().Add(10 * time.Millisecond)) // the node may answer or hang up as it likes
-		_, _ = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n%s", api.CallsPath, conn.RemoteAddr(), noise)
+		_, _ = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\nKeelson-Revision: 3\r\n\r\n%s", api.CallsPath, conn.RemoteAddr(), noise)
 		_, _ = io.Copy(io.Discard, conn)
 		conn.Close()
 	}

@@ -22,7 +22,7 @@ type mixed struct {
 }
 
 func newMixed(tt *testing.T) mixed {
-	old, noOld := process.LastRelease.Program(process.Keelson)
+	old, noOld := process.Format5.Program(process.Keelson)
 	next, noNext := process.Program(process.Keelson)
 	if err := errors.Join(noOld, noNext); err != nil {
 		tt.Fatal(err)

@@ -34,7 +34,7 @@ func (t *trial) awaitFormat(want uint32) {
 	})
 }
 
-// useNewField sends a command that needs the newest format.
+// useNewField sends a command that format 5 lacks.
 func (t *trial) useNewField() error {
 	d, err := driver.Connect(t.ctx, driver.Options{Addrs: t.Addrs()})
 	t.check(err)
@@ -44,15 +44,21 @@ func (t *trial) useNewField() error {
 	return err
 }
 
-func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(tt *testing.T) {
-	old, noOld := process.LastRelease.Program(process.Keelson)
+func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(t *testing.T) {
+	t.Parallel()
+	t.Run("from format 5", func(t *testing.T) { upgradeUnderLoad(t, process.Format5, format.Oldest) })
+	t.Run("from format 9", func(t *testing.T) { upgradeUnderLoad(t, process.Format9, format.Last) })
+}
+
+func upgradeUnderLoad(tt *testing.T, release process.Release, from uint32) {
+	old, noOld := release.Program(process.Keelson)
 	next, noNext := process.Program(process.Keelson)
 	if err := errors.Join(noOld, noNext); err != nil {
 		tt.Fatal(err)
 	}
 	t := newTrialOf(tt, cluster.Options{Partitions: 2, Program: old})
 	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, t.startWorker())
-	if err := t.useNewField(); !driver.Refusal(err).TooNew() {
+	if err := t.useNewField(); from == format.Oldest && !driver.Refusal(err).TooNew() {
 		t.Fatalf("the last release answers a command of the next format with %v", err)
 	}
 
@@ -61,13 +67,13 @@ func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(tt *testin
 	t.requireSays(t.command("upgrade", format.Newest, "--force"), "node 3 knows only up to format")
 	t.restartAs(next, t.Nodes[2])
 	t.progress(load)
-	if err := t.useNewField(); driver.Refusal(err).GetCode() != api.Code_CODE_INVALID || !driver.Refusal(err).TooNew() ||
-		!strings.Contains(err.Error(), "keelson cluster upgrade") {
+	if err := t.useNewField(); from == format.Oldest && (driver.Refusal(err).GetCode() != api.Code_CODE_INVALID || !driver.Refusal(err).TooNew() ||
+		!strings.Contains(err.Error(), "keelson cluster upgrade")) {
 		t.Fatalf("a command of the next format gave %v", err)
 	}
 	t.restartAs(old, t.Nodes[:2]...)
 	t.progress(load)
-	t.awaitFormat(format.Oldest)
+	t.awaitFormat(from)
 
 	t.restartAs(next, t.Nodes[:2]...)
 	t.check(t.Nodes[2].Kill())

@@ -21,7 +21,7 @@ func TestOnlySelectsAndRacesAreMarkedInAClaim(t *testing.T) {
 	if !bytes.Equal(markNewerSteps(claim("", "", api.StepKind_STEP_KIND_WIN)), claim(selectSuffix, raceSuffix, api.StepKind_STEP_KIND_JOIN)) {
 		t.Error("the claim is marked wrongly")
 	}
-	if refusal := errOldSDK.Encoded(); !bytes.Equal(markNewerSteps(refusal), refusal) || markNewerSteps(nil) != nil {
+	if refusal := ErrOldSDK.Encoded(); !bytes.Equal(markNewerSteps(refusal), refusal) || markNewerSteps(nil) != nil {
 		t.Error("another reply was changed")
 	}
 }

@@ -6,12 +6,17 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 )
 
 // markBytes of a session's id tell which connection's greeting it comes from. Beside a token's prefix, that leaves 8 at random.
 const markBytes = 4
 
-var errOldSDK = api.Errorf(api.Code_CODE_INVALID,
+// NeedsRevision tells whether a cluster refuses every client that states no revision. Until then, a probe refuses the oldest.
+func NeedsRevision(layout *api.Layout) bool { return layout.GetFormat() > format.Last }
+
+// ErrOldSDK is what such a client is told.
+var ErrOldSDK = api.Errorf(api.Code_CODE_INVALID,
 	"this SDK is too old for the cluster, and would misread its runs: build the program with the SDK of the nodes' release")
 
 // revisionProbe tells apart the two revisions of the protocol whose clients do not state theirs. Their handshakes are the same.
@@ -49,7 +54,7 @@ func (p *revisionProbe) check(call *api.Call) *api.Error {
 		p.prefix = nil
 	}
 	if p.tooOld {
-		return errOldSDK
+		return ErrOldSDK
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ const (
 	recordsPerAppend = 256
 	recordBytes      = 4 << 10
 
-	upgrade  = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n"
+	upgrade  = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\nKeelson-Revision: 3\r\n\r\n"
 	postHead = "POST /keelson.v1.%s HTTP/1.1\r\nHost: localhost\r\nKeelson-Namespace: " + namespace +
 		"\r\nContent-Type: application/%s\r\nContent-Length: %d\r\n\r\n"
 	getBody    = `{"key":"` + large + `"}`
