@@ -33,6 +33,9 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 	if r.Revoked {
 		y.Reason = nil // Whatever the worker has to say is out of date.
 	}
+	if _, waits := y.Reason.(*api.Yield_Waiting); !y.Settled && !waits {
+		r.noteStrayCalls()
+	}
 	if !y.Settled {
 		r.unsettle()
 	}
@@ -89,6 +92,7 @@ func (r *run) finish(f *api.Finish) {
 	if ending.Failure.GetKind() == api.Failure_KIND_CANCELED {
 		ending.Status = api.RunStatus_RUN_STATUS_CANCELED
 	}
+	r.listIfCompensationHasFailed(ending.Failure)
 	r.end(ending)
 }
 
@@ -143,6 +147,7 @@ func (r *run) continueAsNew() {
 	r.extendTape(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
+	r.KeysMayBeNew = r.KeysMayBeNew || r.mayHaveLeftLostPath()
 	r.Predecessors, r.KeptTimeouts = nil, nil
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0

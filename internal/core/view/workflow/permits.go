@@ -24,6 +24,9 @@ import (
 
 // settlePermits asks for those that the run needs, and returns those that it has no use for.
 func (r *run) settlePermits() {
+	if r.OwesRoom && r.Lease == 0 {
+		r.OwesRoom, r.StandsAside, r.Permits = false, true, limit.Withdraw(r.tx, r.Permits)
+	}
 	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
 	switch {
 	case r.ended():
@@ -40,9 +43,10 @@ func (r *run) settlePermits() {
 
 // waitsForRival tells whether the run waits for one that may need its room. Of a child from before a continue-as-new, it cannot know.
 func (r *run) waitsForRival() bool {
-	if r.AwaitsChildren {
-		s := r.scope()
-		return s != nil && s.SharesLimit
+	if r.atBarrier() {
+		if s := r.scope(); r.AwaitsChildren || s != nil && s.SharesLimit {
+			return s != nil && s.SharesLimit
+		}
 	}
 	isRival := func(s *api.Source) bool { return !r.child(s.ChildRunId, s.ChildUid).GetNeedsNoRoom() }
 	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return slices.ContainsFunc(awaitedChildren(o.Step), isRival) })

@@ -21,6 +21,9 @@ func (r *run) win(step *api.Step) *api.Event {
 	if slices.ContainsFunc(r.Winners, func(w *pb.Winner) bool { return racePrefix(w) == racePrefix(winner) }) {
 		event.Result, event.Failure = nil, lostRace
 		r.record(event)
+		if r.tx.Mended() {
+			r.giveBackSignals(step.Place.Branch)
+		}
 		return event
 	}
 	r.record(event)
@@ -28,7 +31,7 @@ func (r *run) win(step *api.Step) *api.Event {
 	r.Winners = append(r.Winners, winner)
 	r.endCanceledSteps()
 	if s := r.scope(); s != nil {
-		s.Losers++ // for the sweep
+		s.addLoser(winner.Branch) // for the sweep
 		r.outbox = append(r.outbox, s.orders(&pb.MoreOrders{
 			Order: api.Failure_KIND_CANCELED, From: s.members(), End: r.tx.Next(), Winner: winner, Incarnation: r.Incarnation,
 		})...)

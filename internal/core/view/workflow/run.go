@@ -34,6 +34,8 @@ type run struct {
 	predecessor *run
 	// lastApart is the outcome of a wait that this operation has last stored apart.
 	lastApart *pb.Arrival
+	// isSending leaves the run's end to the next save, since its parent must wait for what it is about to send.
+	isSending bool
 }
 
 // indexState is what rows other than its own say about a run. save compares it before and after, and writes the difference.
@@ -120,7 +122,7 @@ func (r *run) needsWorker() bool { return r.WakeAtMs == 0 && r.wantsWorker() }
 
 // wantsWorker is needsWorker but for a delay or a back-off.
 func (r *run) wantsWorker() bool {
-	return r.Wanted && r.Lease == 0 && !r.Paused && !r.AwaitsChildren && r.Ending == nil && !r.hasRemoteStep()
+	return r.Wanted && r.Lease == 0 && !r.Paused && !r.AwaitsChildren && !r.AwaitsAdoption && r.Ending == nil && !r.hasRemoteStep()
 }
 
 // failing tells whether the run is blocked, repeating a step that has failed, or suspected of crashing its workers.
@@ -192,7 +194,7 @@ func (r *run) save() {
 		panic("workflow: only the latest run of an id can be saved")
 	}
 	// The successor that begins with this end may have been terminated already.
-	for r.Ending != nil && !r.ended() && !r.hasRemoteStep() {
+	for r.Ending != nil && !r.ended() && !r.hasRemoteStep() && !r.isSending {
 		r.conclude()
 	}
 	if r.Paused && r.was.columns&(1<<api.RunStatus_RUN_STATUS_PAUSED) == 0 {
@@ -204,6 +206,7 @@ func (r *run) save() {
 			"fork the run from an earlier step, or terminate it"))
 	}
 	r.settlePermits()
+	r.planTellingHeld()
 	var now indexState
 	r.readIndexState(&now)
 	r.reindex(&now)
@@ -277,8 +280,11 @@ func dueRunID(last state.Parts) string { return asText(last[:len(last)-1]) }
 // nextDue is the earliest of the run's times, or 0. So a run is on an agenda once, however many timers it has.
 func (r *run) nextDue() int64 {
 	due := max(r.ExpiresAtMs, r.WakeAtMs, r.ProbeAtMs)
+	if r.TellHeldAtMs != 0 && (due == 0 || r.TellHeldAtMs < due) {
+		due = r.TellHeldAtMs
+	}
 	for _, o := range r.Open {
-		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && (due == 0 || at < due) {
+		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && !isHeldBack(o) && (due == 0 || at < due) {
 			due = at
 		}
 	}
@@ -323,6 +329,7 @@ func (r *run) due(at int64) (rows int) {
 		r.probe(false)
 		return 1
 	}
+	r.tellHeld()
 	waited := !r.claimable()
 	r.fireTimers()
 	if waited && r.claimable() {

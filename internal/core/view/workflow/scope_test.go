@@ -311,6 +311,7 @@ func TestADeepTreeIsTerminatedAndLeavesWithoutRecursion(t *testing.T) {
 	defer debug.SetMaxStack(debug.SetMaxStack(mib))
 	c.control(ids[0], terminate)
 	c.wantFate(ids[len(ids)-1], "terminate")
+	c.outlastStrayCalls()
 	c.pass(retention + 1)
 	c.settle()
 	c.wantNoRows()
@@ -429,6 +430,7 @@ func TestATerminateReachesTheChildrenThatKeepAnEndedChildUnfinished(t *testing.T
 		c.control(parent.id(), terminate)
 		c.wantFate(grandchild.id(), "terminate")
 		c.wantStatus(id, failed)
+		c.outlastStrayCalls()
 		c.wantAwaitedChildren(parent.id())
 	})
 }

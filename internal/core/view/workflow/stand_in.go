@@ -1,6 +1,8 @@
 package workflow
 
 import (
+	"slices"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -14,16 +16,24 @@ import (
 // standInFor is for a fork that has taken over its source's effects, and is about to end that.
 func (r *run) standInFor(source *run) {
 	source.StandInUid = r.uid()
-	r.IsChild, r.Detached, r.Height = true, source.Detached, source.Height
-	r.Membership, source.Membership = source.Membership, nil
+	r.IsChild, r.Detached, r.Height = source.IsChild, source.Detached, source.Height
 	for _, follower := range source.Followers {
 		source.beKnownTo(follower)
 	}
+	if !source.IsChild { // Its followers' starts have used it, and they give it no orders.
+		r.Followers, source.Followers = source.Followers, nil
+		return
+	}
+	r.Membership, source.Membership = source.Membership, nil
 	// The source keeps its parent only to be recognized as that one's child.
 	r.Followers, source.Followers = source.Followers, []*pb.Follower{source.parent()}
 	if source.Cancel != nil { // A parent sends its cancel only once.
 		r.cancel(source.Cancel)
 	}
+}
+
+func (r *run) isFollowed() bool {
+	return slices.ContainsFunc(r.Followers, func(f *pb.Follower) bool { return !f.Gone })
 }
 
 func (r *run) beKnownTo(follower *pb.Follower) {
@@ -67,4 +77,21 @@ func findAddressee(tx *state.Tx, id, uid string, matches func(*run) bool) *run {
 		}
 	}
 	return nil
+}
+
+// readerOf gives the run that a signal is for, and the signal as that run must see it. A fork that stands in for a child gets
+// the signals for the child's id, unless the child has had them. An update is not passed on, since its answer lies under its id.
+func readerOf(tx *state.Tx, s *api.Signal) (*run, *api.Signal) {
+	r := load(tx, s.RunId)
+	if !tx.Mended() || s.Start != nil || s.UpdateId != "" {
+		return r, s
+	}
+	for depth := 0; r.StandInUid != "" && depth < api.MaxForkDepth && (s.Uid == "" || s.Uid == r.uid()) && !r.isDuplicate(s.Name, s.Key); depth++ {
+		fork := load(tx, r.Heir)
+		if fork.uid() != r.StandInUid {
+			break
+		}
+		r, s = fork, &api.Signal{RunId: fork.id, Name: s.Name, Payload: s.Payload, Key: s.Key, PayloadDigest: s.PayloadDigest}
+	}
+	return r, s
 }

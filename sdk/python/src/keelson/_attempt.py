@@ -2,10 +2,12 @@
 
 import asyncio
 import functools
+import gc
 import inspect
 import time
 import typing
 from collections.abc import Callable
+from contextvars import Context, ContextVar
 from dataclasses import dataclass
 from typing import Any
 
@@ -40,7 +42,10 @@ def results_of(code: Callable[..., object], hint: Any) -> Values[Any]:
         if isinstance(hint := getattr(code, "__annotations__", {}).get("return", Any), str):
             if (key := (code.__module__, hint)) not in _resolved_hints:
                 holder = type("Result", (), {"__annotations__": {"result": hint}})  # The other hints may be only for type checkers.
-                _resolved_hints[key] = typing.get_type_hints(holder, code.__globals__)["result"]
+                try:
+                    _resolved_hints[key] = typing.get_type_hints(holder, code.__globals__)["result"]
+                except NameError as error:
+                    raise invalid(f"the type of a step's result is unknown when it runs: {error}: import it, or give `returns`") from error
             hint = _resolved_hints[key]
     return _values_of(hint)
 
@@ -69,6 +74,17 @@ class _StepTx(Tx):
         return int((await self._attempt.read(end_of_stream=stream)).stream.end)
 
 
+_within: ContextVar["Attempt | None"] = ContextVar("keelson_attempt", default=None)
+
+
+def branch_of(task: asyncio.Task[Any] | None) -> Branch | None:
+    """Gives the branch whose attempt runs in a task, or has made that. It may be called on any thread."""
+    # Before Python 3.12, a task does not tell its context.
+    held = [task.get_context()] if task and hasattr(task, "get_context") else gc.get_referents(task)
+    attempt = next((each.get(_within) for each in held if isinstance(each, Context)), None)
+    return attempt._branch if attempt and not attempt._ended else None
+
+
 class Attempt:
     def __init__(self, branch: Branch, code: StepCode, clearance: Clearance) -> None:
         self._branch, self._code, self._clearance, self._link = branch, code, clearance, branch.dispatcher.link
@@ -77,7 +93,8 @@ class Attempt:
         self._reply: asyncio.Future[Message] | None = None
         self._waits = 0
         self._task = asyncio.get_running_loop().create_task(self._run(), context=branch.context.copy())
-        branch.dispatcher.tasks[self._task] = branch.main
+        branch.dispatcher.tasks.add(self._task)
+        self._task.add_done_callback(branch.dispatcher.tasks.discard)
 
     def abort(self, *, timed_out: bool) -> None:
         if not self._aborted:
@@ -120,6 +137,20 @@ class Attempt:
         self._clear()
         return self._code.function(self._clearance.key, *self._code.args)
 
+    async def _call_on_thread(self) -> Any:
+        value, was_in_time = await self._link.service.on_thread(lambda: (self._call(), self._clearance.holds()))
+        # A lambda has only made a coroutine, whose code begins here. A function that has taken longer is under way already.
+        if inspect.iscoroutine(value):
+            if was_in_time and not self._clearance.holds():
+                value.close()
+                raise NotBegun
+            if self._aborted or self._clearance.is_withdrawn():
+                value.close()
+                raise asyncio.CancelledError
+        elif self._aborted and inspect.isawaitable(value):
+            self._task.cancel()
+        return await settle(value)
+
     async def _execute(self) -> dict[str, Any]:
         code, result = self._code, {}
         if code.is_commit:
@@ -131,30 +162,29 @@ class Attempt:
         elif is_async(code.function):
             value = await self._call()
         else:
-            value = await self._link.service.on_thread(self._call)
-            if self._aborted and inspect.isawaitable(value):
-                self._task.cancel()
-            value = await settle(value)
+            value = await self._call_on_thread()
         # No result is no bytes, in every SDK.
         data = b"" if value is None and code.results._hint is Any else code.results.encode(value)
         return {**result, "result": self._branch.sealer.seal(data)}
 
     async def _outcome(self) -> dict[str, Any]:
+        """Gives what the code has decided. It raises NotBegun if the code was interrupted, and anything else for a bug."""
         try:
             return await self._execute()
-        except NotBegun:
+        except (NotBegun, KeyboardInterrupt, SystemExit, GeneratorExit):
             raise
-        except asyncio.CancelledError as error:
-            if not self._aborted and self._task.cancelling():  # A program that ends may cancel all its tasks, as asyncio.run does.
+        except BaseException as error:
+            for each in (self._tx and self._tx._failed, error):
+                if isinstance(each, BaseException) and _failures.needs_other_code(each):
+                    raise each from None
+            is_cancel = isinstance(error, asyncio.CancelledError)
+            outcome = self._failed(TimeoutError("the attempt has used up its time") if is_cancel and self._timed_out else error)
+            # A program that ends may cancel all its tasks, as asyncio.run does.
+            if not self._aborted and not outcome["permanent"] and (is_cancel or self._task.cancelling()):
                 await asyncio.sleep(0)  # The worker's own task has its turn.
                 if self._link.service.is_stopping:
                     raise NotBegun from None
-            return self._failed(TimeoutError("the attempt has used up its time") if self._timed_out else error)
-        except Exception as error:
-            for each in (self._tx and self._tx._failed, error):
-                if isinstance(each, Exception) and _failures.needs_other_code(each):
-                    raise each from None
-            return self._failed(error)
+            return outcome
 
     def _failed(self, error: BaseException) -> dict[str, Any]:
         permanent = _failures.is_permanent(error, in_commit=self._code.is_commit)
@@ -162,6 +192,8 @@ class Attempt:
 
     async def _run(self) -> None:
         branch, self._started = self._branch, True
+        self._task = typing.cast(asyncio.Task[None], asyncio.current_task())  # An eager task runs before create_task returns.
+        _within.set(self)
         between_steps.set(None)
         stopwatch.set(self._count_wait)
         if self._aborted:
@@ -176,12 +208,16 @@ class Attempt:
         except NotBegun:
             if self._owes_result:
                 self._link.send_late(branch.tag)
-        except (KeyboardInterrupt, SystemExit, GeneratorExit):
+        except GeneratorExit:
             raise
         except BaseException as bug:
+            if _failures.stops_the_program(bug):
+                if self._owes_result:
+                    self._link.send_late(branch.tag)
+                raise
             why = branch.sealer.seal_text(f'the step "{self._code.name}": {_failures.describe_bug(bug)}')
             self._send(result={"failure": {"kind": "KIND_PANIC", "message": why}})
         finally:
             self._ended, self._tx = True, None
-            del branch.dispatcher.tasks[self._task]
+            _within.set(None)
             stopwatch.set(None)

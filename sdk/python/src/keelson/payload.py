@@ -64,13 +64,19 @@ class Sealer:
             sealed = ""
         return sealed if 0 < len(sealed) <= _MAX_TEXT_BYTES else "the message was left out, since the payload codec could not encode it"
 
-    def show_text(self, stored: str) -> str:
+    def open_text(self, stored: str) -> str:
         try:
             if stored.startswith(_TEXT_MARK):
                 return self._use("decode", base64.b64decode(stored[len(_TEXT_MARK) :], validate=True)).decode(errors="replace")
-        except (CodecError, ValueError):
+        except ValueError:
             pass
         return stored
+
+    def show_text(self, stored: str) -> str:
+        try:
+            return self.open_text(stored)
+        except CodecError:
+            return stored
 
     def seal_effect(self, effect: Message) -> None:
         """It is only for a client that has a codec."""
@@ -81,8 +87,8 @@ class Sealer:
             start.input_digest, start.input = self.digest(part.run_id, start.input), self.seal(start.input)
         if kind == "push" and part.run_id:
             part.input_digest = self.digest(part.run_id, part.payload)
-        if kind == "signal" and part.update_id:
-            part.payload_digest = self.digest(f"{part.run_id}\0{part.update_id}", part.payload)
+        if kind == "signal" and (part.update_id or part.key):
+            part.payload_digest = self.digest(f"{part.run_id}\0{part.update_id or part.key}", part.payload)
         if kind in ("push", "signal"):
             part.payload = self.seal(part.payload)
         elif kind == "put":
