@@ -328,7 +328,100 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-frozen-idle-worker-kept-a-run-too-long](a-frozen-idle-worker-kept-a-run-too-long.md) | A frozen idle worker could hold a run 5.1 s after it froze |
 | [python-lapsed-lease-cost-no-attempt](python-lapsed-lease-cost-no-attempt.md) | In Python, a handler that lost its lease used no attempt |
 | [a-crowd-on-a-busy-key-elsewhere](a-crowd-on-a-busy-key-elsewhere.md) | A crowd on a busy key elsewhere hardly moved on a slow cluster |
-| [put-off-flush-after-a-move](put-off-flush-after-a-move.md) | A change of members may wait two minutes for its flush |
+| [KN38-put-off-flush-after-a-move](KN38-put-off-flush-after-a-move.md) | A change of members may wait two minutes for its flush |
 | [an-old-manifest-hides-the-end](an-old-manifest-hides-the-end.md) | An old manifest hides the end of a log |
 | [typescript-lost-leases-on-starved-cores](typescript-lost-leases-on-starved-cores.md) | TypeScript lost the leases of blocking code on starved cores |
 | [tags-are-not-the-order-on-a-link](tags-are-not-the-order-on-a-link.md) | Commands in a moving line were sent again |
+| [BU10-a-damaged-blob-file](BU10-a-damaged-blob-file.md) | A backup took a damaged blob file |
+| [BU3-an-interval-of-zero](BU3-an-interval-of-zero.md) | A schedule of format 1 vanished |
+| [BU4-a-release-resumed-a-forked-run](BU4-a-release-resumed-a-forked-run.md) | A release resumed a run that had been forked |
+| [BU5-LD6-LD14-a-pause-had-one-reason](BU5-LD6-LD14-a-pause-had-one-reason.md) | A pause kept only its first reason, and any remedy ended it |
+| [BU6-a-release-missed-runs-with-a-step-out](BU6-a-release-missed-runs-with-a-step-out.md) | A release missed runs that had a step out |
+| [BU8-LD5-KN11-new-keys-after-a-loss](BU8-LD5-KN11-new-keys-after-a-loss.md) | After a loss, calls had new keys and nothing was paused |
+| [BU9-lists-were-empty-after-a-raise](BU9-lists-were-empty-after-a-raise.md) | After a raise from format 5, searches left out every run of a quiet partition |
+| [CB1-python-rounded-a-number](CB1-python-rounded-a-number.md) | A Python transaction rounded a number that it never touched |
+| [CB1-typescript-rounds-a-decimal](CB1-typescript-rounds-a-decimal.md) | A TypeScript transaction rounded a decimal that it never touched |
+| [CB7-object-as-a-key](CB7-object-as-a-key.md) | `transactOnce` took all objects for one key |
+| [CO1-a-replaced-process-reports](CO1-a-replaced-process-reports.md) | A replaced process answered for its successor |
+| [CO2-a-replaced-process-takes-the-links](CO2-a-replaced-process-takes-the-links.md) | A replaced process cut its successor off |
+| [CO3-another-clusters-refusal](CO3-another-clusters-refusal.md) | Another cluster at a former address closed clients for good |
+| [CO4-another-server-answers-a-ping](CO4-another-server-answers-a-ping.md) | Any server's answer passed for a node's |
+| [CO5-a-wiped-node-joins-a-caller](CO5-a-wiped-node-joins-a-caller.md) | A wiped node joined the wrong cluster |
+| [CO6-a-dead-name-server](CO6-a-dead-name-server.md) | No client connected while the first name server was down |
+| [CO7-another-time-namespace](CO7-another-time-namespace.md) | A restart in another time namespace put log time ahead |
+| [DV6-a-lowered-retention](DV6-a-lowered-retention.md) | A lowering undid a raise for existing keys |
+| [GO13-numbers-in-an-interface](GO13-numbers-in-an-interface.md) | Some numbers in an interface came back as others |
+| [GO16-WF19-work-that-outlasts-its-step](GO16-WF19-work-that-outlasts-its-step.md) | A refund overtook a lost worker's call, or an outbox |
+| [GO2-older-code-moves-a-struct](GO2-older-code-moves-a-struct.md) | Older code that moved a struct erased its newer field, or gave it to another |
+| [GO24-own-encoding-erases-a-field](GO24-own-encoding-erases-a-field.md) | Older code erased a field of a type with its own encoding |
+| [GO25-null-field-fails-a-swap](GO25-null-field-fails-a-swap.md) | A new field that was null made swaps with an idempotency key fail |
+| [GO27-list-loses-its-last-elements](GO27-list-loses-its-last-elements.md) | Older code erased the last elements of a list that decodes itself |
+| [GO4-values-that-never-read-back](GO4-values-that-never-read-back.md) | Go stored values that it could never read back |
+| [GO5-newer-json-methods](GO5-newer-json-methods.md) | A transaction brought back what its code had deleted |
+| [IF1-two-small-requests-crash-a-node](IF1-two-small-requests-crash-a-node.md) | Two small transactions on a thin link crashed the node |
+| [IF4-a-revoked-tokens-calls](IF4-a-revoked-tokens-calls.md) | A revoked token's writes applied when a cut healed |
+| [IF5-waits-without-callers](IF5-waits-without-callers.md) | Short polls left their waits at the leader |
+| [IF6-repeats-of-a-large-pop](IF6-repeats-of-a-large-pop.md) | Repeats of a large pop took a node past its memory |
+| [IF7-dropped-guards](IF7-dropped-guards.md) | Guards against repeats were dropped |
+| [IF9-a-bulk-stops-refusal](IF9-a-bulk-stops-refusal.md) | A stop with too long an id had an unknown outcome |
+| [KN1-a-race-swallowed-signals](KN1-a-race-swallowed-signals.md) | A race swallowed the signals that its losers had read |
+| [KN2-a-used-key-with-another-payload](KN2-a-used-key-with-another-payload.md) | A signal with a used key and another payload was dropped |
+| [KN20-an-sdk-of-format-1-is-let-in](KN20-an-sdk-of-format-1-is-let-in.md) | An SDK of format 1 was often let in, and misread runs |
+| [KN6-one-damaged-record-of-the-shared-log](KN6-one-damaged-record-of-the-shared-log.md) | One damaged record in a node's shared log could cost all its busy replicas |
+| [KN8-missed-starts](KN8-missed-starts.md) | A schedule skipped all but 100 missed starts |
+| [LD13-settings-that-a-vouch-gave-up](LD13-settings-that-a-vouch-gave-up.md) | A partition kept settings that a vouch had given up |
+| [LD15-given-up-writes-behind-the-log](LD15-given-up-writes-behind-the-log.md) | Given-up writes were deleted once the log was truncated |
+| [LD16-a-restored-interval](LD16-a-restored-interval.md) | A restored interval charged past periods under new keys |
+| [LD2-python-sent-a-condition-in-the-clear](LD2-python-sent-a-condition-in-the-clear.md) | Python sent an outbox's `if_value` in the clear |
+| [LD7-a-space-in-an-interval](LD7-a-space-in-an-interval.md) | An extra space let a fraction be cut |
+| [LD8-misspelled-options](LD8-misspelled-options.md) | A misspelled option was dropped in JavaScript |
+| [LD9-a-copy-replaces-the-state](LD9-a-copy-replaces-the-state.md) | An operator's copy replaced the state |
+| [LG1-a-split-copies-a-short-manifest](LG1-a-split-copies-a-short-manifest.md) | A split copied a short manifest |
+| [LG2-a-lone-replica-trusts-an-old-folder](LG2-a-lone-replica-trusts-an-old-folder.md) | A lone replica served an old folder |
+| [LG5-opening-deletes-sound-files](LG5-opening-deletes-sound-files.md) | Opening a damaged store deleted its sound files |
+| [LG6-a-survey-shows-an-older-state](LG6-a-survey-shows-an-older-state.md) | Debug showed a damaged store as sound |
+| [LG7-a-lone-voter-is-set-aside](LG7-a-lone-voter-is-set-aside.md) | A lone voter was set aside for good |
+| [OP1-a-drain-doubles-a-zone](OP1-a-drain-doubles-a-zone.md) | A drain put two replicas into one zone |
+| [OP2-a-returning-node-deletes-given-up-writes](OP2-a-returning-node-deletes-given-up-writes.md) | A returning node deleted given-up writes |
+| [OP4-a-vouch-skips-lone-replicas](OP4-a-vouch-skips-lone-replicas.md) | Lone replicas missed the leap of a vouch |
+| [OP5-a-move-deletes-what-was-set-aside](OP5-a-move-deletes-what-was-set-aside.md) | A move deleted what had been set aside |
+| [OP6-ready-while-a-leaving-voter-is-needed](OP6-ready-while-a-leaving-voter-is-needed.md) | /readyz let a rolling restart stop a partition |
+| [OP9-no-detour-with-one-replica](OP9-no-detour-with-one-replica.md) | With one replica, no detour was tried |
+| [OT5-backups-under-a-fast-clock](OT5-backups-under-a-fast-clock.md) | One backup under a fast clock deleted all others, and one bad sector could spoil them all |
+| [PT11-PT21-LD1-US2-bugs-that-did-not-block](PT11-PT21-LD1-US2-bugs-that-did-not-block.md) | Python's lists of exceptions had gaps |
+| [PT15-a-step-on-a-bugs-way-out](PT15-a-step-on-a-bugs-way-out.md) | A `finally` recorded its step while a typo was on its way out |
+| [PT16-an-attribute-with-a-default-was-dropped](PT16-an-attribute-with-a-default-was-dropped.md) | Python dropped an attribute that had a default in its class |
+| [PT2-PT12-waits-that-went-wrong](PT2-PT12-waits-that-went-wrong.md) | A Python wait failed on `datetime.max`, and blocked on an `assert` |
+| [PT20-a-forked-client-lost-writes](PT20-a-forked-client-lost-writes.md) | A forked client confirmed writes that never applied |
+| [PT3-CB10-a-codec-changed-a-failure](PT3-CB10-a-codec-changed-a-failure.md) | A codec's error changed a failure in Python |
+| [PT7-a-failing-guard-passed-the-put](PT7-a-failing-guard-passed-the-put.md) | Python erased an unknown field when the guard itself failed |
+| [PT8-PT17-a-stop-counted-as-a-failure](PT8-PT17-a-stop-counted-as-a-failure.md) | A Python program's stop failed its steps and jobs |
+| [RC2-a-stale-read-after-a-count](RC2-a-stale-read-after-a-count.md) | A stale read missed the writes of a run that had been counted as completed |
+| [RC6-a-write-sleeps-after-an-outage](RC6-a-write-sleeps-after-an-outage.md) | After an outage, a Go write slept until its deadline |
+| [TS10-check-passes-a-failing-branch](TS10-check-passes-a-failing-branch.md) | `checkHistory` passed code that failed after a branch's last step |
+| [TS12-misuse-found-at-sending](TS12-misuse-found-at-sending.md) | A mistake that was found as a step was sent failed its run for good |
+| [TS13-private-fields](TS13-private-fields.md) | An object was stored without its private fields |
+| [TS4-stop-drops-acks](TS4-stop-drops-acks.md) | A stop dropped the acks of handlers that had succeeded |
+| [TS6-logger-blocks-runs](TS6-logger-blocks-runs.md) | A logger that wrote to Keelson blocked runs |
+| [US1-booking-keeps-the-money](US1-booking-keeps-the-money.md) | The booking example kept a canceled booking's money |
+| [US11-refund-with-a-bound](US11-refund-with-a-bound.md) | The guide's transfer could be refused its refund |
+| [US12-recipe-skips-a-gap](US12-recipe-skips-a-gap.md) | The recipe for handling records once skipped payments after a recovery |
+| [US13-cart-is-lost](US13-cart-is-lost.md) | The example's cart was lost if the customer clicked again |
+| [US3-generator-handlers](US3-generator-handlers.md) | A handler that was a generator had its jobs acked without running |
+| [US4-null-in-a-bulk-filter](US4-null-in-a-bulk-filter.md) | A null in a bulk filter terminated every customer's runs |
+| [US6-a-busy-branch-hid-a-blocked-run](US6-a-busy-branch-hid-a-blocked-run.md) | A busy branch hid a blocked run |
+| [WF1-WF2-GO1-WF14-LD11-a-race-and-its-compensations](WF1-WF2-GO1-WF14-LD11-a-race-and-its-compensations.md) | Compensations in a race overtook the work that they undo |
+| [WF10-the-fork-of-a-used-run](WF10-the-fork-of-a-used-run.md) | Forking a run that a parent's start had used failed that parent |
+| [WF13-a-step-overtook-a-backlog](WF13-a-step-overtook-a-backlog.md) | A step overtook the start of its run's child |
+| [WF15-a-forgotten-bulk-action](WF15-a-forgotten-bulk-action.md) | A bulk action ignored a raised retention |
+| [WF17-a-repeated-claim-handed-over-a-paused-run](WF17-a-repeated-claim-handed-over-a-paused-run.md) | The repeat of a claim handed over a paused run |
+| [WF18-KN12-KN13-forks-outside-their-scope](WF18-KN12-KN13-forks-outside-their-scope.md) | Forks and strays that compensations knew nothing of |
+| [WF3-an-update-outlives-its-run](WF3-an-update-outlives-its-run.md) | The repeat of an answered update was "not applied" once its run was removed |
+| [WF4-a-small-result-in-a-full-history](WF4-a-small-result-in-a-full-history.md) | A child's small result became an error in a full history |
+| [WF5-WF6-LD12-an-end-that-waited-for-a-step](WF5-WF6-LD12-an-end-that-waited-for-a-step.md) | Readers disagreed about a run whose end waited for a step |
+| [WF7-WF11-WF12-KN26-rivals-were-predicted-once](WF7-WF11-WF12-KN26-rivals-were-predicted-once.md) | Limits deadlocked parents with their children |
+| [WF8-one-follower-counted-as-many](WF8-one-follower-counted-as-many.md) | One run that used a shared child 64 times counted as 64 runs |
+| [WF9-a-bulk-action-began-everywhere-at-once](WF9-a-bulk-action-began-everywhere-at-once.md) | A bulk action treated one run in every partition at once |
+| [a-failed-compensation-vanished](a-failed-compensation-vanished.md) | A compensation that failed for good vanished with its run |
+| [a-leader-with-slow-links-kept-its-lead](a-leader-with-slow-links-kept-its-lead.md) | A leader with slow links once kept its lead |
+| [open](open.md) | Open bugs |

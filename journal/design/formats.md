@@ -57,6 +57,16 @@ A raise has 22 writes on a replica, from its entry to the end of the older log, 
 
 ## To change a format
 
+Since format 9 was released, nothing more is frozen. A second copy of the views would have doubled every fix, and the first rule
+failed only because nothing noticed a missing gate. Now a test does: it plays the fuzzer's logs to a build of the release and to the
+live views, and compares digests, replies and work after each entry.
+
+1. Put every change to what an entry reads, writes or answers under `tx.Mended()`. Retire the old logic into the package's file for format 9.
+2. Leave new fields of rows unset until the raise, and list new fields of commands in `format.Since`.
+3. Raise `format.Newest` if a build with the present one has been published, and run `make save-format` last.
+
+## How formats 6 to 9 were made
+
 1. Raise `format.Newest`, if data of the present one has been saved.
 2. Change `internal/core/view` freely. It must read every row that a release has written, and go on with the work that was under way in those. In `api`, `viewpb`, `workflowpb` and `store`, only add.
 3. List new fields of commands, and new values of their enums, in `format.Since`. An SDK sends one only if its user has asked for the new thing, or once `Driver.HasFormat` is true.

@@ -37,7 +37,8 @@ const (
 )
 
 func (r *Replica) putsOffFlush() bool {
-	return r.rest.amongMany && !r.forks.eager && r.ticks < r.flusher.dueTick+smallFlushTicks && r.log.BytesAfter(r.flusher.flushed) < smallReplayBytes
+	newTable := r.members.GetAt().GetIndex() > r.flusher.flushed
+	return r.rest.amongMany && !r.forks.eager && !newTable && r.ticks < r.flusher.dueTick+smallFlushTicks && r.log.BytesAfter(r.flusher.flushed) < smallReplayBytes
 }
 
 // flushIsBehind is the back-pressure that bounds the store's memory.

@@ -120,9 +120,26 @@ func (r *round) freeTarget(g *group, from *node) *node {
 	if ideal == nil {
 		return r.lastResort(g)
 	}
+	if r.awaitedTarget(g, from, ideal) != nil {
+		return nil
+	}
 	for _, fit := range []func(*node) bool{(*node).ready, (*node).hasRoom} {
 		if to := r.target(g, from, func(n *node) bool { return !n.shunned && fit(n) }); to != nil && g.crowd(to.Zone, from) == g.crowd(ideal.Zone, from) {
 			return to
+		}
+	}
+	return nil
+}
+
+// awaitedTarget is a node that is away, though not lost, and whose zone holds fewer of g's replicas than that of the best
+// node at hand. It is nil if g lacks redundancy, and so cannot wait.
+func (s *survey) awaitedTarget(g *group, from, atHand *node) *node {
+	if atHand == nil || len(g.members) < 3 || g.unwell() != "" || slices.Contains(g.stalled, from) {
+		return nil
+	}
+	for _, n := range s.layout.Nodes {
+		if n := s.nodes[n.Id]; n.wanted() && !n.isOpen() && !slices.Contains(g.members, n) && g.inZone(n.Zone, from) < g.inZone(atHand.Zone, from) {
+			return n
 		}
 	}
 	return nil

@@ -108,6 +108,14 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 		case obstacle != "" && g.broken(s.layout.Replicas) == nil:
 			return obstacle
 		}
+		for _, from := range g.members {
+			if from.wanted() {
+				continue
+			}
+			if n := s.awaitedTarget(g, from, s.target(g, from, anyNode)); n != nil && n.status != nil {
+				return fmt.Sprintf("node %d, which is away and has the right zone", n.Id)
+			}
+		}
 	}
 	return ownTurn
 }

@@ -114,6 +114,7 @@ func (m *Member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) 
 	for _, r := range own.Replicas {
 		if r.Leader == 0 {
 			others = append(others, layout.Partition(r.Partition).GetNodes()...)
+			others = append(others, layout.Partition(r.Partition).GetLeaving()...)
 		} else {
 			others = append(others, r.Leader)
 		}
@@ -124,11 +125,22 @@ func (m *Member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) 
 		status.Nodes = append(status.Nodes, other)
 	}
 	for _, p := range layout.Partitions {
-		if slices.Contains(p.Nodes, m.ID) && !heldUpByQuarantine(status, own, p.Id) {
+		needed := slices.Contains(p.Nodes, m.ID) || p.IsOn(m.ID) && !doesWithout(status, p.Id, m.ID)
+		if needed && !heldUpByQuarantine(status, own, p.Id) {
 			status.Layout.Partitions = append(status.Layout.Partitions, &api.Partition{Id: p.Id, Nodes: []uint32{m.ID}})
 		}
 	}
 	return status, nil
+}
+
+// doesWithout is true once a partition's leader has no voter on a node.
+func doesWithout(status *api.ClusterStatus, partition, node uint32) bool {
+	isThere := func(member uint64) bool { return uint32(member) == node } // A member's id ends in its node's.
+	return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool {
+		return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool {
+			return r.Partition == partition && r.Leads() && r.Holding != nil && !slices.ContainsFunc(slices.Concat(r.Holding.Voters, r.Holding.OldVoters), isThere)
+		})
+	})
 }
 
 // checkGrown fails while any group is on too few nodes to spare one, since the next node to stop may be one of those.

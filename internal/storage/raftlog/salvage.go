@@ -11,15 +11,57 @@ import (
 
 // A damaged shared log is never written again. But if it is intact from some note to its end, a Log that
 // needs no earlier one has lost nothing. It takes its notes from there, and files them before it is used.
+// Each header also says which groups have notes in its Write and in the one before, so the others can read across a damaged Write.
 
-// remains is what the intact end of a damaged shared log says.
+// groupSet has a bit for each group, which it shares with others. It is 0 if nothing is known, as in what format 9's release wrote.
+type groupSet uint64
+
+const noGroups groupSet = 1 << 63
+
+func (g groupSet) with(name Name) groupSet { return g | 1<<(name.Group%63) }
+
+func (g groupSet) mayHave(name Name) bool { return g == 0 || g.with(name) == g }
+
+// sharedState keeps the two sets where a replica's log has its vote and its commit index.
+func sharedState(base uint64, groups groupSet, before state) state {
+	return state{Base: base, Vote: uint64(groups), Commit: before.Vote}
+}
+
+// stretch is a chain of intact records, and the sets of the Writes that are missing just before it.
+type stretch struct {
+	chain []foundRecord
+	gap   []groupSet
+}
+
+// gap is where notes are missing, up to an index.
+type gap struct {
+	last   uint64
+	groups []groupSet
+}
+
+func (g gap) mayHave(name Name) bool {
+	return slices.ContainsFunc(g.groups, func(set groupSet) bool { return set.mayHave(name) })
+}
+
+// remains is what the intact parts of a damaged shared log say.
 type remains struct {
 	salt uint32
-	// It has the notes after lost, up to last.
-	lost, last uint64
-	accounts   map[Name]*account
+	// It has the notes up to last, but for the gaps. The first of those is all that comes before.
+	last     uint64
+	gaps     []gap
+	accounts map[Name]*account
 	// follows has the Write of each Log's own that its last note follows.
 	follows map[Name]uint64
+}
+
+// lost is the last note of a Log that may be missing.
+func (r *remains) lost(name Name) (index uint64) {
+	for _, g := range r.gaps {
+		if g.mayHave(name) {
+			index = g.last
+		}
+	}
+	return index
 }
 
 // salvage is recall for a Log whose sequel may name a damaged shared log. It returns refusal unless that surely has all which the Log needs.
@@ -48,10 +90,10 @@ func (s *Shared) salvage(through vfs.FS, name Name, own *layout, refusal error) 
 		return account{}, refusal
 	case a != nil && a.after == at:
 		return a.clone(), nil
-	case next.Index >= r.lost && r.follows[name] < at.Writes:
+	case next.Index >= r.lost(name) && r.follows[name] < at.Writes:
 		return account{after: at}, nil
 	}
-	return account{}, fmt.Errorf("%w, and the notes after %d are not enough", refusal, r.lost)
+	return account{}, fmt.Errorf("%w, and the notes after %d are not enough", refusal, r.lost(name))
 }
 
 func readRemains(f folder) (*remains, error) {
@@ -71,8 +113,45 @@ func readRemains(f folder) (*remains, error) {
 	if len(chain) == 0 || chain[len(chain)-1].Write < l.Writes || f.mayGoOnElsewhere(&l, chain[len(chain)-1].Write) {
 		return nil, damaged("its end is in doubt")
 	}
-	r := &remains{l.Salt, chain[0].First - 1, chain[len(chain)-1].last(), map[Name]*account{}, map[Name]uint64{}}
-	for _, found := range chain {
+	r := &remains{salt: l.Salt, last: chain[len(chain)-1].last(), accounts: map[Name]*account{}, follows: map[Name]uint64{}}
+	for _, s := range stretchesUpTo(chain, records) {
+		if err := r.add(s); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// maxGaps bounds the damaged Writes that are read across.
+const maxGaps = 16
+
+// stretchesUpTo goes back from the intact end for as long as it is known whose notes are missing. The oldest comes first.
+func stretchesUpTo(chain, records []foundRecord) (all []stretch) {
+	for {
+		first := chain[0]
+		missing := []groupSet{groupSet(first.State.Commit)}
+		if !beginsWrite(first, records) {
+			missing = append(missing, groupSet(first.State.Vote))
+		}
+		records = slices.DeleteFunc(records, func(r foundRecord) bool { return r.Write+1 >= first.Write })
+		earlier := intactEnd(records)
+		if len(earlier) == 0 || earlier[len(earlier)-1].Write+2 != first.Write || len(all) == maxGaps {
+			return slices.Insert(all, 0, stretch{chain, []groupSet{0}})
+		}
+		all, chain = slices.Insert(all, 0, stretch{chain, missing}), earlier
+	}
+}
+
+// beginsWrite is true if a header shows that a record follows the end of the Write before its own.
+func beginsWrite(first foundRecord, records []foundRecord) bool {
+	return slices.ContainsFunc(records, func(r foundRecord) bool { return r.Final && r.Write+1 == first.Write && r.Sum == first.Previous })
+}
+
+func (r *remains) add(s stretch) error {
+	missing := gap{s.chain[0].First - 1, s.gap}
+	r.gaps = append(r.gaps, missing)
+	maps.DeleteFunc(r.accounts, func(name Name, _ *account) bool { return missing.mayHave(name) })
+	for _, found := range s.chain {
 		entries, ok := decodeEntries(nil, found.header, found.body)
 		for i := 0; ok && i < len(entries); i++ {
 			var n note
@@ -82,10 +161,10 @@ func readRemains(f folder) (*remains, error) {
 			}
 		}
 		if !ok || found.Count > 0 && found.Term != SharedFormat {
-			return nil, damaged("write %d cannot be decoded", found.Write)
+			return damaged("write %d cannot be decoded", found.Write)
 		}
 	}
-	return r, nil
+	return nil
 }
 
 // mayGoOnElsewhere looks for a later Write in the segments that a manifest does not name, as an old copy of it would not.
@@ -127,7 +206,7 @@ func (f folder) findRecords(l *layout) (records []foundRecord, _ error) {
 }
 
 // intactEnd gives the longest chain of intact records that ends with the newest Write. It gives none unless that has every
-// record which bears the Write's number, and one from before. So neither rot nor what a torn attempt has left passes for the end.
+// record which bears the Write's number, and follows one from before. So neither rot nor what a torn attempt has left passes for the end.
 func intactEnd(records []foundRecord) (chain []foundRecord) {
 	byWrite, newest := map[uint64][]foundRecord{}, uint64(0)
 	for _, r := range records {
@@ -149,7 +228,7 @@ func intactEnd(records []foundRecord) (chain []foundRecord) {
 			more = take(write, true)
 		}
 	}
-	if slices.Reverse(chain); chain == nil || chain[0].Write == newest || len(byWrite[newest]) > 0 {
+	if slices.Reverse(chain); chain == nil || chain[0].Write == newest && !beginsWrite(chain[0], records) || len(byWrite[newest]) > 0 {
 		return nil
 	}
 	return chain

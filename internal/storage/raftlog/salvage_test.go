@@ -178,3 +178,18 @@ func TestNoSalvageStopsShortAtAnOldManifest(t *testing.T) {
 		t.Fatal("no salvage was tried")
 	}
 }
+
+func TestDamageNearTheEndTouchesOnlyTheLogsOfThatWrite(t *testing.T) {
+	t.Parallel()
+	for later, offset := range map[int]int64{1: int64(headerSize) + 10, 2: 10} {
+		n, mem := busyNode(t)
+		beats(t, 1, n.groups[1])
+		at := n.shared.disk.layout.summary
+		if beats(t, later, n.groups[1]); n.groups[0].log.sharing.unfiled.writes == 0 {
+			t.Fatal("the group has filed everything")
+		}
+		fs := crash(mem)
+		spoil(t, n.shared, fs, at.Head.File, at.End-blockSize+offset)
+		n.wantRefused(t, fs, 1)
+	}
+}

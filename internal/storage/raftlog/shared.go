@@ -325,6 +325,7 @@ func (s *Shared) write(whole []Name, base uint64) error {
 	d := s.disk
 	first := d.layout.Last + 1
 	s.notes.reset()
+	groups := noGroups
 	s.mu.Lock()
 	if base > d.layout.State.Base {
 		for name, a := range s.accounts {
@@ -336,14 +337,16 @@ func (s *Shared) write(whole []Name, base uint64) error {
 	slices.SortFunc(whole, Name.compare)
 	for _, name := range slices.Compact(whole) {
 		a := s.accounts[name]
+		groups = groups.with(name)
 		a.at, a.carried = first, int64(s.notes.add(note{name, a.after, 0, a.writes, a.change}))
 	}
 	s.mu.Unlock()
 	for _, w := range s.batch {
 		s.notes.add(w.note())
+		groups = groups.with(w.name)
 	}
 	before := d.written
-	if err := d.append(change{state{Base: base}, first, s.notes.entries(first)}, sequel{}); err != nil {
+	if err := d.append(change{sharedState(base, groups, d.layout.State), first, s.notes.entries(first)}, sequel{}); err != nil {
 		return s.fail(err)
 	}
 	s.written.Add(d.written - before)
