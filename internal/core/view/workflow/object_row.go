@@ -15,6 +15,7 @@ const (
 	maxHeaderBytes = 240
 	maxStepBytes   = 136
 	maxChunksBytes = 34
+	lateFlagBytes  = 3
 )
 
 // SizeVT is no less than the size of the row.
@@ -23,6 +24,9 @@ func (v *runObject) SizeVT() int {
 		v.input.size() + v.history.size() + v.signalKeys.size() + len(v.rare)
 	if v.has(hasPlainStep) {
 		size += maxStepBytes + len(v.step.name) + len(v.step.signal) + len(v.step.lastError)
+	}
+	if v.has(holderOpensCalls) { // The size counts as work, so that of a row of format 9 must stay what it was.
+		size += lateFlagBytes
 	}
 	return size
 }
@@ -72,6 +76,7 @@ func (v *runObject) MarshalToSizedBufferVT(data []byte) (int, error) {
 	w.number(110, v.lossSeen)
 	w.number(143, uint64(v.holderVersion))
 	w.flag(205, v.has(hasNamedOrigins))
+	w.flag(440, v.has(holderOpensCalls))
 	w.copyOthersBefore(noField)
 	return len(w.data), nil
 }
@@ -203,6 +208,8 @@ func (v *runObject) readNumber(number, n uint64) bool {
 		v.holderVersion = uint32(n)
 	case 205:
 		v.flags |= hasNamedOrigins.when(n != 0)
+	case 440:
+		v.flags |= holderOpensCalls.when(n != 0)
 	default:
 		return false
 	}
