@@ -43,9 +43,38 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 	if twin := twinOf(s.Name); old.Schedule == nil && twin != "" && tx.Load(scheduleKey(tx, twin), new(pb.Schedule)) {
 		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the schedules %q and %q would give their runs the same ids: choose another name", s.Name, twin)
 	}
-	tx.Reschedule(state.Deadlines, key, onAgendaAt(old), row.NextAtMs)
+	wasDueAt := onAgendaAt(old)
+	if row.Replaced = stillOwing(tx, old); len(row.Replaced) > maxReplaced {
+		return api.Errorf(api.Code_CODE_TOO_LARGE, "the schedule %q is still making up for the missed times of %d earlier expressions: "+
+			"change it once it has caught up, or remove it first to drop those times", s.Name, maxReplaced)
+	}
+	tx.Reschedule(state.Deadlines, key, wasDueAt, onAgendaAt(row))
 	tx.Save(key, row)
 	return nil
+}
+
+// maxReplaced bounds a schedule's row.
+const maxReplaced = 64
+
+// stillOwing gives the expressions of a row that is being replaced whose times have come and have no runs yet.
+func stillOwing(tx *state.Tx, old *pb.Schedule) []*pb.Schedule {
+	earlier := old.Replaced
+	if old.Schedule == nil || old.NextAtMs > tx.Now || old.UncertainUpToMs != 0 || !tx.Mended() {
+		return earlier
+	}
+	old.Schedule, old.Replaced, old.ReplacedAtMs = &api.Schedule{Cron: old.Schedule.Cron}, nil, tx.Now
+	return append(earlier, old)
+}
+
+// makeUpForReplaced starts the run of the oldest such time.
+func makeUpForReplaced(tx *state.Tx, key state.Key, row *pb.Schedule) {
+	old := row.Replaced[0]
+	startScheduled(tx, row.Schedule, old, scheduleRepetition(tx, old))
+	if err := passTime(tx, old); err != nil || old.NextAtMs > old.ReplacedAtMs {
+		row.Replaced = row.Replaced[1:]
+	}
+	tx.Reschedule(state.Deadlines, key, 0, onAgendaAt(row))
+	tx.Save(key, row)
 }
 
 // readsAsCrontab is false for a schedule of format 5 whose expression would have other times if it were set now.
@@ -98,34 +127,49 @@ const (
 )
 
 // onAgendaAt is 0 for a schedule that has no row.
-func onAgendaAt(row *pb.Schedule) int64 { return cmp.Or(row.RestsUntilMs, row.NextAtMs) }
+func onAgendaAt(row *pb.Schedule) int64 {
+	if len(row.Replaced) > 0 {
+		row = row.Replaced[0]
+	}
+	return cmp.Or(row.RestsUntilMs, row.NextAtMs)
+}
 
 // scheduleDue counts the next time from this one, so the times in an outage come due in turn.
 func scheduleDue(tx *state.Tx, name string, due int64) {
 	key, row := scheduleKey(tx, name), new(pb.Schedule)
 	switch {
 	case !tx.Load(key, row) || onAgendaAt(row) != due:
+	case len(row.Replaced) > 0:
+		makeUpForReplaced(tx, key, row)
 	case row.UncertainUpToMs != 0:
 		settleFirstTime(tx, key, row)
 	case !tx.Mended():
 		scheduleDueInFormat9(tx, key, row)
 	default:
-		startScheduled(tx, row, scheduleRepetition(tx, row))
+		startScheduled(tx, row.Schedule, row, scheduleRepetition(tx, row))
 		advanceSchedule(tx, key, row)
 	}
 }
 
-func startScheduled(tx *state.Tx, row *pb.Schedule, repetition *viewpb.Repetition) {
-	s := row.Schedule
+func startScheduled(tx *state.Tx, s *api.Schedule, row *pb.Schedule, repetition *viewpb.Repetition) {
 	start := &api.Start{RunId: scheduledID(s.Name, row.NextAtMs), Workflow: s.Workflow, Input: s.Input}
 	sendStart(tx, start, scheduleOrigin(tx, row, row.NextAtMs), &pb.Notice{Repetition: repetition})
 }
 
 func advanceSchedule(tx *state.Tx, key state.Key, row *pb.Schedule) {
-	next, err := nextTime(tx, row, row.NextAtMs)
-	if err != nil {
+	if err := passTime(tx, row); err != nil {
 		endSchedule(tx, key, row, err)
 		return
+	}
+	tx.Reschedule(state.Deadlines, key, 0, onAgendaAt(row))
+	tx.Save(key, row)
+}
+
+// passTime moves an expression on to its next time.
+func passTime(tx *state.Tx, row *pb.Schedule) error {
+	next, err := nextTime(tx, row, row.NextAtMs)
+	if err != nil {
+		return err
 	}
 	row.KeepsTimes = row.KeepsTimes || tx.RepetitionAt(row.NextAtMs) == nil
 	row.NextAtMs, row.RestsUntilMs = next, 0
@@ -134,8 +178,7 @@ func advanceSchedule(tx *state.Tx, key state.Key, row *pb.Schedule) {
 	} else if next <= tx.Now && row.MadeUp%maxMadeUp == 0 {
 		row.RestsUntilMs = tx.Now + madeUpRestMs
 	}
-	tx.Reschedule(state.Deadlines, key, 0, onAgendaAt(row))
-	tx.Save(key, row)
+	return nil
 }
 
 // scheduleRepetition says what a lost history may have made of the schedule's next time. After an outage, older formats counted an

@@ -28,5 +28,5 @@ func scheduleDueInFormat9(tx *state.Tx, key state.Key, row *pb.Schedule) {
 		tx.Delete(key)
 	}
 	row.NextAtMs = at
-	startScheduled(tx, row, tx.RepetitionAt(at))
+	startScheduled(tx, row.Schedule, row, tx.RepetitionAt(at))
 }

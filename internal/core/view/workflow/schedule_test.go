@@ -99,3 +99,18 @@ func TestTheRunsThatAnIntervalMakesUpAfterALossAreHeldIfItsTimesMayHaveMoved(t *
 		want(t, fmt.Sprint("the runs that are held after format ", of), paused, 121-free)
 	}
 }
+
+func TestAChangedScheduleStillMakesUpForItsMissedTimes(t *testing.T) {
+	c := newCluster(t)
+	set := func(cron string) { c.do(&api.Schedule{Name: in(home, "tick"), Cron: cron, Workflow: flow}) }
+	set("@every 1m")
+	c.pass(330 * minute)
+	set("@every 2m")
+	set("@every 1h")
+	for range 5 {
+		c.pass(second)
+	}
+	c.pass(60 * minute)
+	c.settle()
+	want(t, "runs", len(c.worker(home, longLease).claim(1000)), 331)
+}
