@@ -209,6 +209,7 @@ func (w *Writer) write(ctx context.Context, layout, parent *api.Layout, keyVersi
 	layout.Version = max(layout.Version, parent.Version+1)
 	if !proto.Equal(layout.Settings, parent.Settings) {
 		layout.Configured = layout.Version
+		noteLowered(layout, parent)
 	}
 	var own timeline
 	select {

@@ -53,6 +53,7 @@ func salvage(recovered, logged *api.Layout) *api.Layout {
 	}
 	next := proto.CloneOf(recovered)
 	next.Settings, next.Tokens, next.Changes = logged.Settings, logged.Tokens, logged.Changes
+	next.LoweredRetentions = logged.LoweredRetentions
 	if logged.Revoked > recovered.Revoked {
 		next.Revoked = recovered.Version + 1
 	}

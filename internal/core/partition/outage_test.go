@@ -187,3 +187,28 @@ func TestChoresThatWaitForTheDirectoryCountAsOverdue(t *testing.T) {
 		t.Fatalf("the trim is overdue by %v", overdue)
 	}
 }
+
+func TestAPartitionKeepsToARetentionThatCameAndWentWhileItWasDown(t *testing.T) {
+	d, settings := newDesk(t), api.DefaultSettings()
+	settings.IdempotencyRetentionMs = 2000
+	configure := func(version uint64, lowered ...*api.LoweredRetentions) {
+		d.p.SetLayout(&api.Layout{
+			Version: version, Configured: version, Settings: settings, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}}, LoweredRetentions: lowered,
+		})
+	}
+	add := func() int64 {
+		cmd := only(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: "n", Delta: 1}}})
+		cmd.IdempotencyKey = "pay"
+		tag := d.send(cmd)
+		d.commit()
+		return d.reply(tag).Results[0].GetAdd().GetNumber()
+	}
+	configure(2)
+	d.pass(time.Second)
+	add()
+	configure(4, &api.LoweredRetentions{Version: 3, IdempotencyRetentionMs: 20_000})
+	d.pass(15 * time.Second)
+	want(t, "within the raised retention", add(), 1)
+	d.pass(15 * time.Second)
+	want(t, "after it", add(), 2)
+}

@@ -92,6 +92,9 @@ func (workflows) Fork(ctx context.Context, fork *api.Fork) (*api.Empty, error) {
 }
 
 func (workflows) Schedule(ctx context.Context, schedule *api.Schedule) (*api.Empty, error) {
+	if schedule.Cron == "" && (schedule.Workflow != "" || len(schedule.Input) > 0) {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "the schedule has no cron expression: give it one, or send only its name to remove it")
+	}
 	return perform(ctx, &api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}})
 }
 

@@ -45,6 +45,17 @@ func (tx *Tx) NoteRetentions(formerKeyMs, formerRunMs int64) {
 	}
 }
 
+// noteMissedRetentions is for those that were raised and lowered again between two configs.
+func (tx *Tx) noteMissedRetentions(config *viewpb.Config) {
+	if ms := config.LoweredRunRetentionMs; tx.Mended() && ms > config.Settings.GetRunRetentionMs() {
+		tx.head.EarlyRemovalsUntilMs = max(tx.head.EarlyRemovalsUntilMs, tx.Aged(ms))
+		tx.head.FormerRunRetentions = tx.withLowered(tx.head.FormerRunRetentions, ms)
+	}
+	if ms := config.LoweredKeyRetentionMs; tx.Mended() && ms > config.Settings.GetIdempotencyRetentionMs() {
+		tx.head.FormerKeyRetentions = tx.withLowered(tx.head.FormerKeyRetentions, ms)
+	}
+}
+
 func (tx *Tx) withLowered(former []*viewpb.FormerRetention, ms int64) []*viewpb.FormerRetention {
 	former = slices.DeleteFunc(slices.Clone(former), func(f *viewpb.FormerRetention) bool {
 		return f.RetentionMs <= ms || tx.KeptUntil(f.LoweredAtMs, f.RetentionMs) == 0

@@ -38,6 +38,7 @@ func (tx *Tx) Configure(config *viewpb.Config) {
 		next.LayoutVersion = config.LayoutVersion
 		next.Settings = config.Settings
 		next.Recovered = config.Recovered
+		tx.noteMissedRetentions(config)
 	}
 	tx.saveConfig(next)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -103,10 +104,10 @@ func (r *run) endProbation() {
 }
 
 // noteProgress is for a step that has come from the run's worker. One of the main line clears the run, unless it is
-// only put off. One of a branch does not, since another branch may be about to crash, but it makes a later loss
+// only put off, or its code is still running. One of a branch does not, since another branch may be about to crash, but it makes a later loss
 // no reason for a longer probation, unless another branch is still in a step that an earlier loss has cut short.
 func (r *run) noteProgress(step *api.Step) {
-	if r.Losses == nil || step.Retry.GetPostponed() {
+	if r.Losses == nil || step.Retry.GetPostponed() || r.leavesCodeRunning(step.Retry.GetError()) {
 		return
 	}
 	r.Losses.Interrupted = slices.DeleteFunc(r.Losses.Interrupted, func(p *api.Place) bool { return samePlace(p, step.Place) })
@@ -115,6 +116,11 @@ func (r *run) noteProgress(step *api.Step) {
 	} else if r.Losses.Survived && step.Retry == nil && len(r.Losses.Interrupted) == 0 {
 		r.Losses.Survived, r.Losses.Late = false, 0
 	}
+}
+
+// leavesCodeRunning tells whether an attempt has failed because its code was abandoned. Released workers say that only in words.
+func (r *run) leavesCodeRunning(attemptsError string) bool {
+	return r.tx.Mended() && strings.Contains(attemptsError, "its code did not return when its context ended")
 }
 
 // mustShowAttempts tells whether the run's calls and commits are to be opened before they begin. Home could otherwise not know

@@ -181,3 +181,18 @@ func TestOnlyACallThatKeepsBeingCutShortOutweighsTheStepsOfOtherBranches(t *test
 		})
 	}
 }
+
+func TestCodeThatKillsItsWorkerAfterItWasAbandonedIsCaught(t *testing.T) {
+	c, id := lostOnce(t)
+	for deaths := 0; c.describe(id).Status != paused; deaths++ {
+		want(t, "too many deaths", deaths > 10, false)
+		c.loseWith(func(h *held) {
+			if h.beginProbation(); h.Probation.LengthMs < second {
+				h.survive()
+			}
+			timedOut := retry("render", 1)
+			timedOut.Step.Retry.Error = "the attempt took longer than 1s, and its code did not return when its context ended: context deadline exceeded"
+			h.step("0", timedOut)
+		})
+	}
+}
