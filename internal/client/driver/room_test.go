@@ -134,7 +134,7 @@ func TestWhatARequestMultipliesIsJudgedFirst(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Partitions: 2, Configure: nodetest.InMemory})
 	d := must(driver.Connect(t.Context(), driver.Options{Addrs: cluster.Addrs, ReplyRoom: func(context.Context) driver.ReplyRoom { return noRoom{} }}))(t)
 	defer d.Close()
-	if _, err := d.Extend(t.Context(), "", []*api.Job{{}, {}}, 1000); driver.Refusal(err).GetCode() != api.Code_CODE_OVERLOADED {
+	if err := d.ExtendEach(t.Context(), "", []*api.Job{{}, {}}, 1000)[0]; driver.Refusal(err).GetCode() != api.Code_CODE_OVERLOADED {
 		t.Errorf("extending without room gave %v", err)
 	}
 	for name, list := range map[string]*api.ListRuns{

@@ -79,7 +79,7 @@ type Attempt struct {
 	NeedsVersions, ReadLargeValue bool
 	// Conflict is set if the attempt is known to have lost: it has given way on a busy key, or has panicked on a stale read.
 	Conflict *api.Error
-	// Late says that remote code has not begun while its clearance held. It then gets another.
+	// Late says that the code has not begun while its clearance held. It then gets another.
 	Late bool
 	// NoRoom says that the node of remote code had no memory for a read. The step is then put off.
 	NoRoom bool
@@ -120,44 +120,28 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
 	s.announce(policy)
 	var attempt Attempt
-	for {
-		mayBegin := s.awaitClearance()
-		if mayBegin && r.worker.Observe != nil {
+	for observed := false; ; observed = r.worker.Remote == nil {
+		verdict := s.awaitClearance()
+		if verdict == cleared && r.worker.Observe != nil && !observed {
 			s.observe(Starting, nil)
-			mayBegin = s.awaitClearance() // The observer is the user's code, and may have taken long.
+			verdict = s.awaitClearance() // The observer is the user's code, and may have taken long.
 		}
-		if !mayBegin {
-			return Attempt{Failure: s.cancellation(), Permanent: true}
+		if verdict != cleared {
+			return Attempt{Failure: s.cancellation(), Permanent: true, heldUp: verdict == homeIsSilent}
 		}
-		if attempt = s.execute(policy, code); !attempt.Late {
+		if attempt = s.executeInTurn(policy, code); !attempt.Late {
 			break
 		}
 		if s.leaveIfStopping(); s.cancellation() != nil {
 			return Attempt{Failure: s.cancellation(), Permanent: true}
 		}
 	}
+	attempt = s.orLateSuccess(attempt)
 	s.attempted(attempt)
 	s.turn = attempt.Turn
 	s.endFirstReads(&attempt)
 	r.leaveIfStopped()
 	return attempt
-}
-
-// awaitClearance returns at a moment when the lease is sure to be live and, for a call, home has spoken lately.
-// It gives false for a call that a cancel stops.
-func (s *step) awaitClearance() bool {
-	for r := s.run; ; {
-		s.checked = time.Now()
-		if !r.lease.awaitLive(r.ctx) {
-			r.leave(nil)
-		}
-		if s.kind != api.StepKind_STEP_KIND_CALL {
-			return true
-		}
-		if !s.checkWithHome() {
-			return s.cancellation() == nil
-		}
-	}
 }
 
 // execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.
@@ -171,9 +155,13 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 	if !s.run.worker.executions.add(e) {
 		s.standDown()
 	}
+	if s.kind == api.StepKind_STEP_KIND_CALL {
+		s.noteCalled()
+	}
 	defer func() { e.end(recover(), &attempt) }()
 	attempt = e.callListed(code)
 	attempt.heldUp = attempt.Failure != nil && e.wasHeldUp()
+	e.succeeded = attempt.Failure == nil && !attempt.Late && !attempt.NoRoom
 	return attempt
 }
 
