@@ -149,14 +149,20 @@ func (l leases) doubtful() bool { return len(l.jobs) > 0 && Since(l.since) >= l.
 // extendAll leaves out the jobs whose leases are lost.
 func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (err error) {
 	l.since, l.trustedFor = time.Now(), l.length
-	l.jobs, err = d.Extend(ctx, namespace, l.jobs, l.length.Milliseconds())
+	jobs := l.jobs
+	l.jobs = nil
+	for i, failure := range d.ExtendEach(ctx, namespace, jobs, l.length.Milliseconds()) {
+		if !isLate(failure) {
+			l.jobs, err = append(l.jobs, jobs[i]), cmp.Or(err, failure)
+		}
+	}
 	return err
 }
 
-// Extend extends the leases of jobs, and keeps in the slice those that are not known to be lost.
-func (d *Driver) Extend(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) ([]*api.Job, error) {
+// ExtendEach extends the leases of jobs, and gives the error of each.
+func (d *Driver) ExtendEach(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) []error {
 	if err := d.spread(ctx, len(jobs)); err != nil {
-		return jobs, err
+		return slices.Repeat([]error{err}, len(jobs))
 	}
 	errs := make([]error, len(jobs))
 	var extending sync.WaitGroup
@@ -167,13 +173,10 @@ func (d *Driver) Extend(ctx context.Context, namespace string, jobs []*api.Job, 
 				_, err := d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{extend}})
 				return err
 			})
-			if Refusal(errs[i]).GetCode() == api.Code_CODE_LEASE_LOST {
-				jobs[i], errs[i] = nil, nil
-			}
 		})
 	}
 	extending.Wait()
-	return slices.DeleteFunc(jobs, func(job *api.Job) bool { return job == nil }), cmp.Or(errs...)
+	return errs
 }
 
 // popParked waits at the one leader that can have jobs, so that a push and its pop share an entry.
