@@ -47,3 +47,30 @@ func TestADismissedWorkerKeepsItsLeaseWhileCodeMayBegin(t *testing.T) {
 		}
 	})
 }
+
+func TestAnArmWaitsForTheThreadThatItsSiblingBlocks(t *testing.T) {
+	w := New(t.Context(), Link{})
+	arm := &branch{worker: w, main: 1, tag: 2}
+	for blocker, want := range []bool{0: true, 1: false, 2: false, 3: true} {
+		if w.notePing(&api.RemotePing{BlockedMs: 250, BlockedBy: uint64(blocker)}); arm.waitsForThread() != want {
+			t.Errorf("whether it waits for branch %d must be %v", blocker, want)
+		}
+	}
+}
+
+func TestOnlyAStallOfTheLinkExcusesATimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stall = 1300 * time.Millisecond
+		for sentAfter, want := range map[time.Duration]bool{250 * time.Millisecond: true, stall: false} {
+			w := New(t.Context(), Link{})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			a := &attempt{branch: &branch{worker: w}, ctx: ctx, began: time.Now(), usedCluster: true}
+			w.notePing(new(api.RemotePing))
+			time.Sleep(stall)
+			if w.notePing(&api.RemotePing{ClockUs: sentAfter.Microseconds()}); a.lostTimeToLag() != want {
+				t.Errorf("with a ping that was sent after %v, it must be %v", sentAfter, want)
+			}
+			cancel()
+		}
+	})
+}

@@ -6,7 +6,7 @@ import pytest
 from conftest import eventually, refused, running
 
 import keelson
-from keelson import QueueInfo, _services
+from keelson import QueueInfo
 
 jobs, numbers = keelson.Queue("jobs", int), keelson.Counters("")
 EMPTY, ONE_READY = QueueInfo(0, 0, 0, 0, 0), QueueInfo(1, 0, 0, 0, 0)
@@ -164,7 +164,7 @@ async def test_a_job_whose_lease_was_lost_on_its_way_is_not_handed_out(client, p
         if popped and not leases:
             leases.append(popped[0].lease)
             popped[0].lease = "1:" + popped[0].id
-            monkeypatch.setattr(_services, "_wall_clock_lead", _services._wall_clock_lead + 3600)
+            monkeypatch.setattr(_wire, "_wall_clock_lead", _wire._wall_clock_lead + 3600)
 
     proxy.loses = suspend_the_machine
     for payload in (1, 2):

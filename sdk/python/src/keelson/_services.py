@@ -15,12 +15,13 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 from ._connection import Connection
 from ._wire import Duration, millis
 from .errors import KeelsonError, invalid
 
+T = TypeVar("T")
 STOP_TIMEOUT = 25.0
 # A consumer that has stopped waits so long for the answers to its last reports.
 GRACE_SECONDS = 3
@@ -101,7 +102,7 @@ class Service:
         future = self.hurried if hurry else self.stopping
         self._to_consumer.post(lambda: None if future.done() else future.set_result(None))
 
-    async def on_thread(self, code: Callable[[], object]) -> object:
+    async def on_thread(self, code: Callable[[], T]) -> T:
         """A cancel only shows in `check_canceled`, and the code is still waited for."""
         _cut_short.set(event := threading.Event())
         running = self._threads.submit(contextvars.copy_context().run, code)
