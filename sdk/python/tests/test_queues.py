@@ -6,7 +6,7 @@ import pytest
 from conftest import eventually, refused, running
 
 import keelson
-from keelson import QueueInfo
+from keelson import QueueInfo, _wire
 
 jobs, numbers = keelson.Queue("jobs", int), keelson.Counters("")
 EMPTY, ONE_READY = QueueInfo(0, 0, 0, 0, 0), QueueInfo(1, 0, 0, 0, 0)
