@@ -106,7 +106,7 @@ func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, outcome error) {
 		}
 		return nil, failure
 	}
-	switch refusal := driver.Refusal(err); {
+	switch refusal := c.driver.PassHeldJobs(tx.reader.Ctx, cmd, driver.Refusal(err)); {
 	case refusal.GetOutcomeUnknown(): // An earlier copy may have applied, and itself have made the reads stale.
 	case refusal.GetCode() == api.Code_CODE_CONFLICT:
 		return refusal, nil

@@ -52,7 +52,7 @@ func (s *step) complete(action steps.Action, try func(conflict *api.Error) steps
 			s.backOff(action.Repeats == 0)
 			action = m.Paused()
 		case steps.Confirm:
-			action = m.Confirmed(s.confirm())
+			action = m.Confirmed(s.conflictBehind(&action))
 		case steps.Done:
 			s.recorded(action.Event)
 			return action.Event
@@ -192,4 +192,12 @@ func (s *step) poll(ctx context.Context, query *api.Query, wait time.Duration) (
 	s.run.leaveIfStopped()
 	s.run.noteNews(outcome)
 	return outcome, refusal
+}
+
+// conflictBehind gives the conflict for which a refused attempt does not count, or nil if the refusal stands.
+func (s *step) conflictBehind(refused *steps.Action) *api.Error {
+	if conflict := s.run.worker.Driver.PassHeldJobs(s.run.ctx, refused.Command, refused.Refusal); conflict != refused.Refusal {
+		return conflict
+	}
+	return s.confirm()
 }

@@ -154,7 +154,7 @@ func (m *Machine) conclude(outcome *api.StepOutcome) Action {
 		return m.try(driver.TurnTooLarge)
 	case cmd != nil && driver.SkipsConditions(refusal): // The command may have been made from something stale.
 		m.state, m.unconfirmed = confirming, refusal
-		return Action{Kind: Confirm}
+		return Action{Kind: Confirm, Command: cmd, Refusal: refusal}
 	}
 	return m.recordRefusal(refusal)
 }

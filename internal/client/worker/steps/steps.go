@@ -35,7 +35,7 @@ const (
 	Await
 	// Pause asks for a back-off, which grows with Repeats. Go on with Paused.
 	Pause
-	// Confirm asks the log to judge the last attempt's reads. Go on with Confirmed.
+	// Confirm asks the log to judge the reads of the last attempt, whose Command has met Refusal. Go on with Confirmed.
 	Confirm
 
 	// Done gives the step's Event. This and the following kinds end the machine.
