@@ -4,6 +4,6 @@ An independent test of the clients found it. An amount of 32 digits was left wit
 
 **Cause.** Only whole numbers were checked.
 
-**Fix.** A put in a Tx is refused if it has the rounded form of a stored number. To refuse the read would block live runs. A swap by version outside a Tx, and a run's next input, are not checked yet.
+**Fix.** A put in a Tx is refused if it has the rounded form of a stored number. To refuse the read would block live runs. So are a swap outside a Tx and a run's next input.
 
-**Test.** `sdk/typescript/test/options.test.ts`.
+**Test.** `sdk/typescript/test/options.test.ts` and `sdk/typescript/test/spellings.test.ts`.

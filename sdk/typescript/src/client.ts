@@ -12,7 +12,8 @@ import { parseAddr, type Credentials } from "./driver/link.js";
 import { Popper } from "./driver/pop.js";
 import type { Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
-import { invalid, messageOf } from "./errors.js";
+import { invalid, KeelsonError, messageOf } from "./errors.js";
+import { isExpected } from "./expected.js";
 import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import { Limits } from "./limits.js";
@@ -240,7 +241,8 @@ export class Client {
     Tx.checkOutside();
     if (idempotencyKey === "") throw invalid("the idempotency key is empty, so it would not make the write apply once");
     const [{ sealer }, effect] = [this, create(EffectSchema, { kind: make() })];
-    if (sealer.codec && !plain && effect.kind.case === "put" && effect.kind.value.ifValue) {
+    const expected = effect.kind.case === "put" ? effect.kind.value.ifValue : undefined;
+    if (sealer.codec && !plain && expected) {
       // The cluster cannot compare values that have been through a codec, but a transaction can.
       if (idempotencyKey)
         throw invalid("with a payload codec, a put with ifValue can have no idempotency key: use ifVersion or transactOnce");
@@ -248,7 +250,16 @@ export class Client {
     }
     const requestDigest = plain ? undefined : sealer.requestDigest(idempotencyKey, effect);
     const effects = [plain ? effect : sealer.sealEffect(effect)];
-    return answerOf((await this.apply({ idempotencyKey, requestDigest, effects }, signal)).results[0]!, sealer);
+    try {
+      return answerOf((await this.apply({ idempotencyKey, requestDigest, effects }, signal)).results[0]!, sealer);
+    } catch (error) {
+      const current =
+        error instanceof KeelsonError && error.code === "conflict" && !error.outcomeUnknown ? error.refusal.current : undefined;
+      if (!expected || !current?.version || !isExpected(expected, current.value)) throw error;
+      // The key has the expected value in another spelling.
+      if (idempotencyKey) throw invalid(`the key "${current.key}" has that value in another spelling: use ifVersion or transactOnce`);
+      return this.transact((tx) => tx.write(make, { plain }), { signal });
+    }
   }
 
   /** @internal */

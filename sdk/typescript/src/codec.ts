@@ -99,7 +99,17 @@ function refuseRounding(written: string): void {
     if (/^-?\d{16,}$/.test(token) && String(Number(token)) !== token) {
       throw new Error(`a number cannot hold ${token}: have it written as a string, or decode it to a BigInt with a codec of your own`);
     }
+    reading.hasRounded ||= token.length > 16 && !isExact(token);
   }
+}
+
+/** @internal A decimal is rounded when it is read, since most code only computes with it. From then on, swaps look at what they replace. */
+export const reading: { hasRounded: boolean } = shared("reading", { hasRounded: false });
+
+/** @internal Whether JavaScript holds all digits of a number. Some languages write the same floating-point number with 17. */
+export function isExact(number: string): boolean {
+  const digitsOf = (form: string): string => /[1-9](\d*[1-9])?/.exec(form.replace(/\.|e.*/gi, ""))?.[0] ?? "";
+  return [String(Number(number)), Number(number).toPrecision(17)].some((form) => digitsOf(form) === digitsOf(number));
 }
 
 /** @internal The numbers of valid JSON, as they are spelled. */
@@ -109,9 +119,9 @@ export function numbersIn(written: string): string[] {
   return tokens.filter((token) => !token.startsWith('"'));
 }
 
-/** Whether a text has 16 digits in a row. After any other character it can skip 16, which a regular expression does not. */
+/** Whether a text has 16 digits or points in a row. After any other character it can skip 16, which a regular expression does not. */
 function hasLongDigits(written: string): boolean {
-  const isDigit = (at: number) => (written.charCodeAt(at) - 0x30) >>> 0 < 10;
+  const isDigit = (at: number) => (written.charCodeAt(at) - 0x30) >>> 0 < 10 || written[at] === ".";
   for (let last = 15; last < written.length;) {
     let at = last;
     while (at > last - 16 && isDigit(at)) at--;

@@ -1,7 +1,7 @@
 // A schema may strip the fields that it does not know, so code that reads a value and stores it again would erase what newer code has
 // put there. A stripped field looks just like one that the schema has renamed, so it is not put back: the write is refused.
 
-import { bytes, json, numbersIn, text, type Codec } from "./codec.js";
+import { bytes, isExact, json, numbersIn, reading, text, type Codec } from "./codec.js";
 
 /** @internal Whether a codec is known to write back all that it reads. */
 export function keepsAll(codec: Codec<unknown>): boolean {
@@ -51,16 +51,15 @@ function patternOf(field: string): RegExp {
   return new RegExp(`^${field.replace(/\W/g, (mark) => WILDCARDS[mark] ?? `\\${mark}`)}$`);
 }
 
+/** @internal Whether some JSON may have a number that was rounded when this process, or another, read it. */
+export function mayBeRounded(written: Uint8Array): boolean {
+  return reading.hasRounded || /[\d.]{15}/.test(Buffer.from(written).toString());
+}
+
 /** @internal Names a number in some JSON that has more digits than JavaScript holds, and that the JSON which replaces it has rounded. */
 export function roundedNumber(stored: Uint8Array, written: Uint8Array): string | undefined {
   const before = Buffer.from(stored).toString();
-  if (!/[\d.]{17}/.test(before)) return undefined;
+  if (!/[\d.]{16}/.test(before)) return undefined;
   const after = new Set(numbersIn(Buffer.from(written).toString()));
-  const digitsOf = (number: string): string => /[1-9](\d*[1-9])?/.exec(number.replace(".", ""))?.[0] ?? "";
-  return numbersIn(before).find((number) => {
-    const [digits, rounded] = [digitsOf(number), Number(number)];
-    // Some languages write the same floating-point number with 17 digits, where JavaScript needs fewer.
-    const isExact = [String(rounded), rounded.toPrecision(17)].some((form) => digitsOf(form) === digits);
-    return !isExact && !after.has(number) && after.has(String(rounded));
-  });
+  return numbersIn(before).find((number) => !isExact(number) && !after.has(number) && after.has(String(Number(number))));
 }

@@ -5,6 +5,8 @@ import { shared } from "./copies.js";
 export interface Enclosure {
   /** For how long the code may block the event loop before its process counts as frozen. */
   readonly mayBlockMs?: number;
+  /** The enclosure that it lies in, whose time it uses. */
+  readonly outer?: Enclosure;
   /** Throws if the code may not make such a request through the client. */
   check(request: "read" | "write"): void;
   /** Hears of a key that the code has read through the client. */

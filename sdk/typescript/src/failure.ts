@@ -183,10 +183,10 @@ export function recordOf(thrown: unknown): Recorded {
 }
 
 /**
- * An error and all that lie behind it. Causes may go round in a circle. Behind a request's error lies the reason of its signal, which
+ * @internal An error and all that lie behind it. Causes may go round in a circle. Behind a request's error lies the reason of its signal, which
  * may be another request's error. So that counts only if it is a plain abort or time-out.
  */
-function chainOf(thrown: unknown): unknown[] {
+export function chainOf(thrown: unknown): unknown[] {
   const chain = new Set([thrown]);
   for (const error of chain) {
     if (error instanceof AggregateError) error.errors.forEach((each) => chain.add(each));

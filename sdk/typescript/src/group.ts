@@ -2,6 +2,7 @@ import { randomUUID } from "node:crypto";
 import { Bell, childOf, ignore, leaseClock, outlive, OVER, sleep, startDue, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import { millis } from "./codec.js";
+import { blockedMs } from "./driver/blocks.js";
 import { partOf } from "./driver/driver.js";
 import { DEFAULT_GROUP_LEASE_MS } from "./driver/limits.js";
 import type { Renewal } from "./driver/loop-state.js";
@@ -114,6 +115,8 @@ class Member<R extends { offset: number }> {
   readonly #renewer: Renewer;
   /** Rings after each sync. */
   readonly #synced = new Bell();
+  /** The sum of the process's blocks when the last answered sync was sent. */
+  #blockedMs = blockedMs();
   /** Ends the pause before the next sync. */
   #syncSoon?: AbortController;
 
@@ -212,6 +215,13 @@ class Member<R extends { offset: number }> {
     this.#updateRenewer();
   }
 
+  /** After long blocks, the next record waits for a sync. That may need a new link, which would die in the next block. */
+  #syncDue(signal: AbortSignal): Promise<void> | undefined {
+    if (signal.aborted || blockedMs() - this.#blockedMs < MAX_SYNC_GAP_MS) return undefined;
+    this.#syncSoon?.abort(OVER);
+    return this.#synced.next(signal);
+  }
+
   #checkLease(): void {
     collect();
     if (leaseClock() >= this.#leaseEnd) throw LAPSED;
@@ -230,9 +240,10 @@ class Member<R extends { offset: number }> {
       holding: positions(false),
       releasing: positions(true),
     };
-    const leaseEnd = () => this.#leaseEnd;
+    const [leaseEnd, blocked] = [() => this.#leaseEnd, blockedMs()];
     const result = await until(leaseEnd, signal, (inTime) => client.driver.applyOne({ case: "syncGroup", value }, {}, inTime));
     for (const { stream, begun } of value.holding) if (begun) this.#readers.get(stream)!.saved = true;
+    this.#blockedMs = blocked;
     this.#synced.ring();
     for (const { stream } of value.releasing) this.#readers.delete(stream);
     return result.case === "syncGroup" ? result.value.assigned : [];
@@ -279,7 +290,7 @@ class Member<R extends { offset: number }> {
           [reader.next, reader.epoch, reader.provenance] = [record.offset, seen.epoch, seen.provenance];
           // Otherwise a handler that kills its process would let the stream begin anew each time.
           while (!reader.saved && !signal.aborted) await this.#synced.next(signal);
-          for (let turn; (turn = startDue());) await turn;
+          for (let turn; (turn = this.#syncDue(signal) ?? startDue());) await turn;
           if (signal.aborted) return;
           this.#checkLease();
           handling = true;

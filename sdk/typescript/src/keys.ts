@@ -5,9 +5,10 @@ import { partOf } from "./driver/driver.js";
 import { UNCOMMITTED } from "./driver/guess.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { Watcher } from "./driver/watch.js";
-import { droppedPart, keepsAll, mayDropParts, roundedNumber } from "./dropped.js";
+import { droppedPart, keepsAll, mayBeRounded, mayDropParts, roundedNumber } from "./dropped.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
+import { expecting } from "./expected.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import { checkOptions } from "./options.js";
 import type { Sealer } from "./payload.js";
@@ -36,7 +37,7 @@ export interface PutOptions<T> extends WriteOptions {
   /** Only if the key has this version. 0 means only if it is absent, and so does `ifVersion: undefined`, as from `entry?.version`. */
   ifVersion?: number;
   /**
-   * Only if the key's value has the same encoding as this one. With a `PayloadCodec` that costs a read. `ifValue: undefined`, which is
+   * Only if the key has this value, however that is spelled. With a `PayloadCodec` that costs a read. `ifValue: undefined`, which is
    * what `get` gives for an absent key, means only if the key is absent. For a put without a condition, leave both options out.
    */
   ifValue?: T;
@@ -129,41 +130,39 @@ export class Keys<T> {
 
   /** Sets a key, and answers with its new version. */
   put<S extends Scope>(scope: S, key: string, value: T, options: PutOptions<T> = {}): Promise<Answer<S, number>> {
-    const put = () => ({
-      key: fullName(this.#prefix, key),
-      value: encode(this.#codec, value),
-      ttlMs: ttlOf(options),
-      ifVersion: versionOf(options),
-      ifValue: options.ifValue === undefined ? undefined : encode(this.#codec, options.ifValue),
-    });
     const make = () => {
       checkOptions(options, "ttlMs", "ifVersion", "ifValue", "dropping");
-      return { case: "put", value: put() } as const;
+      const [name, written] = [fullName(this.#prefix, key), encode(this.#codec, value)];
+      const replacing = (stored: Uint8Array) => this.#refuseLoss(name, stored, written, options);
+      const ifValue = options.ifValue === undefined ? undefined : expecting(this.#codec, options.ifValue, replacing);
+      return { case: "put", value: { key: name, value: written, ttlMs: ttlOf(options), ifVersion: versionOf(options), ifValue } } as const;
     };
-    if ((keepsAll(this.#codec) && !(this.#codec === json && "replace" in scope)) || options.plain)
-      return write<S, number>(scope, make, options);
-    const check = (old: KeyValue, written: Uint8Array): void => {
-      const stored = (scope as ReadScope).sealer.open(old.value);
-      const number = roundedNumber(stored, written);
-      if (number) throw invalid(`writing the key "${old.key}" would round its ${number}: have that written as a string, or give a codec`);
-      const part = droppedPart(this.#codec, stored, options.dropping);
-      if (part === undefined) return;
-      const advice = 'deploy code that has that field, or if it is no longer wanted, name it in the option "dropping"';
-      throw invalid(`writing the key "${old.key}" would erase its field "${part}": ${advice}`);
-    };
+    if ((keepsAll(this.#codec) && this.#codec !== json) || options?.plain) return write<S, number>(scope, make, options);
+    const check = (old: KeyValue, written: Uint8Array) =>
+      this.#refuseLoss(old.key, (scope as ReadScope).sealer.open(old.value), written, options);
     if ("replace" in scope) return scope.replace(make, options, check) as Promise<Answer<S, number>>;
-    if (!("readKey" in scope) || !options.ifVersion) return write<S, number>(scope, make, options);
+    if (!("readKey" in scope) || !options?.ifVersion) return write<S, number>(scope, make, options);
     // The version may have been looked up by another process, so only a read tells what the swap replaces.
     const swap = async (): Promise<Answer<S, number>> => {
       enclosing.getStore()?.check("write");
       const effect = make();
-      if (mayDropParts(this.#codec, effect.value.value)) {
+      if (mayDropParts(this.#codec, effect.value.value) || mayBeRounded(effect.value.value)) {
         const old = await scope.readKey(effect.value.key, true, { signal: options.signal });
         if (old.version === effect.value.ifVersion) check(old, effect.value.value);
       }
       return write<S, number>(scope, () => effect, options);
     };
     return swap();
+  }
+
+  /** Throws if what the codec has read of a stored value is not all of it. */
+  #refuseLoss(key: string, stored: Uint8Array, written: Uint8Array, { dropping }: PutOptions<T>): void {
+    const number = roundedNumber(stored, written);
+    if (number) throw invalid(`writing the key "${key}" would round its ${number}: have that written as a string, or give a codec`);
+    const part = droppedPart(this.#codec, stored, dropping);
+    if (part === undefined) return;
+    const advice = 'deploy code that has that field, or if it is no longer wanted, name it in the option "dropping"';
+    throw invalid(`writing the key "${key}" would erase its field "${part}": ${advice}`);
   }
 
   /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version, as in `PutOptions`. */

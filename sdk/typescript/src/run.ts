@@ -1,14 +1,15 @@
 import { createHash, randomBytes } from "node:crypto";
 import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
-import { bytes, encode, json, millis, numeric, text, whole, type Codec, type Stored } from "./codec.js";
+import { bytes, encode, json, millis, numeric, reading, text, whole, type Codec, type Stored } from "./codec.js";
 import { MAX_TIME_MS, MAX_VALUE_BYTES } from "./driver/limits.js";
+import { roundedNumber } from "./dropped.js";
 import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
 import type { Step } from "./engine/step.js";
 import { invalid, KeelsonError, messageOf, refuse } from "./errors.js";
-import { Failure, isCancellation, isConflict, isMisuse, newFailure, recordOf } from "./failure.js";
+import { chainOf, Failure, isCancellation, isConflict, isMisuse, newFailure, recordOf } from "./failure.js";
 import { EffectSchema } from "./gen/api/command_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
@@ -348,7 +349,7 @@ export class Run<In = never> {
     for (const { run } of ends) this.#undo.push(...run.#undo);
     if (join.failure) throw new Failure(join.failure);
     const [failed, inputs] = [ends.find((end) => "thrown" in end), ends.flatMap(({ input }) => (input ? [input] : []))];
-    if (failed) throw failed.thrown;
+    if (failed) throw failedUndosBeside(failed, ends).reduce(withCompensationError, failed.thrown);
     if (inputs.length > 1) return this.#branch.run.panic(`${inputs.length} branches of "${name}" continue as new, and only one may`);
     return inputs[0] ? this.#continueWith(inputs[0]) : ends.map(({ result }) => result);
   }
@@ -377,9 +378,10 @@ export class Run<In = never> {
     });
     for (const { run } of ends) this.#undo.push(...run.#undo);
     const winner = ends[verdicts.findIndex(({ failure }) => !failure)];
-    if (!winner) throw new Failure(join.failure ?? verdicts[0]!.failure!);
-    const thrown = [...("thrown" in winner ? [winner.thrown] : []), ...errors.flat()];
-    if (thrown.length > 0) throw thrown.reduce(withCompensationError);
+    const failedUndos = [...failedUndosBeside(winner, ends), ...errors.flat().map(asFailedUndo)];
+    if (!winner) throw failedUndos.reduce(withCompensationError, new Failure(join.failure ?? verdicts[0]!.failure!));
+    if ("thrown" in winner) throw failedUndos.reduce(withCompensationError, winner.thrown);
+    if (failedUndos.length > 0) throw failedUndos.reduce(withCompensationError);
     return winner.input ? this.#continueWith(winner.input) : winner.result;
   }
 
@@ -496,7 +498,12 @@ export class Run<In = never> {
    */
   readonly continueAsNew = async (input: In): Promise<never> => {
     if (this.#branch.compensating) return this.#branch.run.panic("a compensation cannot continue as new");
-    const sealed = this.#orBlock(() => this.#sealer.seal(encode(this.#input, input)));
+    const sealed = this.#orBlock(() => {
+      const next = encode(this.#input, input);
+      const number = reading.hasRounded && roundedNumber(this.#sealer.open(this.#branch.run.activation.input), next);
+      if (number) throw invalid(`the next input would round the ${number} of this one: have that written as a string, or give a codec`);
+      return this.#sealer.seal(next);
+    });
     return sealed ? this.#continueWith(withinLimit(sealed)) : never();
   };
 
@@ -593,6 +600,20 @@ interface ArmEnd<In> {
   result?: unknown;
   thrown?: unknown;
   input?: Uint8Array;
+}
+
+/** What the compensations of losers have thrown. It must reach the workflow's code, through however many races and parallel steps. */
+const failedUndoErrors = new WeakSet<object>();
+
+function asFailedUndo(thrown: unknown): unknown {
+  const error = typeof thrown === "object" && thrown ? thrown : new Error(messageOf(thrown), { cause: thrown });
+  failedUndoErrors.add(error);
+  return error;
+}
+
+/** Finds those in the errors that are dropped, which are all but that of one branch. */
+function failedUndosBeside<In>(kept: ArmEnd<In> | undefined, ends: ArmEnd<In>[]): unknown[] {
+  return ends.flatMap((end) => (end === kept ? [] : chainOf(end.thrown).filter((error) => failedUndoErrors.has(error as object))));
 }
 
 function withCompensationError(cause: unknown, thrown: unknown): unknown {

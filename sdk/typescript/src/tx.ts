@@ -8,7 +8,8 @@ import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
 import { routeOf } from "./driver/route.js";
 import { compareNames, spanOf } from "./driver/spans.js";
 import type { Read, Turn } from "./driver/turn.js";
-import { enclosing } from "./enclosing.js";
+import { enclosing, type Enclosure } from "./enclosing.js";
+import { isExpected } from "./expected.js";
 import type { FirstReads } from "./engine/prefetch.js";
 import { codeOf, invalid, KeelsonError, refuse } from "./errors.js";
 import { isMisuse } from "./failure.js";
@@ -235,6 +236,11 @@ export class Tx {
   }
 
   /** @internal */
+  get outer(): Enclosure | undefined {
+    return this.#outer;
+  }
+
+  /** @internal */
   beginWait(): (() => void) | undefined {
     return this.#outer?.beginWait?.();
   }
@@ -451,7 +457,7 @@ export class Tx {
     if (kind.case === "put" || kind.case === "delete") {
       const [{ key, ifVersion }, ifValue] = [kind.value, kind.case === "put" ? kind.value.ifValue : undefined];
       const { version, value } = await (ifVersion ? this.#keyWithVersion(key) : this.#keyAfter(key, this.#effects.length));
-      if ((ifVersion ?? version) !== version || (ifValue && (!version || Buffer.compare(ifValue, this.sealer.open(value)) !== 0))) {
+      if ((ifVersion ?? version) !== version || (ifValue && (!version || !isExpected(ifValue, this.sealer.open(value))))) {
         throw refuse(Code.CONFLICT, `the key "${key}" is not as expected`);
       }
       kind.value.ifVersion = undefined;

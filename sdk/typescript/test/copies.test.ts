@@ -31,3 +31,16 @@ test("a subclass has only its own instances", () => {
   assert.ok(!(new theirs.PermanentError() instanceof Declined));
   assert.ok(!(new theirs.ApplicationError() instanceof ours.PermanentError));
 });
+
+test("a lease of one copy lasts through a block in a step of the other", async (t) => {
+  const block = () => void Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4500);
+  const report = ours.workflow("report", (run) => run.call("compute", block));
+  const client = await serve(t, [report]);
+  const other = await theirs.connect({ namespace: client.namespace });
+  t.after(() => other.close());
+  let calls = 0;
+  const order = theirs.workflow("order", (run) => run.call("ask", () => (calls++, report.execute(client, "inner", undefined))));
+  void theirs.runWorker(other, [order]);
+  await order.execute(other, "outer", undefined);
+  assert.equal(calls, 1);
+});

@@ -8,7 +8,7 @@ import { serve, until } from "./fixture.js";
 
 test("a call that makes room for a suspect just before its code begins gives its slot back", async (t) => {
   // A suspect gets the worker to itself while the call waits for its lease to be renewed, and soon leaves again.
-  const check = t.mock.getter(Lease.prototype, "isSure", function (this: Lease) {
+  const check = t.mock.getter(Lease.prototype, "mayStartCode", function (this: Lease) {
     const { workload } = this.config;
     check.mock.restore();
     workload.isolating = true;

@@ -11,11 +11,13 @@ import { createHook } from "node:async_hooks";
 import { promiseHooks } from "node:v8";
 import { MessageChannel, receiveMessageOnPort, Worker, type MessagePort } from "node:worker_threads";
 import { Bell, childOf, ignore, leaseClock, MAX_TIMER_MS, OVER } from "../async.js";
+import { shared } from "../copies.js";
 import { enclosing, unreplayed, type Enclosure } from "../enclosing.js";
 import { messageOf } from "../errors.js";
 import { LayoutSchema, type Layout } from "../gen/api/cluster_pb.js";
 import { toBinary } from "../protobuf.js";
 import { YoungMap } from "../young.js";
+import { beginPiece, endPieces } from "./blocks.js";
 import type { Driver } from "./driver.js";
 import { Loop, processClock, type Grant, type Renewal, type Update } from "./loop-state.js";
 import { RENEWER_SOURCE } from "./renewer-source.js";
@@ -56,6 +58,10 @@ let isStarting = false;
 /** Rings at each message of the thread, and when that ends. */
 const heard = new Bell();
 let stopWatching: () => void = ignore;
+
+/** Each copy of the SDK has a thread of its own, which must hear of the code that the others call. */
+const running = shared("running", { mayBlockMs: 0, watchers: [] as ((mayBlockMs: number) => void)[] });
+running.watchers.push(noteInThisCopy);
 
 /** Is awaited before leases are taken, since the thread can be slow to start on a busy machine. */
 export async function prepareRenewer(signal?: AbortSignal): Promise<void> {
@@ -99,7 +105,7 @@ export async function renewalsEnded(signal: AbortSignal): Promise<void> {
 
 /** Calls code that may block for so long without the loss of a lease. Past its first await, its enclosure decides. */
 export function mayBlock<T>(code: () => T, ms: number = MAX_BLOCK_MS): T {
-  const outerMs = loop[Loop.MAY_BLOCK_MS]!;
+  const outerMs = running.mayBlockMs;
   noteProgress(ms);
   try {
     return code();
@@ -116,15 +122,21 @@ export function runHandler(leaseMs: number, handle: () => unknown): unknown {
 
 /** The hook for callbacks overlooks promises that are older than it, and the one for promises overlooks timers and I/O. */
 function watch(): () => void {
-  const before = () => noteProgress(enclosing.getStore()?.mayBlockMs);
+  const before = () => noteInThisCopy((running.mayBlockMs = enclosing.getStore()?.mayBlockMs ?? 0));
   const [callbacks, stopPromises] = [createHook({ before }).enable(), promiseHooks.onBefore(before)];
-  loop[Loop.MAY_BLOCK_MS] = 0;
+  loop[Loop.MAY_BLOCK_MS] = running.mayBlockMs = 0;
   return () => (callbacks.disable(), stopPromises());
 }
 
 /** Is called where one piece of code ends, and another begins that may block for so long. */
 export function noteProgress(mayBlockMs: number = 0): void {
+  running.mayBlockMs = mayBlockMs;
+  for (const note of running.watchers) note(mayBlockMs);
+}
+
+function noteInThisCopy(mayBlockMs: number): void {
   if (kept.size === 0) return;
+  beginPiece();
   loop[Loop.PROGRESS]!++;
   loop[Loop.MAY_BLOCK_MS] = mayBlockMs;
   beginTurn();
@@ -135,7 +147,7 @@ function beginTurn(): void {
   if (loop[Loop.TURN_BEGAN_MS] !== 0) return;
   const [leaseNow, now] = [leaseClock(), performance.now()];
   [loop[Loop.CLOCK_LEAD_MS], loop[Loop.TURN_BEGAN_MS]] = [leaseNow - now, now];
-  setImmediate(() => ((loop[Loop.TURN_BEGAN_MS] = 0), publish()));
+  setImmediate(() => ((loop[Loop.TURN_BEGAN_MS] = 0), endPieces(), publish()));
 }
 
 function publish(): void {

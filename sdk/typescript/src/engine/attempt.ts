@@ -1,5 +1,6 @@
 import { createHash } from "node:crypto";
 import { Halt, MAX_TIMER_MS } from "../async.js";
+import { blockedMs } from "../driver/blocks.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
 import { mayBlock } from "../driver/renewer.js";
 import type { Turn } from "../driver/turn.js";
@@ -92,13 +93,18 @@ export class Attempt extends Halt {
   /** The length of the stalls that are over. The attempt's clock stands still during those. */
   #stalledMs = 0;
 
+  /** Stands still while other code blocks the event loop. */
+  get #now(): number {
+    return performance.now() - blockedMs(this);
+  }
+
   beginWait(): () => void {
-    const now = performance.now();
+    const now = this.#now;
     this.#stalledMs += this.#stallMs(now);
     this.#waits++;
     this.#lastBeganMs = now;
     return () => {
-      if (this.#waits === 1) this.#stalledMs += this.#stallMs(performance.now());
+      if (this.#waits === 1) this.#stalledMs += this.#stallMs(this.#now);
       this.#waits--;
     };
   }
@@ -127,7 +133,7 @@ export class Attempt extends Halt {
   static make(run: Execution, name: string, timeoutMs: number, code: (attempt: Attempt) => Promise<Product>): Promise<Product> {
     return new Promise((resolve) => {
       const attempt = new Attempt();
-      const beganMs = performance.now();
+      const beganMs = attempt.#now;
       const { workload } = run.lease!.config;
       let abandoned = false;
       let settled = false;
@@ -150,22 +156,24 @@ export class Attempt extends Halt {
         const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
         abandoned = true;
         workload.countAbandoned(name, 1);
-        const heldUp = stalled || !run.lease!.isSure;
+        const heldUp = stalled || run.lease!.overdueMs > 0;
         end({ ...failedWith(reason), heldUp, conditions: attempt.reads?.slice() });
         attempt.abort(reason);
       };
-      const check = () => {
-        const now = performance.now();
+      const check = (hasPolled = false): void => {
+        if (settled) return;
+        const now = attempt.#now;
         const stallMs = attempt.#stallMs(now);
         const leftMs = beganMs + timeoutMs + attempt.#stalledMs + stallMs - now;
         const patienceMs = Math.max(timeoutMs, MIN_STALL_PATIENCE_MS) - stallMs;
-        if (leftMs <= 0 || patienceMs <= 0) return timeOut(leftMs > 0);
+        // Node runs its timers before it reads the answers that have arrived.
+        if (leftMs <= 0 || patienceMs <= 0) return hasPolled ? timeOut(leftMs > 0) : void setImmediate(check, true);
         timer = setTimeout(check, Math.min(Math.max(leftMs, stallMs && USUAL_WAIT_MS), patienceMs, MAX_TIMER_MS));
       };
       let timer = setTimeout(check, Math.min(timeoutMs, MAX_TIMER_MS));
       run.beginAttempt(attempt);
       workload.add(attempt, run);
-      mayBlock(() => enclosing.run(attempt, code, attempt), timeoutMs).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
+      enclosing.run(attempt, () => mayBlock(() => code(attempt), timeoutMs)).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
     });
   }
 }

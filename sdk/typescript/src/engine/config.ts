@@ -25,6 +25,8 @@ export const BUSY_RUNS = 16;
 export const CLAIM_LAG_MS = 100;
 /** Covers clocks that run at different rates, and log time's rounding. */
 export const LEASE_SLACK_MS = 50;
+/** So much of a lease must be left when a step's code starts. If that blocks, the renewing thread needs this long to notice and to act. */
+export const START_MARGIN_MS = 1000;
 /** More than one, so that a claim still waits at the leader while another's answer is on its way. */
 export const PARKED_CLAIMS = 2;
 /** Bounds the runs of one claim, so that a backlog is shared between workers. */

@@ -1,4 +1,5 @@
 import { Bell, childOf, ignore, leaseClock, onAbort, sleep, within } from "../async.js";
+import { blockedMs } from "../driver/blocks.js";
 import type { Claimed, EffectInit } from "../driver/driver.js";
 import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
 import { collect, Renewer } from "../driver/renewer.js";
@@ -24,6 +25,7 @@ import {
   RENEW_EVERY_MS,
   ROUSE_MS,
   SELF_DOZING_SINCE,
+  START_MARGIN_MS,
   STOP_GRACE_MS,
   type Config,
 } from "./config.js";
@@ -97,6 +99,8 @@ export class Lease {
   #slot: number;
   #slotEnd = 0;
   #sureUntil = 0;
+  /** The last renewal took long, and not because of a block. */
+  #isSlow = false;
   /** The end that the last renewal gave it, here and on the partition's clock. It is set only if the lease dozes by itself. */
   #granted?: { sureUntil: number; endsMs: bigint };
   /** The runs that it has claimed since the last renewal, and whether that called it spare. */
@@ -142,8 +146,9 @@ export class Lease {
     return this.#claiming.signal;
   }
 
-  get isSure(): boolean {
-    return leaseClock() < this.#sureUntil;
+  /** On a link so slow that no renewal leaves the margin, it is enough that the lease is sure to be live. */
+  get mayStartCode(): boolean {
+    return leaseClock() < this.#sureUntil - (this.#isSlow ? 0 : START_MARGIN_MS);
   }
 
   /** For how long it may have been over. */
@@ -293,10 +298,11 @@ export class Lease {
   }
 
   async #renew(rest: Renewal, signal: AbortSignal): Promise<RenewResult> {
-    const sent = leaseClock();
+    const [sent, blocked] = [leaseClock(), blockedMs()];
     const result = await this.#tellAll({ ...rest, leaseMs: BigInt(LEASE_MS) }, signal);
     if (!result.lease) throw "spare";
     this.#sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
+    this.#isSlow = leaseClock() - sent - (blockedMs() - blocked) > RENEW_EVERY_MS;
     if (result.endsMs) this.#granted = { sureUntil: this.#sureUntil, endsMs: result.endsMs };
     this.changed.ring();
     return result;

@@ -214,7 +214,11 @@ export class Step {
     }
     const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
     let openedWith: number | undefined;
+    // An attempt may succeed after its time-out. That counts for as long as the step is open.
+    let success: Product | undefined;
+    const noting = (attempt: Attempt) => code(key, attempt).then((product) => (product.failure ? product : (success = product)));
     return await this.#persist(async () => {
+      if (success) return this.#judge(policy, success);
       const failure = this.branch.popped.mustExtend && (await this.#extendJobs());
       if (failure) return this.#failed(failure);
       // The call is opened before its code starts if the activation asks for that, or if the code has taken a new version's path
@@ -242,14 +246,14 @@ export class Step {
       const stopKeepingJobs = this.branch.popped.keep(lease.config.driver, () => !run.stopped);
       let product;
       try {
-        product = await this.#try(policy, (attempt) => this.branch.racing?.during(attempt, () => code(key, attempt)) ?? code(key, attempt));
+        product = await this.#try(policy, (attempt) => this.branch.racing?.during(attempt, () => noting(attempt)) ?? noting(attempt));
       } finally {
         clearInterval(holdCheck);
         stopKeepingJobs();
         lease.reclaimCredit(run);
         lease.config.calls.give(this.name);
       }
-      return this.#judge(policy, product);
+      return this.#judge(policy, product && (success ?? product));
     });
   }
 
@@ -337,7 +341,7 @@ export class Step {
     const again = () => this.#try(policy, code, true, observed, piece);
     const due = startDue(piece);
     if (due) return due.then(again);
-    if (!this.#lease.isSure) return this.#lease.changed.next().then(again);
+    if (!this.#lease.mayStartCode) return this.#lease.changed.next().then(again);
     if (this.kind === StepKind.CALL) {
       // At the end of a long line, the news would be too old again.
       if (this.#mustCheckWithHome) return this.#checkWithHome().then(() => this.#try(policy, code, true, observed, "urgent"));

@@ -1,0 +1,51 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bytes, checked, keys, workflow } from "keelson";
+import { open, serve, until } from "./fixture.js";
+
+const [raw, plain] = [keys("trucks/", bytes), keys<any>("trucks/")];
+const schema = checked((truck: any) => ({ plate: truck.plate as string, free: (truck.free ?? 0) as number }));
+const trucks = keys("trucks/", schema);
+
+test("a swap takes what a read has given, however that is spelled, and nothing else", async (t) => {
+  const client = await open(t);
+  for (const handle of [trucks, plain]) {
+    for (const stored of ['{"free":1,"plate":"a"}', '{"plate": "\\u003c", "free": 1.0}', '{"plate":"a"}']) {
+      for (const inTx of [false, true]) {
+        await raw.put(client, "t", Buffer.from(stored));
+        const [ifValue, next] = [await handle.get(client, "t"), { plate: "b", free: 2 }];
+        const swap = () =>
+          inTx ? client.transact((tx) => handle.put(tx, "t", next, { ifValue })) : handle.put(client, "t", next, { ifValue });
+        assert.equal(await swap(), (await handle.lookup(client, "t"))!.version);
+        await assert.rejects(swap(), { code: "conflict" });
+      }
+    }
+  }
+});
+
+test("such a swap erases no field, and does not drop its idempotency key", async (t) => {
+  const [client, ifValue] = [await open(t), { plate: "a", free: 0 }];
+  await raw.put(client, "t", Buffer.from('{"plate":"a","frozen":true}'));
+  await assert.rejects(trucks.put(client, "t", ifValue, { ifValue }), /erase its field "frozen"/);
+  await assert.rejects(trucks.put(client, "t", ifValue, { ifValue, dropping: ["frozen"], idempotencyKey: "k" }), /another spelling/);
+});
+
+const precise = Buffer.from('{"rate":1.00000000000000000001,"n":0}');
+
+test("no swap rounds a decimal", async (t) => {
+  const client = await open(t);
+  await raw.put(client, "t", precise);
+  const { value, version } = (await plain.lookup(client, "t"))!;
+  for (const condition of [{ ifVersion: version }, { ifValue: value }])
+    await assert.rejects(plain.put(client, "t", { ...value, n: 1 }, condition), /would round/);
+});
+
+test("nor does a run's next input", async (t) => {
+  const loop = workflow<{ n: number }, void>("loop").implement(
+    async (run, input) => void (input.n || (await run.continueAsNew({ ...input, n: 1 }))),
+  );
+  const client = await serve(t, [loop]);
+  await workflow("loop", { input: bytes, output: bytes }).start(client, "r", precise);
+  const { failure } = await until(client, "r", (run) => run.failure || run.status === "completed");
+  assert.match(failure?.message ?? "", /would round/);
+});
