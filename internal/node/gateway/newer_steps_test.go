@@ -25,3 +25,12 @@ func TestOnlySelectsAndRacesAreMarkedInAClaim(t *testing.T) {
 		t.Error("another reply was changed")
 	}
 }
+
+func TestAnOldClientCanReadTheHistoryOfARace(t *testing.T) {
+	history := func(name string, kind api.StepKind) []byte {
+		return api.Encode(&api.Reply{Kind: &api.Reply_History{History: &api.HistoryResult{Events: []*api.Event{{Name: name, Kind: kind}}}}})
+	}
+	if !bytes.Equal(markNewerSteps(history("first", api.StepKind_STEP_KIND_WIN)), history("first"+raceSuffix, api.StepKind_STEP_KIND_JOIN)) {
+		t.Error("the history is marked wrongly")
+	}
+}

@@ -26,6 +26,8 @@ export type FailureKind = Lowercase<keyof typeof Failure_Kind>;
 const OWN_PREFIX = "keelson.";
 const REQUEST_PREFIX = "keelson:";
 const CANCELED = `${OWN_PREFIX}canceled`;
+/** The cluster refuses a failure with more codes. Keelson's own are kept, and the first of the user's. */
+const MAX_CAUSES = 64;
 
 /** The codes of the errors that an `AbortSignal` gives, by their names. In Go they are the errors of a context. */
 const ABORT_CODES: Record<string, string> = { TimeoutError: `${OWN_PREFIX}deadline_exceeded`, AbortError: `${OWN_PREFIX}aborted` };
@@ -179,7 +181,16 @@ export function refused({ code, message }: { code: Code; message: string }): Rec
 export function recordOf(thrown: unknown): Recorded {
   const causes = chainOf(thrown).flatMap(causesOf);
   const firstOfEach = causes.filter(({ code }, index) => causes.findIndex((cause) => cause.code === code) === index);
-  return create(FailureSchema, { message: storable(messageOf(thrown)), causes: firstOfEach });
+  const isOwn = ({ code }: Cause) => code.startsWith(OWN_PREFIX) || code.startsWith(REQUEST_PREFIX);
+  let room = MAX_CAUSES - firstOfEach.filter(isOwn).length;
+  return create(FailureSchema, { message: storable(messageOf(thrown)), causes: firstOfEach.filter((cause) => isOwn(cause) || room-- > 0) });
+}
+
+/** @internal Is for what a step's code has thrown. That may be another run's refusal, which must not say that this code has not run. */
+export function stepRecordOf(thrown: unknown): Recorded {
+  const recorded = recordOf(thrown);
+  recorded.causes = recorded.causes.filter(({ code }) => code !== `${OWN_PREFIX}refused`);
+  return recorded;
 }
 
 /**

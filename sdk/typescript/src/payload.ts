@@ -4,7 +4,7 @@ import { MAX_TEXT_BYTES, storable } from "./driver/limits.js";
 import { mayBlock } from "./driver/renewer.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Effect } from "./gen/api/command_pb.js";
-import { CauseSchema, FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";
+import { CauseSchema, Failure_Kind, FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";
 import { create, toBinary } from "./protobuf.js";
 
 /**
@@ -144,7 +144,9 @@ export class Sealer {
   }
 
   openFailure(failure: Failure): Failure {
-    return changed(failure, this.showText(failure.message), (details) => this.open(details));
+    // Other messages have not been through a codec, and may be an operator's words, whatever they look like.
+    const isTheCodes = failure.kind === Failure_Kind.APPLICATION || failure.causes.length > 0;
+    return changed(failure, isTheCodes ? this.openText(failure.message) : this.showText(failure.message), (details) => this.open(details));
   }
 
   /** Leaves out the details that cannot be opened. */

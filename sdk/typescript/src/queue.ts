@@ -12,6 +12,7 @@ import type { Job as JobMessage, QueueInfo as QueueCounts, RedriveCursor } from 
 import { JobLease } from "./job-lease.js";
 import { rawJobOf, type Job } from "./job.js";
 import { checkOptions } from "./options.js";
+import { isSealed } from "./payload.js";
 import { write, type Answer, type Pending, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";
 
@@ -168,6 +169,7 @@ export class Queue<T> {
     const lease = client.sealer.codec && new JobLease(client.driver, stored.lease, leaseMs, began);
     const job = rawJobOf(stored, client.sealer);
     try {
+      if (isSealed(job.payload)) this.decode(job); // It throws. The codec's trouble is no fault of the job, and costs it no attempt.
       if (leaseClock() - began > leaseMs / 3) await this.extend(client, job, leaseMs, { signal: options.signal });
     } catch (error) {
       await client.driver.giveBack([stored]);

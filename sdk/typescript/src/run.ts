@@ -561,12 +561,9 @@ export class Run<In = never> {
 
   /** Undoes the payload codec in a step's record. If that fails it blocks the run, whose path must not depend on a key being at hand. */
   #opened(event: Event): Event | undefined {
-    let { result, failure } = event;
+    const { result, failure } = event;
     try {
       if (!failure && !isSealed(result)) return event;
-      // Other messages have not been through a codec, and may be an operator's words, whatever they look like.
-      if (failure && (failure.kind === Failure_Kind.APPLICATION || failure.causes.length > 0))
-        failure = { ...failure, message: this.#sealer.openText(failure.message) };
       return { ...event, result: this.#sealer.open(result), failure: failure && this.#sealer.openFailure(failure) };
     } catch (error) {
       return void this.#branch.run.mismatch(messageOf(error));

@@ -5,7 +5,7 @@ import { MAX_DURATION_MS } from "../driver/limits.js";
 import { mayBlock } from "../driver/renewer.js";
 import type { Turn } from "../driver/turn.js";
 import { enclosing, unreplayed } from "../enclosing.js";
-import { isMisuse, isPermanent, recordOf } from "../failure.js";
+import { isMisuse, isPermanent, stepRecordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
 import type { Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
@@ -15,6 +15,8 @@ import type { Execution } from "./execution.js";
 const USUAL_WAIT_MS = 10;
 /** An attempt sits out one stall for as long as its time-out, and at least this long. Then its step is put off. */
 const MIN_STALL_PATIENCE_MS = 5000;
+/** A commit whose read has stalled for so long lends its run's place, so that a partition which is down cannot fill the worker. */
+const LEND_AFTER_MS = 500;
 
 /** How a step's code is tried. */
 export interface Policy {
@@ -47,7 +49,7 @@ export interface Product {
 }
 
 export function failedWith(thrown: unknown): Product {
-  return { failure: recordOf(thrown), permanent: isPermanent(thrown), misuse: isMisuse(thrown) };
+  return { failure: stepRecordOf(thrown), permanent: isPermanent(thrown), misuse: isMisuse(thrown) };
 }
 
 /** Doubles with each failure. */
@@ -137,9 +139,11 @@ export class Attempt extends Halt {
       const { workload } = run.lease!.config;
       let abandoned = false;
       let settled = false;
+      let reclaim: (() => void) | undefined;
       attempt.mayBlockMs = timeoutMs;
       const end = (product: Product) => {
         clearTimeout(timer);
+        reclaim?.();
         attempt.mayBlockMs = 0;
         workload.remove(attempt);
         run.endAttempt(attempt);
@@ -168,9 +172,13 @@ export class Attempt extends Halt {
         const patienceMs = Math.max(timeoutMs, MIN_STALL_PATIENCE_MS) - stallMs;
         // Node runs its timers before it reads the answers that have arrived.
         if (leftMs <= 0 || patienceMs <= 0) return hasPolled ? timeOut(leftMs > 0) : void setImmediate(check, true);
-        timer = setTimeout(check, Math.min(Math.max(leftMs, stallMs && USUAL_WAIT_MS), patienceMs, MAX_TIMER_MS));
+        if (attempt.reads && stallMs >= LEND_AFTER_MS && !(reclaim ??= run.lease!.lendForStall(run))) return timeOut(true);
+        timer = setTimeout(
+          check,
+          Math.min(Math.max(leftMs, stallMs && USUAL_WAIT_MS), patienceMs, attempt.reads ? LEND_AFTER_MS : MAX_TIMER_MS),
+        );
       };
-      let timer = setTimeout(check, Math.min(timeoutMs, MAX_TIMER_MS));
+      let timer = setTimeout(check, Math.min(timeoutMs, LEND_AFTER_MS));
       run.beginAttempt(attempt);
       workload.add(attempt, run);
       enclosing.run(attempt, () => mayBlock(() => code(attempt), timeoutMs)).then(settle, (thrown: unknown) => settle(failedWith(thrown)));

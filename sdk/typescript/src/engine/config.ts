@@ -37,6 +37,8 @@ export const CLAIM_LIMIT = 128;
  */
 export const MAX_EXTRA_CLAIMS = 6;
 export const EXTRA_CLAIM_LIMIT = 32;
+/** Bounds the runs that stay in memory, beyond `maxRuns`, while their reads wait for the cluster. */
+export const MAX_STALLED_PER_PLACE = 4;
 /** The longest timer or back-off that a run sits out in memory. */
 export const SHORT_WAIT_MS = 250;
 /** How long a run stays in memory for a step in another partition. */

@@ -21,6 +21,7 @@ import {
   LEASE_MS,
   LEASE_SLACK_MS,
   MAX_EXTRA_CLAIMS,
+  MAX_STALLED_PER_PLACE,
   PARKED_CLAIMS,
   RENEW_EVERY_MS,
   ROUSE_MS,
@@ -119,6 +120,7 @@ export class Lease {
   #credit: number;
   /** The credit that claims under way have taken. */
   #reserved = 0;
+  #stalled = 0;
 
   /** Takes out a lease on the partition that owns a slot. It throws "spare" if that declines. */
   static async open(config: Config, slot: number, offer: Offer): Promise<Lease> {
@@ -182,6 +184,14 @@ export class Lease {
   /** Is for a run that makes a call, or waits for a slot. */
   lendCredit(run: Execution): void {
     if (++run.calling === 1) this.#free(1);
+  }
+
+  /** Gives the function that takes the credit again, or nothing if too many runs have stalled. */
+  lendForStall(run: Execution): (() => void) | undefined {
+    if (this.#stalled >= MAX_STALLED_PER_PLACE * this.config.maxRuns) return undefined;
+    this.#stalled++;
+    this.lendCredit(run);
+    return () => (this.#stalled--, this.reclaimCredit(run));
   }
 
   reclaimCredit(run: Execution): void {
