@@ -1,10 +1,11 @@
 import { createHash } from "node:crypto";
 import { Halt, MAX_TIMER_MS } from "../async.js";
+import { blockedMs } from "../driver/blocks.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
 import { mayBlock } from "../driver/renewer.js";
 import type { Turn } from "../driver/turn.js";
 import { enclosing, unreplayed } from "../enclosing.js";
-import { isMisuse, isPermanent, recordOf } from "../failure.js";
+import { isMisuse, isPermanent, stepRecordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
 import type { Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
@@ -14,6 +15,8 @@ import type { Execution } from "./execution.js";
 const USUAL_WAIT_MS = 10;
 /** An attempt sits out one stall for as long as its time-out, and at least this long. Then its step is put off. */
 const MIN_STALL_PATIENCE_MS = 5000;
+/** A commit whose read has stalled for so long lends its run's place, so that a partition which is down cannot fill the worker. */
+const LEND_AFTER_MS = 500;
 
 /** How a step's code is tried. */
 export interface Policy {
@@ -46,7 +49,7 @@ export interface Product {
 }
 
 export function failedWith(thrown: unknown): Product {
-  return { failure: recordOf(thrown), permanent: isPermanent(thrown), misuse: isMisuse(thrown) };
+  return { failure: stepRecordOf(thrown), permanent: isPermanent(thrown), misuse: isMisuse(thrown) };
 }
 
 /** Doubles with each failure. */
@@ -92,13 +95,18 @@ export class Attempt extends Halt {
   /** The length of the stalls that are over. The attempt's clock stands still during those. */
   #stalledMs = 0;
 
+  /** Stands still while other code blocks the event loop. */
+  get #now(): number {
+    return performance.now() - blockedMs(this);
+  }
+
   beginWait(): () => void {
-    const now = performance.now();
+    const now = this.#now;
     this.#stalledMs += this.#stallMs(now);
     this.#waits++;
     this.#lastBeganMs = now;
     return () => {
-      if (this.#waits === 1) this.#stalledMs += this.#stallMs(performance.now());
+      if (this.#waits === 1) this.#stalledMs += this.#stallMs(this.#now);
       this.#waits--;
     };
   }
@@ -127,13 +135,15 @@ export class Attempt extends Halt {
   static make(run: Execution, name: string, timeoutMs: number, code: (attempt: Attempt) => Promise<Product>): Promise<Product> {
     return new Promise((resolve) => {
       const attempt = new Attempt();
-      const beganMs = performance.now();
+      const beganMs = attempt.#now;
       const { workload } = run.lease!.config;
       let abandoned = false;
       let settled = false;
+      let reclaim: (() => void) | undefined;
       attempt.mayBlockMs = timeoutMs;
       const end = (product: Product) => {
         clearTimeout(timer);
+        reclaim?.();
         attempt.mayBlockMs = 0;
         workload.remove(attempt);
         run.endAttempt(attempt);
@@ -150,22 +160,28 @@ export class Attempt extends Halt {
         const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
         abandoned = true;
         workload.countAbandoned(name, 1);
-        const heldUp = stalled || !run.lease!.isSure;
+        const heldUp = stalled || run.lease!.overdueMs > 0;
         end({ ...failedWith(reason), heldUp, conditions: attempt.reads?.slice() });
         attempt.abort(reason);
       };
-      const check = () => {
-        const now = performance.now();
+      const check = (hasPolled = false): void => {
+        if (settled) return;
+        const now = attempt.#now;
         const stallMs = attempt.#stallMs(now);
         const leftMs = beganMs + timeoutMs + attempt.#stalledMs + stallMs - now;
         const patienceMs = Math.max(timeoutMs, MIN_STALL_PATIENCE_MS) - stallMs;
-        if (leftMs <= 0 || patienceMs <= 0) return timeOut(leftMs > 0);
-        timer = setTimeout(check, Math.min(Math.max(leftMs, stallMs && USUAL_WAIT_MS), patienceMs, MAX_TIMER_MS));
+        // Node runs its timers before it reads the answers that have arrived.
+        if (leftMs <= 0 || patienceMs <= 0) return hasPolled ? timeOut(leftMs > 0) : void setImmediate(check, true);
+        if (attempt.reads && stallMs >= LEND_AFTER_MS && !(reclaim ??= run.lease!.lendForStall(run))) return timeOut(true);
+        timer = setTimeout(
+          check,
+          Math.min(Math.max(leftMs, stallMs && USUAL_WAIT_MS), patienceMs, attempt.reads ? LEND_AFTER_MS : MAX_TIMER_MS),
+        );
       };
-      let timer = setTimeout(check, Math.min(timeoutMs, MAX_TIMER_MS));
+      let timer = setTimeout(check, Math.min(timeoutMs, LEND_AFTER_MS));
       run.beginAttempt(attempt);
       workload.add(attempt, run);
-      mayBlock(() => enclosing.run(attempt, code, attempt), timeoutMs).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
+      enclosing.run(attempt, () => mayBlock(() => code(attempt), timeoutMs)).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
     });
   }
 }

@@ -25,6 +25,8 @@ export const BUSY_RUNS = 16;
 export const CLAIM_LAG_MS = 100;
 /** Covers clocks that run at different rates, and log time's rounding. */
 export const LEASE_SLACK_MS = 50;
+/** So much of a lease must be left when a step's code starts. If that blocks, the renewing thread needs this long to notice and to act. */
+export const START_MARGIN_MS = 1000;
 /** More than one, so that a claim still waits at the leader while another's answer is on its way. */
 export const PARKED_CLAIMS = 2;
 /** Bounds the runs of one claim, so that a backlog is shared between workers. */
@@ -35,6 +37,8 @@ export const CLAIM_LIMIT = 128;
  */
 export const MAX_EXTRA_CLAIMS = 6;
 export const EXTRA_CLAIM_LIMIT = 32;
+/** Bounds the runs that stay in memory, beyond `maxRuns`, while their reads wait for the cluster. */
+export const MAX_STALLED_PER_PLACE = 4;
 /** The longest timer or back-off that a run sits out in memory. */
 export const SHORT_WAIT_MS = 250;
 /** How long a run stays in memory for a step in another partition. */
