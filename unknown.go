@@ -14,7 +14,7 @@ import (
 // A "*" stands for any one name, as in a map. The name "" stands for whatever T lacks, as for a [CustomEncoding] that has become shorter.
 //
 // Any other field that T lacks survives a swap, and a put of a key that the transaction has read. If the field is in a type that
-// encodes itself, or in a part that the code may have moved or replaced, the write fails with [ErrInvalid] instead, which in a step blocks the run.
+// encodes itself, in a changed list, or in a struct that seems moved or replaced, the write fails with [ErrInvalid] instead, which in a step blocks the run.
 func (k Keys[T]) Dropping(fields ...string) Keys[T] {
 	k.dropping = k.dropping.With(fields)
 	return k

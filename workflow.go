@@ -73,7 +73,7 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 // keepUnknownInput gives a run's next input the fields of its present one that an In lacks, or blocks the run.
 // That goes for zeros too, since newer code may tell a zero from a missing field.
 func keepUnknownInput[In any](run *Run, present, next []byte) []byte {
-	kept, lost, err := codec.KeepUnknown[In](present, next, codec.FieldSet{})
+	kept, lost, err := codec.PassOn[In](present, next)
 	if run.branch.Canceled() && len(run.undo) > 0 { // It ends here instead.
 		return next
 	}

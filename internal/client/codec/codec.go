@@ -44,20 +44,21 @@ func Encode[T any](value T) ([]byte, error) {
 // encodeByType is the rest of Encode. It is a function of its own because it moves its argument to the heap.
 func encodeByType[T any](value T) ([]byte, error) {
 	if custom, ok := any(&value).(customEncoding); ok {
-		return encodeCustom(custom)
+		return encodeCustom[T](custom)
 	}
 	if isPointerToCustom[T]() {
 		custom := any(value).(customEncoding)
 		if reflect.ValueOf(custom).IsNil() {
 			return nil, fmt.Errorf("a nil %T cannot be stored, since the type has an encoding of its own", value)
 		}
-		return encodeCustom(custom)
+		return encodeCustom[T](custom)
 	}
 	p := planOf(reflect.TypeFor[T]())
 	if p.shape != nil {
 		if data := p.shape.write(make([]byte, 0, p.usualBytes.Load()), reflect.ValueOf(&value).Elem()); data != nil {
-			p.noteSize(len(data))
-			return data, nil
+			if p.noteSize(len(data)); !p.parts.ownForm || checkReadable[T](data) == nil {
+				return data, nil
+			}
 		}
 	}
 	if inner := planOf(reflect.TypeOf(value)).customWithin; inner != nil {
@@ -107,7 +108,21 @@ func isPointerToCustom[T any]() bool {
 	return custom && reflect.TypeFor[T]().Kind() == reflect.Pointer
 }
 
-func encodeCustom(value customEncoding) ([]byte, error) {
+// spell writes what a pointer leads to without any check. It is for a value that has been read, which need not be fit to store:
+// a field that the stored form lacks is zero, and its type may refuse to read that.
+func spell(pointer any) ([]byte, error) {
+	custom, ok := pointer.(customEncoding)
+	if held := reflect.ValueOf(pointer).Elem(); !ok && held.Kind() == reflect.Pointer && !held.IsNil() {
+		custom, ok = held.Interface().(customEncoding)
+	}
+	if !ok {
+		return marshalAsRead(pointer)
+	}
+	data, err := custom.EncodeKeelson()
+	return bytes.Clone(data), err
+}
+
+func encodeCustom[T any](value customEncoding) ([]byte, error) {
 	data, err := value.EncodeKeelson()
 	if err != nil {
 		return nil, fmt.Errorf("a %T cannot be stored: %w", value, err)
@@ -119,6 +134,9 @@ func encodeCustom(value customEncoding) ([]byte, error) {
 	}
 	if planOf(v.Type()).embedsCustomPointer && !customForm.readBack(v).IsValid() {
 		return nil, fmt.Errorf("a %T could be stored, but never read back, as if it had its DecodeKeelson from a pointer that it embeds: embed the value", value)
+	}
+	if _, err := decodeByType[T](bytes.Clone(data), false); err != nil {
+		return nil, fmt.Errorf("a %T could be stored, but never read back: %w", value, err)
 	}
 	return data, nil
 }

@@ -36,6 +36,22 @@ var (
 
 func marshalJSON(value any) ([]byte, error) { return marshalWith(jsonOptions, value) }
 
+// marshalAsRead writes null for a zero that refuses to be written, as an enum may that the stored form lacked.
+func marshalAsRead(pointer any) ([]byte, error) {
+	if data, err := marshalJSON(pointer); err == nil {
+		return data, nil
+	}
+	unset := jsonv2.MarshalToFunc(func(to *jsontext.Encoder, part any) error {
+		if v := reflect.ValueOf(part); hasOwnJSON(v.Type()) && v.Elem().IsZero() {
+			if _, err := marshalJSON(part); err != nil {
+				return to.WriteToken(jsontext.Null)
+			}
+		}
+		return errors.ErrUnsupported
+	})
+	return marshalWith(jsonv2.JoinOptions(jsonOptions, jsonv2.WithMarshalers(jsonv2.JoinMarshalers(unset, ownMarshalers))), pointer)
+}
+
 func unmarshalJSON(data []byte, into any) error { return unmarshalWith(jsonOptions, data, into) }
 
 func marshalWith(options jsonv2.Options, value any) ([]byte, error) {
@@ -124,11 +140,14 @@ func timeWithOddOffset(value textInTwoWays, isName bool) (at time.Time, odd bool
 
 // DroppedPart names a field that has a value in some JSON, and that the value decoded from it would be stored without. It is empty if there is none.
 func DroppedPart[T any](data []byte, decoded T) string {
-	again, err := EncodeForRun(decoded)
+	if !HasFields[T](data) {
+		return ""
+	}
+	again, err := spell(&decoded)
 	if err != nil || bytes.Equal(data, again) {
 		return ""
 	}
-	if hidesFields(reflect.TypeFor[T]()) && hasShrunk(data, again) {
+	if losesHiddenField(reflect.TypeFor[T](), data, again) {
 		return "input"
 	}
 	return lostPart(reflect.TypeFor[T](), "input", data, again, FieldSet{})

@@ -20,6 +20,16 @@ import (
 
 type (
 	olderLeg struct{ Load string }
+	// A haul is a leg that can change and still be the same.
+	olderHaul struct {
+		Load string
+		Tons int
+	}
+	newerHaul struct {
+		Load   string
+		Tons   int
+		Hazard *int
+	}
 	newerLeg struct {
 		Load   string
 		Hazard *int
@@ -37,12 +47,19 @@ type (
 func (t *truckOf[Leg]) edit(kind int) {
 	reload := func(leg *Leg) {
 		if leg != nil {
-			load := reflect.ValueOf(leg).Elem().Field(0)
-			load.SetString(load.String() + "+")
+			tons := reflect.ValueOf(leg).Elem().FieldByName("Tons")
+			if load := reflect.ValueOf(leg).Elem().Field(0); tons.IsValid() && load.String() != "" {
+				tons.SetInt(tons.Int() + 1)
+			} else {
+				load.SetString(load.String() + "+")
+			}
 		}
 	}
 	var fresh Leg
 	reload(&fresh)
+	if tons := reflect.ValueOf(&fresh).Elem().FieldByName("Tons"); tons.IsValid() {
+		tons.SetInt(100) // With the weight of the haul that it replaces, it would be that one with another load.
+	}
 	leg, planned := t.Planned["a"]
 	switch {
 	case kind == 0:
@@ -68,6 +85,12 @@ func (t *truckOf[Leg]) edit(kind int) {
 		reload(&leg)
 		t.Done["a"] = leg
 		delete(t.Planned, "a")
+	case kind == 10 && planned:
+		reload(&leg)
+		t.Planned["a"] = leg
+	case kind == 11:
+		reload(&t.First)
+		reload(&t.Last)
 	default:
 		t.Miles++
 	}
@@ -91,30 +114,36 @@ func rewrite[T any](t *testing.T, stored []byte, change func(*T)) (kept []byte, 
 }
 
 func TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused(t *testing.T) {
+	playEdits[olderLeg](t, []int{12, 13}, func(load string, _ int, hazard *int) newerLeg { return newerLeg{load, hazard} })
+	playEdits[olderHaul](t, []int{2, 5, 10, 11, 12, 13}, func(load string, tons int, hazard *int) newerHaul { return newerHaul{load, tons, hazard} })
+}
+
+// playEdits has both releases make the same edits. Those of the allowed kinds must never be refused.
+func playEdits[Older, Newer any](t *testing.T, allowed []int, newLeg func(load string, tons int, hazard *int) Newer) {
 	random, carried := rand.New(rand.NewPCG(1, 2)), 0
 	for range 3000 {
 		legs, hazards := 0, 0
-		leg := func() newerLeg {
+		leg := func() Newer {
 			if legs++; random.IntN(6) > 0 {
-				return newerLeg{Load: strconv.Itoa(legs)}
+				return newLeg(strconv.Itoa(legs), random.IntN(3), nil)
 			}
 			hazards++
-			return newerLeg{strconv.Itoa(legs), new(random.IntN(3))}
+			return newLeg(strconv.Itoa(legs), random.IntN(3), new(random.IntN(3)))
 		}
-		stored, _ := Encode(truckOf[newerLeg]{
-			Current: new(leg()), Next: new(leg()), First: leg(), Last: leg(), Log: []newerLeg{leg()},
-			Planned: map[string]newerLeg{"a": leg(), "b": leg()}, Done: map[string]newerLeg{},
+		stored, _ := Encode(truckOf[Newer]{
+			Current: new(leg()), Next: new(leg()), First: leg(), Last: leg(), Log: []Newer{leg()},
+			Planned: map[string]Newer{"a": leg(), "b": leg()}, Done: map[string]Newer{},
 		})
-		first, second := random.IntN(12), random.IntN(12)
-		want, _ := rewrite(t, stored, func(truck *truckOf[newerLeg]) { truck.edit(first); truck.edit(second) })
-		kept, lost := rewrite(t, stored, func(truck *truckOf[olderLeg]) { truck.edit(first); truck.edit(second) })
+		first, second := random.IntN(14), random.IntN(14)
+		want, _ := rewrite(t, stored, func(truck *truckOf[Newer]) { truck.edit(first); truck.edit(second) })
+		kept, lost := rewrite(t, stored, func(truck *truckOf[Older]) { truck.edit(first); truck.edit(second) })
 		if lost != "" {
-			if hazards == 0 || min(first, second) > 9 {
+			if hazards == 0 || slices.Contains(allowed, first) && slices.Contains(allowed, second) {
 				t.Fatalf("edits %d and %d of %s were refused for %s", first, second, stored, lost)
 			}
 			continue
 		}
-		if got, _ := rewrite(t, kept, func(*truckOf[newerLeg]) {}); !bytes.Equal(got, want) {
+		if got, _ := rewrite(t, kept, func(*truckOf[Newer]) {}); !bytes.Equal(got, want) {
 			t.Fatalf("edits %d and %d of\n%s gave\n%s, want\n%s", first, second, stored, got, want)
 		}
 		carried += hazards

@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"bytes"
 	"encoding/json"
 	"reflect"
 	"slices"
@@ -10,18 +9,19 @@ import (
 
 // A census says which parts the values of a type can have.
 type census struct {
-	// places counts, up to two, where each type is declared within it. A part with two places can move from one to the other.
-	places map[reflect.Type]int
+	// replaceable has all their types. It is false for one that is only a field of one struct, and so just groups some of its fields.
+	replaceable map[reflect.Type]bool
 	// ownForm is set if a part encodes itself, and textKeys if a map's keys do.
 	ownForm, textKeys, interfaces bool
 }
 
-func (c *census) count(t reflect.Type) {
+func (c *census) count(t reflect.Type, isField bool) {
+	isField = isField && t.Kind() != reflect.Pointer
 	t, plain := plainType(t)
-	if c.places[t] == 2 {
+	_, seen := c.replaceable[t]
+	if c.replaceable[t] = seen || !isField; seen {
 		return
 	}
-	c.places[t]++
 	switch kind := t.Kind(); {
 	case kind == reflect.Interface:
 		c.interfaces = true
@@ -29,13 +29,13 @@ func (c *census) count(t reflect.Type) {
 		c.ownForm = c.ownForm || t != reflect.TypeFor[time.Time]()
 	case kind == reflect.Map:
 		c.textKeys = c.textKeys || isTextMarshaler(t.Key())
-		c.count(t.Elem())
+		c.count(t.Elem(), false)
 	case kind == reflect.Slice, kind == reflect.Array:
-		c.count(t.Elem())
+		c.count(t.Elem(), false)
 	case kind == reflect.Struct:
 		for _, member := range membersOf(t) {
 			if member.isKept() {
-				c.count(member.Type)
+				c.count(member.Type, true)
 			}
 		}
 	}
@@ -48,22 +48,17 @@ func hidesFields(t reflect.Type) bool {
 	return customForm.has(reflect.PointerTo(t)) || !plain && t.Kind() == reflect.Struct && slices.ContainsFunc(membersOf(t), jsonMember.isKept)
 }
 
-// spellingSlack is by how many bytes two spellings of one value may differ. In gob, for one, each process numbers its types
-// for itself, while a field takes at least six bytes.
-const spellingSlack = 5
-
-// hasShrunk tells whether a form that shows no fields has lost something between being stored, and being read and written again.
-func hasShrunk(stored, again []byte) bool {
-	cut := len(stored) - len(again)
-	if cut <= 0 || json.Valid(stored) && (hasParts(stored) || !json.Valid(again)) { // The type has moved on from JSON to a shorter form.
-		return false
-	}
-	start := 0
-	for start < len(again) && stored[start] == again[start] {
-		start++
-	}
-	if bytes.Equal(stored[start+cut:], again[start:]) {
-		return len(bytes.Trim(stored[start:start+cut], "0. \t\r\n")) > 0
-	}
-	return cut > spellingSlack
+// losesHiddenField tells whether a t that is read from stored, and written as again, has lost a field that neither shows.
+func losesHiddenField(t reflect.Type, stored, again []byte) bool {
+	t, _ = plainType(t)
+	return hidesFields(t) && (!hasParts(stored) || !json.Valid(stored)) && isCut(stored, again, func() []byte {
+		value := reflect.New(t).Interface()
+		if custom, ok := value.(customEncoding); ok {
+			_ = custom.DecodeKeelson(stored) // It has been read and written without an error before.
+		} else {
+			_ = unmarshalJSON(stored, value)
+		}
+		data, _ := spell(value)
+		return data
+	})
 }

@@ -18,7 +18,7 @@ type plan struct {
 	parts               census
 	// mayLoseFields says that a value has to be searched for data that JSON would leave out.
 	mayLoseFields bool
-	// shape is set for a plain type, whose values need no check.
+	// shape is set for a plain type, whose values need no check unless a part has its own form.
 	shape     *shape
 	holdsTime bool
 	// timeFields are the indexes of a struct's fields that hold a time.
@@ -57,8 +57,8 @@ func newPlan(t reflect.Type) *plan {
 		mayLoseFields: hasDroppedField(t, seen{}), shape: shapeOf(t), holdsTime: findTime(t, seen{}),
 	}
 	p.lone.search(t, seen{})
-	p.parts.places = map[reflect.Type]int{}
-	p.parts.count(t)
+	p.parts.replaceable = seen{}
+	p.parts.count(t, false)
 	if p.holdsTime && t.Kind() == reflect.Struct {
 		for field := range t.Fields() {
 			if !isDropped(field) && findTime(field.Type, seen{}) {

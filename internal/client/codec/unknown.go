@@ -8,13 +8,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Decoding skips a field that the type does not have, so code that reads a key and writes it back would erase what newer
-// code has stored there. This file carries such a field over into the new value where its place is certain: at the top, and in
-// a part that the code has left as it was. Any other part may have been moved or replaced, so the write is refused.
+// code has stored there. This file carries such a field over into the new value. It refuses the write where the field has no
+// place: in a type that encodes itself, in a list that the code has changed, and in a struct that it has moved or replaced.
 
 // valueRoot begins the path of each field of a key's value.
 const valueRoot = "value"
@@ -22,24 +23,38 @@ const valueRoot = "value"
 // KeepUnknown gives written, with the fields of stored that a T lacks and that are not to be dropped. If one of those has no
 // certain place, it gives that one's path as lost. It is for a written value that [HasFields].
 func KeepUnknown[T any](stored, written []byte, dropping FieldSet) (kept []byte, lost string, _ error) {
+	c := carrier{dropping: dropping}
+	kept, err := carryValue[T](&c, stored, written)
+	if c.carried == "" { // Nulls alone must not make a swap another command.
+		kept = written
+	}
+	return kept, c.lost, err
+}
+
+// PassOn is KeepUnknown for a run's next input. It always keeps nulls, and gives up the zeros in a list that the code has changed.
+func PassOn[T any](input, next []byte) (kept []byte, lost string, _ error) {
+	c := carrier{dropsZerosInLists: true}
+	kept, err := carryValue[T](&c, input, next)
+	return kept, c.lost, err
+}
+
+func carryValue[T any](c *carrier, stored, written []byte) ([]byte, error) {
 	t := reflect.TypeFor[T]()
-	c := carrier{dropping: dropping, parts: &planOf(t).parts}
-	if len(stored) == 0 || !c.parts.ownForm && (!hasParts(stored) || sameShape(stored, written)) {
-		return written, "", nil
+	c.parts = &planOf(t).parts
+	namesTell := !c.parts.ownForm && (!c.parts.interfaces || !fineNumber.Match(stored))
+	if len(stored) == 0 || namesTell && (!hasParts(stored) || sameShape(stored, written)) {
+		return written, nil
 	}
 	decoded, err := Decode[T](stored)
 	if err != nil {
-		return written, "", nil //nolint:nilerr // It was not read as a T, so the write replaces it with a value of another kind.
+		return written, nil //nolint:nilerr // It was not read as a T, so the write replaces it with a value of another kind.
 	}
-	read, err := Encode(decoded)
-	if err != nil || !c.parts.ownForm && sameShape(stored, read) {
-		return written, "", err
+	read, err := spell(&decoded)
+	if err != nil || namesTell && sameShape(stored, read) {
+		return written, err
 	}
-	kept = c.carry(t, valueRoot, stored, read, written)
-	if c.carried == "" {
-		kept = written
-	}
-	return kept, c.lost, nil
+	c.changes = sync.OnceValue(func() *changes { return changesOf(t, read, written) })
+	return c.carry(t, valueRoot, stored, read, written), nil
 }
 
 // HasFields tells whether the stored form of a T may have fields, and is not just bytes or text that look so.
@@ -89,12 +104,14 @@ func nextOfShape(data []byte) (token, rest []byte) {
 
 // A carrier takes the fields that a type lacks from a stored value into the one that replaces it.
 type carrier struct {
-	dropping FieldSet
-	parts    *census
+	dropping          FieldSet
+	parts             *census
+	changes           func() *changes
+	dropsZerosInLists bool
 	// carried and lost are the paths of the first such field that has found a place, and of the first that has none.
 	carried, lost string
-	// movable is that of the first whose struct the code could also have put elsewhere in the value.
-	movable string
+	// inRemoved is set within a part that is no longer where it was.
+	inRemoved bool
 }
 
 // carry adds to written what stored has and t lacks. read is what t alone has kept of stored, so it differs from written by the
@@ -105,11 +122,12 @@ func (c *carrier) carry(t reflect.Type, path string, stored, read, written []byt
 	}
 	isRemoved := t.Kind() != reflect.Struct && (isNull(written) && !isNull(read) || string(written) == "[]" && string(read) != "[]")
 	switch inner, plain := plainType(t); {
+	case inner.Kind() == reflect.Interface:
+		return c.carryDigits(path, stored, read, written)
 	case !plain:
 		c.refuseUnknown(inner, path, stored, read)
-	case isRemoved: // It takes its unknown fields along, unless it may have gone to another place.
-		found := c.survey(t, path, stored, read)
-		c.lost = cmp.Or(c.lost, found.lost, found.movable)
+	case isRemoved:
+		c.refuseIfMoved(t, path, stored, read)
 	case inner.Kind() == reflect.Struct, inner.Kind() == reflect.Map:
 		return c.carryMembers(inner, path, stored, read, written)
 	case inner.Kind() == reflect.Slice, inner.Kind() == reflect.Array:
@@ -118,39 +136,67 @@ func (c *carrier) carry(t reflect.Type, path string, stored, read, written []byt
 	return written
 }
 
-// survey finds the unknown fields of a part.
-func (c *carrier) survey(t reflect.Type, path string, stored, read []byte) carrier {
-	trial := carrier{dropping: c.dropping, parts: c.parts}
-	trial.carry(t, path, stored, read, read)
-	return trial
+// trial is a carrier that has found nothing yet.
+func (c *carrier) trial() *carrier {
+	return &carrier{dropping: c.dropping, parts: c.parts, changes: c.changes}
 }
 
-// carryIfUnchanged is carry for a part that is known only by its content.
-func (c *carrier) carryIfUnchanged(t reflect.Type, path string, stored, read, written []byte) []byte {
-	if bytes.Equal(read, written) {
+// refuseIfMoved is for a part that is gone. It takes its unknown fields along, unless it may have gone to another place.
+func (c *carrier) refuseIfMoved(t reflect.Type, path string, stored, read []byte) {
+	trial := c.trial()
+	trial.inRemoved = true
+	trial.carryPart(t, path, stored, read, read)
+	c.lost = cmp.Or(c.lost, trial.lost)
+}
+
+// firstUnknown gives the path of an unknown field in a part, or "".
+func (c *carrier) firstUnknown(t reflect.Type, path string, stored, read []byte) string {
+	trial := c.trial()
+	trial.carry(t, path, stored, read, read)
+	return cmp.Or(trial.lost, trial.carried)
+}
+
+// carryPart is carry for what lies in the same place, but may be another struct.
+func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written []byte) []byte {
+	inner, plain := plainType(t)
+	if !plain || inner.Kind() != reflect.Struct || !c.inRemoved && bytes.Equal(read, written) {
 		return c.carry(t, path, stored, read, written)
 	}
-	found := c.survey(t, path, stored, read)
-	c.lost = cmp.Or(c.lost, found.lost, found.carried)
-	return written
-}
-
-// carryField is carry for a struct's field. An inner struct that is the only one of its type just groups some of the outer one's fields.
-func (c *carrier) carryField(t reflect.Type, path string, stored, read, written []byte) []byte {
-	if t.Kind() == reflect.Pointer && !isNull(written) || t.Kind() == reflect.Struct && c.parts.places[t] > 1 {
-		return c.carryIfUnchanged(t, path, stored, read, written)
+	if unknown := c.firstUnknown(t, path, stored, read); unknown != "" && c.lost == "" {
+		before, after := membersIn(read), membersIn(written)
+		if c.inRemoved {
+			after = nil
+		}
+		if after != nil && c.parts.replaceable[inner] && isReplaced(before, after) || c.changes().mayHaveMoved(inner, before, after) {
+			c.lost = unknown
+		}
 	}
 	return c.carry(t, path, stored, read, written)
+}
+
+// carryDigits is carry for an interface. That has every field, but lacks the digits of a number that a float64 cannot hold.
+func (c *carrier) carryDigits(path string, stored, read, written []byte) []byte {
+	switch kind := jsontext.Value(stored).Kind(); {
+	case kind != jsontext.Value(written).Kind():
+	case kind == '{':
+		return c.carry(reflect.TypeFor[map[string]any](), path, stored, read, written)
+	case kind == '[':
+		return c.carry(reflect.TypeFor[[]any](), path, stored, read, written)
+	case kind == '0' && bytes.Equal(read, written) && isInexact(string(stored)):
+		c.carried = cmp.Or(c.carried, path)
+		return stored
+	}
+	return written
 }
 
 // refuseUnknown is for a type that encodes itself. A struct may leave out a zero, but not one that it does not even declare.
 func (c *carrier) refuseUnknown(t reflect.Type, path string, stored, read []byte) {
 	if read == nil {
 		read = []byte("null")
-	} else if hidesFields(t) && hasShrunk(stored, read) {
+	} else if losesHiddenField(t, stored, read) {
 		c.lost = cmp.Or(c.lost, path)
 	}
-	trial := carrier{dropping: c.dropping, parts: c.parts}
+	trial := c.trial()
 	if t.Kind() == reflect.Struct && (hasParts(read) || isNull(read)) {
 		trial.carryMembers(t, path, stored, read, read)
 	}
@@ -160,10 +206,6 @@ func (c *carrier) refuseUnknown(t reflect.Type, path string, stored, read []byte
 func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, written []byte) []byte {
 	before, after := splitJSON(read, '{'), splitJSON(written, '{')
 	inBefore, inAfter := indexByName(before), indexByName(after)
-	hasNews := slices.ContainsFunc(after, func(member rawPart) bool {
-		i, found := inBefore[member.name]
-		return !found || !bytes.Equal(before[i].value, member.value)
-	})
 	for _, member := range splitJSON(stored, '{') {
 		inner, _ := memberOf(t, member.name)
 		name, at := writtenName(t, member.name), pathOf(path, member.name)
@@ -173,26 +215,21 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 		}
 		switch i, found := inAfter[name]; {
 		case inner == nil:
-			if !found && !c.dropping.has(at) && !isNull(member.value) {
-				after, c.carried = append(after, member), cmp.Or(c.carried, at)
-				if c.parts.places[t] > 1 || c.parts.interfaces {
-					c.movable = cmp.Or(c.movable, at)
+			if !found && !c.dropping.has(at) {
+				if after = append(after, member); !isNull(member.value) {
+					c.carried = cmp.Or(c.carried, at)
 				}
 			}
-		case t.Kind() == reflect.Struct && found:
-			after[i].value = c.carryField(inner, at, member.value, kept, after[i].value)
+		case found:
+			after[i].value = c.carryPart(inner, at, member.value, kept, after[i].value)
 		case t.Kind() == reflect.Struct: // It may only have been left out for being zero.
-			if member.value = c.carryField(inner, at, member.value, kept, nil); member.value != nil {
+			if member.value = c.carryPart(inner, at, member.value, kept, nil); member.value != nil {
 				after = append(after, member)
 			}
-		case found:
-			after[i].value = c.carryIfUnchanged(inner, at, member.value, kept, after[i].value)
 		case kept == nil: // The map spells this key in another way.
 			c.refuseUnknown(inner, at, member.value, nil)
-		case hasNews: // The entry may have got another key.
-			c.carryIfUnchanged(inner, at, member.value, kept, nil)
 		default:
-			c.carry(reflect.PointerTo(inner), at, member.value, kept, nil)
+			c.refuseIfMoved(inner, at, member.value, kept)
 		}
 	}
 	if len(after) == 0 {
@@ -207,9 +244,11 @@ func (c *carrier) carryElements(element reflect.Type, path string, stored, read,
 	isAppended := slices.EqualFunc(before, after[:min(len(before), len(after))], func(a, b rawPart) bool { return bytes.Equal(a.value, b.value) })
 	for i := range min(len(old), len(before)) {
 		if isAppended {
-			after[i].value = c.carry(element, path, old[i].value, before[i].value, before[i].value)
+			after[i].value = c.carryPart(element, path, old[i].value, before[i].value, before[i].value)
+		} else if c.dropsZerosInLists {
+			c.lost = cmp.Or(c.lost, lostPart(element, path, old[i].value, before[i].value, c.dropping))
 		} else {
-			c.carryIfUnchanged(element, path, old[i].value, before[i].value, nil)
+			c.lost = cmp.Or(c.lost, c.firstUnknown(element, path, old[i].value, before[i].value))
 		}
 	}
 	if len(after) == 0 {

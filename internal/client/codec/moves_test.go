@@ -1,0 +1,100 @@
+package codec
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestAStructThatMovesIntoAnotherTypeIsRefused(t *testing.T) {
+	type Leg olderLeg
+	type done struct {
+		Leg
+		Hour int
+	}
+	type truck struct {
+		Current *Leg
+		Done    []done
+		Old     []olderLeg
+		Notes   []any
+	}
+	const stored = `{"Current":{"Load":"acid","Hazard":1}}`
+	for name, move := range map[string]func(*truck){
+		"embedded":  func(t *truck) { t.Done = []done{{*t.Current, 9}} },
+		"converted": func(t *truck) { t.Old = []olderLeg{olderLeg(*t.Current)} },
+		"interface": func(t *truck) { t.Notes = []any{t.Current} },
+	} {
+		if kept, lost := rewrite(t, []byte(stored), func(t *truck) { move(t); t.Current = nil }); lost != "value.Current.Hazard" {
+			t.Errorf("%s: got %s, and lost %q", name, kept, lost)
+		}
+	}
+	if _, lost := rewrite(t, []byte(stored), func(t *truck) { t.Current = nil }); lost != "" {
+		t.Errorf("a removal was refused for %s", lost)
+	}
+}
+
+// tier refuses to read its zero, and strictTier also to write it.
+type (
+	tier       string
+	strictTier struct{ tier }
+)
+
+func (t tier) MarshalText() ([]byte, error) { return []byte(t), nil }
+
+func (t strictTier) MarshalText() ([]byte, error) {
+	return []byte(t.tier), t.UnmarshalText([]byte(t.tier))
+}
+
+func (t *tier) UnmarshalText(text []byte) error {
+	if *t = tier(text); *t != "gold" {
+		return errors.New("no such tier")
+	}
+	return nil
+}
+
+func TestANewEnumCanBeSetButNotLeftUnreadable(t *testing.T) {
+	checkNewEnum(t, tier("gold"))
+	checkNewEnum(t, strictTier{"gold"})
+}
+
+func checkNewEnum[Tier any](t *testing.T, gold Tier) {
+	type account struct{ Tier Tier }
+	stored := []byte(`{"Debt":1}`)
+	if kept, lost := rewrite(t, stored, func(a *account) { a.Tier = gold }); string(kept)+lost != `{"Tier":"gold","Debt":1}` {
+		t.Errorf("%T: got %s, and lost %q", gold, kept, lost)
+	}
+	if got := DroppedPart(stored, account{}); got != "input.Debt" {
+		t.Errorf("%T: an input drops %q", gold, got)
+	}
+	if refusalOf(account{}) == nil {
+		t.Errorf("an unset %T was stored", gold)
+	}
+}
+
+func TestAnUntouchedNumberInAnInterfaceKeepsItsDigits(t *testing.T) {
+	const stored = `{"ether":12.345678901234567891,"rates":[0.10000000000000000001],"seen":1}`
+	kept, lost := rewrite(t, []byte(stored), func(m *map[string]any) { (*m)["seen"] = 2 })
+	if string(kept)+lost != strings.Replace(stored, ":1}", ":2}", 1) {
+		t.Errorf("got %s, and lost %q", kept, lost)
+	}
+}
+
+func TestTheZerosOfAnInputArePassedOnOrReported(t *testing.T) {
+	type card struct{ Month int }
+	type input struct {
+		Card, Spare *card
+		Old         []card
+	}
+	for next, want := range map[string]string{
+		`{"Card":{"Month":2},"Spare":null,"Old":[{"Month":8}]}`: `{"Card":{"Month":2,"Cap":0},"Spare":null,"Old":[{"Month":8}],"Note":null}`,
+		`{"Card":null,"Spare":{"Month":1},"Old":[{"Month":7}]}`: "value.Card.Cap",
+	} {
+		kept, lost, err := PassOn[input]([]byte(`{"Card":{"Month":1,"Cap":0},"Old":[{"Month":7,"Cap":0}],"Note":null}`), []byte(next))
+		if err != nil || lost != want && string(kept)+lost != want {
+			t.Errorf("%s became %s, and lost %q: %v", next, kept, lost, err)
+		}
+	}
+	if _, lost, _ := PassOn[[]card]([]byte(`[{"Month":7,"Cap":5}]`), []byte(`[{"Month":8}]`)); lost != "value[].Cap" {
+		t.Errorf("a changed list has lost %q", lost)
+	}
+}
