@@ -6,7 +6,7 @@ dropped such a field if it was zero, and a struct that moved into an embedding o
 **Cause.** The fix of GO2 judged moves by types alone. A continued run ignored what could not be carried.
 
 **Fix.** The value that was read is compared with the one that is written. A struct has moved if a type that can hold it has gained
-its data elsewhere. A run passes on nulls too, and is blocked for a zero without a place, except in a changed list.
+its data elsewhere. A run passes on nulls too, and is blocked for a zero without a place.
 
 **Limit.** A replacement that shares a value with the old struct, or has no text, has the same bytes as an edit, and so gets the old
 one's unknown fields. To refuse it would refuse those edits again. A struct embedded at the top still leaves its unknown fields there.

@@ -31,9 +31,9 @@ func KeepUnknown[T any](stored, written []byte, dropping FieldSet) (kept []byte,
 	return kept, c.lost, err
 }
 
-// PassOn is KeepUnknown for a run's next input. It always keeps nulls, and gives up the zeros in a list that the code has changed.
+// PassOn is KeepUnknown for a run's next input. It always keeps nulls.
 func PassOn[T any](input, next []byte) (kept []byte, lost string, _ error) {
-	c := carrier{dropsZerosInLists: true}
+	var c carrier
 	kept, err := carryValue[T](&c, input, next)
 	return kept, c.lost, err
 }
@@ -104,10 +104,9 @@ func nextOfShape(data []byte) (token, rest []byte) {
 
 // A carrier takes the fields that a type lacks from a stored value into the one that replaces it.
 type carrier struct {
-	dropping          FieldSet
-	parts             *census
-	changes           func() *changes
-	dropsZerosInLists bool
+	dropping FieldSet
+	parts    *census
+	changes  func() *changes
 	// carried and lost are the paths of the first such field that has found a place, and of the first that has none.
 	carried, lost string
 	// inRemoved is set within a part that is no longer where it was.
@@ -245,8 +244,6 @@ func (c *carrier) carryElements(element reflect.Type, path string, stored, read,
 	for i := range min(len(old), len(before)) {
 		if isAppended {
 			after[i].value = c.carryPart(element, path, old[i].value, before[i].value, before[i].value)
-		} else if c.dropsZerosInLists {
-			c.lost = cmp.Or(c.lost, lostPart(element, path, old[i].value, before[i].value, c.dropping))
 		} else {
 			c.lost = cmp.Or(c.lost, c.firstUnknown(element, path, old[i].value, before[i].value))
 		}
