@@ -99,8 +99,9 @@ func (c *clock) takeOver(mono time.Duration, term uint64) {
 	now := mono.Microseconds()
 	c.age(now)
 	passed := now - c.seen - mostDrift(now-c.seen)
-	if c.recalled != 0 && c.seen == c.recalled { // No more can have passed than a majority's clocks allow.
-		passed = min(passed, max(now+c.reached-min(c.last.time, c.last.ceiling), 0))
+	if then := min(c.last.time, c.last.ceiling); c.recalled != 0 && c.seen == c.recalled && then+passed > now+c.offset.ceiling {
+		// That is more than even the fastest clock of a majority allows, so the origin has changed, and the witness shows nothing.
+		passed = max(now+c.reached-then, 0)
 	}
 	if format.VouchedBetween(c.term, term) {
 		// Numbers are about to leap by log time. If that was ahead, the vouch has waited for the clocks to pass it, and it must not run on meanwhile.

@@ -28,9 +28,24 @@ func TestARestartWithALaterMonotonicClockDoesNotMoveLogTime(t *testing.T) {
 		newest: last, arrived: seen.Microseconds(), recalled: seen.Microseconds(),
 		reached: now - restarted.Microseconds(), agedTo: restarted.Microseconds(),
 	}
+	c.offset.ceiling = c.reached + maxSkew
 	c.observe(last, stamp{time: then, ceiling: then}, restarted)
 	c.takeOver(restarted, 2)
 	if got := c.stamp(now, restarted.Microseconds()); got.time != now || got.steady != now-then {
 		t.Errorf("a second after %d, the stamp is %+v", then, got)
+	}
+}
+
+func TestOneSlowClockOfABareMajorityDoesNotHideAnOutage(t *testing.T) {
+	const seen, restarted = time.Minute, 2 * time.Minute
+	then := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+	now, last := then+(restarted-seen).Microseconds(), position{term: 1, index: 1}
+	c := clock{newest: last, arrived: seen.Microseconds(), recalled: seen.Microseconds(), agedTo: restarted.Microseconds()}
+	c.offset.ceiling = now - restarted.Microseconds()
+	c.reached = c.offset.ceiling - time.Hour.Microseconds()
+	c.observe(last, stamp{time: then, ceiling: then}, restarted)
+	c.takeOver(restarted, 2)
+	if behind := now - c.stamp(now, restarted.Microseconds()).time; behind < 0 || behind > maxSkew {
+		t.Errorf("log time is %v behind", time.Duration(behind)*time.Microsecond)
 	}
 }
