@@ -111,7 +111,9 @@ type Layout struct {
 	// The keys of nodes that were removed, oldest first, and at most 1,024. A certificate with one of them gives no rights.
 	RevokedKeys []string `protobuf:"bytes,83,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	// The ids of the last changes that operators made with one, oldest first, and at most 256. Only between nodes.
-	Changes       []uint64 `protobuf:"fixed64,90,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	Changes []uint64 `protobuf:"fixed64,90,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	// The addresses of the nodes that were removed, oldest first, and at most 1,024. Only between nodes.
+	FormerAddrs   []string `protobuf:"bytes,91,rep,name=former_addrs,json=formerAddrs,proto3" json:"former_addrs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *Layout) GetRevokedKeys() []string {
 func (x *Layout) GetChanges() []uint64 {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Layout) GetFormerAddrs() []string {
+	if x != nil {
+		return x.FormerAddrs
 	}
 	return nil
 }
@@ -2648,7 +2657,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\x9b\x05\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xbe\x05\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2675,7 +2684,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vrestored_ms\x18R \x01(\x03R\n" +
 	"restoredMs\x12!\n" +
 	"\frevoked_keys\x18S \x03(\tR\vrevokedKeys\x12\x18\n" +
-	"\achanges\x18Z \x03(\x06R\achanges\"@\n" +
+	"\achanges\x18Z \x03(\x06R\achanges\x12!\n" +
+	"\fformer_addrs\x18[ \x03(\tR\vformerAddrs\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +

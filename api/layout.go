@@ -85,7 +85,7 @@ func (l *Layout) PartitionsOn(node uint32) []*Partition {
 func (l *Layout) Public() *Layout {
 	if len(l.GetTokens())+len(l.GetAncestors())+len(l.GetChanges()) > 0 {
 		l = proto.CloneOf(l)
-		l.Tokens, l.Ancestors, l.Changes = nil, nil, nil
+		l.Tokens, l.Ancestors, l.Changes, l.FormerAddrs = nil, nil, nil, nil
 	}
 	return l
 }

@@ -166,6 +166,7 @@ func (c *controller) commit(ctx context.Context, layout, next *api.Layout) bool 
 			return errOvertaken
 		}
 		current.Nodes, current.Partitions, current.RevokedKeys = next.Nodes, next.Partitions, next.RevokedKeys
+		current.FormerAddrs = next.FormerAddrs
 		return nil
 	})
 	switch {

@@ -28,6 +28,7 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	}
 	layout := proto.CloneOf(old)
 	layout.ClusterId, layout.Nodes, layout.LastNode, layout.Replicas = fresh.ClusterId, fresh.Nodes, fresh.LastNode, fresh.Replicas
+	layout.FormerAddrs = nil
 	layout.Timeline, layout.Ancestors, layout.Format = fresh.Timeline, nil, fresh.Format
 	// The higher version has each leader tell its views first thing, even if those know of layouts that a vouch has given up.
 	layout.Version += api.VersionLeap

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,6 +25,11 @@ func TestADrainSparesWhatAReplicaHasKeptForTheOperator(t *testing.T) {
 }
 
 func TestAWipedNodeJoinsOnlyTheClusterThatItWasToldTo(t *testing.T) {
+	t.Run("the caller has none of the seeds", func(t *testing.T) { refuseCaller(t, false) })
+	t.Run("the caller has one that is down", func(t *testing.T) { refuseCaller(t, true) })
+}
+
+func refuseCaller(t *testing.T, sharesASeed bool) {
 	var seeds []string
 	lines := make(logLines, 1000)
 	c := operate(t, nodetest.Options{Nodes: 3, Configure: func(_ int, cfg *node.Config) {
@@ -33,12 +39,29 @@ func TestAWipedNodeJoinsOnlyTheClusterThatItWasToldTo(t *testing.T) {
 	}})
 	unfounded, _ := start(t, node.Config{})
 	seeds = []string{unfounded.Addr()}
+	if sharesASeed {
+		seeds = append(seeds, c.Node(1).Addr())
+		c.Stop(1)
+	}
 	c.Stop(2)
 	c.check(os.RemoveAll(c.Dir(2)))
 	c.Restart(2)
-	for line := ""; !strings.Contains(line, "none of the nodes in --join"); line = <-lines {
+	for line := ""; !strings.Contains(line, "some of the nodes in --join"); line = <-lines {
 		if strings.Contains(line, "takes up its place") {
 			t.Fatal("it has joined the cluster that called it")
 		}
 	}
+}
+
+func TestAWipedNodeReturnsAlthoughItsSeedWasRemoved(t *testing.T) {
+	var seeds []string
+	c := operate(t, nodetest.Options{Nodes: 4, Configure: func(_ int, cfg *node.Config) { cfg.Join = seeds }})
+	seeds = []string{c.Node(3).Addr()}
+	setDuty(t, c.Cluster, 0, 4, api.Duty_DUTY_REMOVE)
+	c.Await("the removal", func() bool { return slices.Equal(c.Node(0).Layout().FormerAddrs, seeds) })
+	c.Stop(3)
+	c.Stop(2)
+	c.check(os.RemoveAll(c.Dir(2)))
+	c.Restart(2)
+	c.Await("the node to take up its place", func() bool { return c.Node(2).Layout() != nil })
 }

@@ -93,7 +93,7 @@ func (n *Node) join(addr string) error {
 		return err
 	}
 	if !slices.Contains(n.cfg.Join, addr) && !n.maySeek(layout) {
-		return fmt.Errorf("that node takes this one for a part of cluster %s, which has none of the nodes in --join", layout.ClusterId)
+		return fmt.Errorf("that node takes this one for a part of cluster %s, which has never had some of the nodes in --join", layout.ClusterId)
 	}
 	if slices.Contains(n.cfg.Join, addr) {
 		// The directory knows better whether the address is still part of the cluster. But it may
@@ -111,10 +111,14 @@ func (n *Node) join(addr string) error {
 	return n.takePlace(layout)
 }
 
-// maySeek tells whether a caller's cluster can be the one that --join names. Another may have had this address before.
+// maySeek tells whether a caller's cluster can be the one that --join names. Another may have had this address before,
+// and some of the others too. So each must be that of a node which it has or has had.
 func (n *Node) maySeek(layout *api.Layout) bool {
-	seeds := slices.DeleteFunc(slices.Clone(n.cfg.Join), func(addr string) bool { return addr == n.Addr() })
-	return len(seeds) == 0 || slices.ContainsFunc(seeds, func(addr string) bool { return layout.NodeAt(addr) != nil })
+	strangers := slices.DeleteFunc(slices.Clone(n.cfg.Join), func(addr string) bool {
+		return addr == n.Addr() || layout.NodeAt(addr) != nil || slices.Contains(layout.FormerAddrs, addr)
+	})
+	forgotten := max(layout.Removals()-len(layout.FormerAddrs), 0) // Earlier releases kept no addresses.
+	return len(strangers) <= forgotten
 }
 
 // checkNotRemoved asks around before the node takes up a place on the word of one peer, whose layout may be old.

@@ -200,7 +200,7 @@ func (r *round) move(g *group, why string, from, to []*node) {
 func (r *round) retire() {
 	held := r.holdings()
 	var keys []string
-	r.layout.Nodes = slices.DeleteFunc(r.layout.Nodes, func(n *api.Node) bool {
+	r.removeNodes(func(n *api.Node) bool {
 		gone := n.Duty == api.Duty_DUTY_REMOVE && len(held[n.Id]) == 0 && r.countingOn(n.Id) == nil
 		if gone {
 			r.change("node %d is removed", n.Id)
@@ -209,6 +209,19 @@ func (r *round) retire() {
 		return gone
 	})
 	r.revoke(keys)
+}
+
+const maxFormerAddrs = 1024
+
+// removeNodes keeps the addresses, since the --join of other nodes may go on naming them.
+func (s *survey) removeNodes(isGone func(*api.Node) bool) {
+	s.layout.Nodes = slices.DeleteFunc(s.layout.Nodes, func(n *api.Node) bool {
+		gone := isGone(n)
+		if gone {
+			s.layout.FormerAddrs = lastOf(append(s.layout.FormerAddrs, n.Addr), maxFormerAddrs)
+		}
+		return gone
+	})
 }
 
 // countingOn is a group whose newest table has a voter on a node, or nil. The layout need not show that, if a vouch has given up a move.

@@ -255,7 +255,7 @@ func (s *survey) noteLeap(g *group, found *api.StrickenGroup) {
 // giveUp takes nodes out of the cluster at once, so that no node which hears of it lets them near a group again.
 func (s *survey) giveUp(gone []uint32, headless bool) {
 	isGone := func(id uint32) bool { return slices.Contains(gone, id) }
-	s.layout.Nodes = slices.DeleteFunc(s.layout.Nodes, func(n *api.Node) bool { return isGone(n.Id) })
+	s.removeNodes(func(n *api.Node) bool { return isGone(n.Id) })
 	for _, g := range s.groups {
 		// A group may have been told of a move that only the lost directory knew.
 		if headless || slices.ContainsFunc(g.Hosts(), isGone) {
