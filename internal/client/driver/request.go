@@ -57,6 +57,7 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 		reply, err := d.doOnBehalf(ctx, cmd, b, turn)
 		return reply, b.inDoubt, err
 	}
+	d.dropEarlyDigests(cmd)
 	size, refusal := prepare(cmd)
 	if refusal != nil {
 		return nil, false, refusal

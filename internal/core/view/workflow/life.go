@@ -92,6 +92,7 @@ func (r *run) finish(f *api.Finish) {
 	if ending.Failure.GetKind() == api.Failure_KIND_CANCELED {
 		ending.Status = api.RunStatus_RUN_STATUS_CANCELED
 	}
+	r.listIfCompensationHasFailed(ending.Failure)
 	r.end(ending)
 }
 
@@ -146,6 +147,7 @@ func (r *run) continueAsNew() {
 	r.extendTape(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
+	r.KeysMayBeNew = r.KeysMayBeNew || r.mayHaveLeftLostPath()
 	r.Predecessors, r.KeptTimeouts = nil, nil
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0

@@ -56,7 +56,7 @@ func (r *run) wait(step *api.Step) *api.Event {
 
 // readSignal ends a wait with a signal from a mailbox, if the history has room.
 func (r *run) readSignal(o *pb.Open, signal unreadSignal) *api.Event {
-	event, read := r.recordSignal(o, signal.name, signal.Arrival)
+	event, read := r.recordSignal(o, signal.name, signal.Arrival, r.keptMark(signal.name, signal.Key))
 	if read {
 		r.removeSignal(signal)
 	}
@@ -160,8 +160,9 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 		return true
 	}
 	needed := eventBytes(step) + size
-	if step.Place.Branch != "" && !step.Compensating {
-		needed += overflowMargin // Other branches may be in the middle of calls.
+	// Other branches may be in the middle of calls. But the margin is there for outcomes that are too small to be kept apart.
+	if step.Place.Branch != "" && !step.Compensating && (size > tailBytes || !r.tx.Mended()) {
+		needed += overflowMargin
 	}
 	step.Kind = api.StepKind_STEP_KIND_CALL // Like a call, it has begun while there was room. The next step blocks the run.
 	step.Result = outcome.Result            // Its size decides which reserves it may use.

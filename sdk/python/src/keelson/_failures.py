@@ -13,6 +13,9 @@ from .errors import ApplicationError, CodecError, Failure, KeelsonError, Misuse,
 from .payload import Sealer
 
 _MAX_CHAIN = 64
+_MAX_CAUSES = 64
+# Tells a run's home that a message which it cannot read has the error of a compensation.
+_COMPENSATION_FAILED = "keelson.compensation_failed"
 _SHOWN_FRAMES = 6
 _TYPOS = (NameError, AttributeError, TypeError, ImportError, NotImplementedError)
 _ANY: Values[Any] = Values(Any)
@@ -65,6 +68,9 @@ def _text(error: BaseException) -> str:
 def record(sealer: Sealer, *errors: BaseException) -> dict[str, Any]:
     failure = as_failure(errors)
     causes = [{"code": code, "details": details and sealer.seal(details)} for code, details in failure._causes.items()]
+    hides_compensation = sealer.codec is not None and "\ncompensation: " in failure.message
+    if hides_compensation and not failure.has(_COMPENSATION_FAILED) and len(causes) < _MAX_CAUSES:
+        causes.append({"code": _COMPENSATION_FAILED, "details": b""})
     return {"message": sealer.seal_text(failure.message), "causes": causes}
 
 
