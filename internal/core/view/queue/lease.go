@@ -55,7 +55,10 @@ func (j *job) scheduleLeaseEnd(tx *state.Tx, key state.Key) {
 // Release gives a leased job back.
 func Release(tx *state.Tx, release *api.Release) *api.Error {
 	j, err := loadLeased(tx, release.Lease)
-	if err != nil {
+	if j == nil && release.Unseen {
+		j = loadLapsed(tx, release.Lease)
+	}
+	if j == nil {
 		return err
 	}
 	if release.Unseen {
@@ -95,7 +98,11 @@ func Deliver(tx *state.Tx, body []byte) {
 }
 
 func abandonLease(tx *state.Tx, lease string) {
-	if j, err := loadLeased(tx, lease); err == nil && !j.Extended {
+	j, _ := loadLeased(tx, lease)
+	if j == nil {
+		j = loadLapsed(tx, lease)
+	}
+	if j != nil && !j.Extended {
 		j.giveBack(tx)
 	}
 }
@@ -108,7 +115,7 @@ func EndLease(tx *state.Tx, end *api.EndLease) *api.Error {
 		return api.Errorf(api.Code_CODE_NOT_FOUND, "the queue %q has no such lease of the job %q: it may have just ended", end.Queue, end.JobId)
 	}
 	j.LastError = "an admin ended its lease"
-	j.fail(tx, 0)
+	j.lapse(tx)
 	return nil
 }
 
@@ -162,7 +169,7 @@ func Due(tx *state.Tx, key state.Key, at int64) int {
 		j.scheduleLeaseEnd(tx, key)
 		j.save(tx)
 	default:
-		j.fail(tx, 0)
+		j.lapse(tx)
 	}
 	return 1
 }
@@ -170,6 +177,9 @@ func Due(tx *state.Tx, key state.Key, at int64) int {
 func leaseEnd(tx *state.Tx, ms int64) int64 {
 	return tx.LeaseEnd(cmp.Or(ms, api.DefaultJobLease.Milliseconds()))
 }
+
+// ranOut ends the refusal of a lease that its holder has not ended. The protocol fixes these words.
+const ranOut = "it has run out"
 
 // loadLeased loads the job of a live lease.
 func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
@@ -182,11 +192,27 @@ func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
 	case j.State != stateLeased || j.Secret != shown:
 		why = "it has ended, or was never given"
 	case tx.Steady >= j.LeaseEndMs:
-		why = "it has run out"
+		why = ranOut
 	default:
 		return j, nil
 	}
+	if j.hasLapsed(tx, shown) {
+		why = ranOut
+	}
 	return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "the lease %q is not live: %s", lease, why)
+}
+
+// loadLapsed loads the job of a lease that is over, if that was its last and has not been given back.
+func loadLapsed(tx *state.Tx, lease string) *job {
+	if !tx.Mended() {
+		return nil
+	}
+	shown, number, route, _ := api.ParseLease(lease)
+	j, ok := load(tx, number, api.RouteSlot(tx.Namespace, route))
+	if !ok || j.Route != route || j.Secret != shown || shown == 0 || j.Attempts == 0 {
+		return nil
+	}
+	return j
 }
 
 // secret is the same on every replica, and as hard to guess as the random session id that every origin comes from.

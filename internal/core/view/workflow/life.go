@@ -86,6 +86,7 @@ func (r *run) finish(f *api.Finish) {
 		ending.Status, ending.Failure = api.RunStatus_RUN_STATUS_FAILED, outcome.Failure
 	case *api.Finish_ContinueAsNew:
 		ending.Result, ending.HasCompensations = outcome.ContinueAsNew, f.HasCompensations
+		r.PassesOnFields = f.PassesOnFields && r.tx.Mended()
 	default:
 		return
 	}
@@ -152,8 +153,11 @@ func (r *run) continueAsNew() {
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
 	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
-	r.UnheldSteps, r.SeenByNewer = 0, nil
+	r.UnheldSteps, r.SeenByNewer, r.EventsInDoubt = 0, nil, 0
 	r.NeedsVersion, r.Unsettled, r.InputVersion = 0, false, new(r.HolderVersion)
+	if r.PassesOnFields {
+		r.InputVersion, r.PassesOnFields = nil, false
+	}
 	r.Ending, r.Wanted = nil, true
 }
 

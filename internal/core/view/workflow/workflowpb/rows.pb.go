@@ -150,6 +150,12 @@ type Run struct {
 	NewestVersion uint32 `protobuf:"varint,74,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	// That of its present holder, or of the last.
 	HolderVersion uint32 `protobuf:"varint,143,opt,name=holder_version,json=holderVersion,proto3" json:"holder_version,omitempty"`
+	// Its present holder, or the last, has claimed it with opens_calls.
+	HolderOpensCalls bool `protobuf:"varint,440,opt,name=holder_opens_calls,json=holderOpensCalls,proto3" json:"holder_opens_calls,omitempty"`
+	// See Activation.events_in_doubt.
+	EventsInDoubt uint32 `protobuf:"varint,441,opt,name=events_in_doubt,json=eventsInDoubt,proto3" json:"events_in_doubt,omitempty"`
+	// From its Finish, until the next generation begins.
+	PassesOnFields bool `protobuf:"varint,442,opt,name=passes_on_fields,json=passesOnFields,proto3" json:"passes_on_fields,omitempty"`
 	// The events that were recorded since its last holder went. They are counted only while it is unsettled.
 	UnheldSteps uint32 `protobuf:"varint,190,opt,name=unheld_steps,json=unheldSteps,proto3" json:"unheld_steps,omitempty"`
 	// See Activation.seen_by_newer.
@@ -573,6 +579,27 @@ func (x *Run) GetHolderVersion() uint32 {
 		return x.HolderVersion
 	}
 	return 0
+}
+
+func (x *Run) GetHolderOpensCalls() bool {
+	if x != nil {
+		return x.HolderOpensCalls
+	}
+	return false
+}
+
+func (x *Run) GetEventsInDoubt() uint32 {
+	if x != nil {
+		return x.EventsInDoubt
+	}
+	return 0
+}
+
+func (x *Run) GetPassesOnFields() bool {
+	if x != nil {
+		return x.PassesOnFields
+	}
+	return false
 }
 
 func (x *Run) GetUnheldSteps() uint32 {
@@ -3843,7 +3870,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x8a\"\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x8d#\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -3889,7 +3916,10 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\rneeds_version\x18H \x01(\rR\fneedsVersion\x12\x1c\n" +
 	"\tunsettled\x18I \x01(\bR\tunsettled\x12%\n" +
 	"\x0enewest_version\x18J \x01(\rR\rnewestVersion\x12&\n" +
-	"\x0eholder_version\x18\x8f\x01 \x01(\rR\rholderVersion\x12\"\n" +
+	"\x0eholder_version\x18\x8f\x01 \x01(\rR\rholderVersion\x12-\n" +
+	"\x12holder_opens_calls\x18\xb8\x03 \x01(\bR\x10holderOpensCalls\x12'\n" +
+	"\x0fevents_in_doubt\x18\xb9\x03 \x01(\rR\reventsInDoubt\x12)\n" +
+	"\x10passes_on_fields\x18\xba\x03 \x01(\bR\x0epassesOnFields\x12\"\n" +
 	"\funheld_steps\x18\xbe\x01 \x01(\rR\vunheldSteps\x12(\n" +
 	"\rseen_by_newer\x18\xbf\x01 \x01(\rH\x00R\vseenByNewer\x88\x01\x01\x12\x16\n" +
 	"\x06paused\x18\x1b \x01(\bR\x06paused\x125\n" +
