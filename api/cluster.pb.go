@@ -112,6 +112,8 @@ type Layout struct {
 	RevokedKeys []string `protobuf:"bytes,83,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	// The ids of the last changes that operators made with one, oldest first, and at most 256. Only between nodes.
 	Changes []uint64 `protobuf:"fixed64,90,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	// The addresses of the nodes that were removed, oldest first, and at most 1,024. Only between nodes.
+	FormerAddrs []string `protobuf:"bytes,97,rep,name=former_addrs,json=formerAddrs,proto3" json:"former_addrs,omitempty"`
 	// For partitions that were down meanwhile. Oldest first, and at most 8. It is set from format 10 on.
 	LoweredRetentions []*LoweredRetentions `protobuf:"bytes,120,rep,name=lowered_retentions,json=loweredRetentions,proto3" json:"lowered_retentions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -277,6 +279,13 @@ func (x *Layout) GetRevokedKeys() []string {
 func (x *Layout) GetChanges() []uint64 {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *Layout) GetFormerAddrs() []string {
+	if x != nil {
+		return x.FormerAddrs
 	}
 	return nil
 }
@@ -2719,7 +2728,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xe9\x05\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\x8c\x06\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2746,7 +2755,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vrestored_ms\x18R \x01(\x03R\n" +
 	"restoredMs\x12!\n" +
 	"\frevoked_keys\x18S \x03(\tR\vrevokedKeys\x12\x18\n" +
-	"\achanges\x18Z \x03(\x06R\achanges\x12L\n" +
+	"\achanges\x18Z \x03(\x06R\achanges\x12!\n" +
+	"\fformer_addrs\x18a \x03(\tR\vformerAddrs\x12L\n" +
 	"\x12lowered_retentions\x18x \x03(\v2\x1d.keelson.v1.LoweredRetentionsR\x11loweredRetentions\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
