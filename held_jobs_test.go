@@ -14,11 +14,11 @@ func TestAPopInATransactionOrAStepGetsPastABacklogUnderANewLimit(t *testing.T) {
 		_, err := NewQueue[int](queue).PopTx(tx, PopOptions{Route: "depot"})
 		return errors.Join(err, NewKeys[int]("").PutTx(tx, "depot", 1))
 	}
-	taker, w, stopped := NewWorkflow[string, int]("taker"), NewWorker(client), make(chan error)
+	taker, w, stopped := NewWorkflow[string, int]("taker"), NewWorker(client), make(chan bool)
 	taker.Handle(w, func(run *Run, queue string) (int, error) {
 		return Commit(run, "take", func(tx *Tx) (int, error) { return 0, take(tx, queue) })
 	})
-	go func() { stopped <- w.Run(ctx) }()
+	go func() { stopped <- w.Run(ctx) == nil }()
 	defer func() { stop(); <-stopped }()
 	for i, runID := range []string{"", "{depot}run", "a", "b"} {
 		name := fmt.Sprint("jobs", i)
