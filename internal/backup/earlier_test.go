@@ -118,6 +118,8 @@ func TestABackupDoesWithoutALinkThatCannotBeMade(t *testing.T) {
 	} {
 		var tried atomic.Bool
 		job := s.job(s.take() + "-later")
+		s.check(errorOf(job.Take(t.Context(), unpaced))) // Only the third backup links.
+		job.Dir += "-still"
 		job.FS = linkingFS{job.FS, func(from, to string) error {
 			tried.Store(true)
 			return link(from, to)

@@ -39,7 +39,7 @@ func TestANodeLetsALargeAnswerArriveAfterItHasGivenItsClientUp(t *testing.T) {
 	check(socket.SetDeadline(time.Now().Add(time.Minute)))
 	upgrade, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+c.Addrs[0]+api.CallsPath, nil)
 	check(err)
-	upgrade.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {transport.Protocol}}
+	upgrade.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {transport.Protocol}, transport.RevisionHeader: {"3"}}
 	check(upgrade.Write(socket))
 	slot := api.NameSlot(api.DefaultNamespace, "k")
 	get := &api.Query{Namespace: api.DefaultNamespace, Slot: slot, SlotEnd: slot + 1, Kind: &api.Query_Get{Get: &api.Get{Key: "k"}}}

@@ -42,7 +42,7 @@ var bugs = []bug{
 		{"internal/core/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
 	}},
 	{"compensation-overtakes-child", []edit{
-		{"internal/core/view/workflow/scope.go", "if !step.Compensating || r.StoppedWaiting {", "if true {"},
+		{"internal/core/view/workflow/barrier.go", "if s == nil || r.StoppedWaiting {", "if true {"},
 	}},
 	{"unread-signals-vanish", []edit{
 		{"internal/core/view/workflow/mailbox.go", "giveUp(tx, closed, name, signal)", "_ = name"},
@@ -175,7 +175,7 @@ var bugs = []bug{
 		{"internal/core/view/state/time.go", "return tx.head.AgingMs", "return tx.Now"},
 	}},
 	{"pause-frees-the-run", []edit{
-		{"internal/core/view/workflow/control.go", "r.Revoked = true", "r.release(true)"},
+		{"internal/core/view/workflow/pause.go", "r.Revoked = true", "r.release(true)"},
 	}},
 	{"early-answer-for-another-branch", []edit{
 		{"internal/core/view/arrivals.go", " && place.GetBranch() == step.Place.Branch", ""},
