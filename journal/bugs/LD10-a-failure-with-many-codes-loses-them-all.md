@@ -4,6 +4,6 @@ Found by a test of the Go and Python workers from outside. A run ended with a re
 
 **Cause.** The SDK did not know the limit of 64 causes.
 
-**Fix.** Go keeps Keelson's codes and the first of the user's.
+**Fix.** Each SDK keeps Keelson's codes and the first of the user's.
 
-**Test.** `TestARecordedFailureMeansWhatItsErrorDid`.
+**Test.** `TestARecordedFailureMeansWhatItsErrorDid`, and Python's `test_a_failure_with_too_many_codes_keeps_the_first`.

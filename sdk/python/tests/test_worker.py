@@ -115,11 +115,14 @@ async def test_a_mistake_blocks_the_run_until_the_code_is_mended(client, code, w
         return True
 
     async def mended(run):
+        for name in begun:  # Such a call may have had its effect, so the code cannot drop it.
+            await run.call(name, str)
         return "mended"
 
     await flow.start(client, "r", None)
     async with working(client, lambda run: returning(code(run), "")):
         await eventually(blocked, True)
+    begun = [step.name for step in (await client.runs.describe("r")).open_steps if step.kind == "call"]
     assert await execute(client, mended) == "mended"
     assert await counts.get(client, "n") is None
 
@@ -141,6 +144,16 @@ async def test_a_failure_keeps_the_codes_of_all_branches_and_compensations(clien
         with pytest.raises(keelson.Failure) as caught:
             await flow.execute(client, "r", None)
     assert [caught.value.details(code) for code in "abc"] == [{"of": code} for code in "abc"]
+
+
+async def test_a_failure_with_too_many_codes_keeps_the_first(client):
+    async def fail(code):
+        raise keelson.PermanentError("no", code=code)
+
+    async with working(client, lambda run: run.parallel("all", *(lambda _, i=i: fail(f"c{i}") for i in range(70)))):
+        with pytest.raises(keelson.Failure) as caught:
+            await flow.execute(client, "r", None)
+    assert caught.value.has("c0") and caught.value.has("c63")
 
 
 async def test_a_plain_function_has_a_thread_and_the_workflows_context_and_hears_of_its_time_out(client):

@@ -69,8 +69,10 @@ def record(sealer: Sealer, *errors: BaseException) -> dict[str, Any]:
     failure = as_failure(errors)
     causes = [{"code": code, "details": details and sealer.seal(details)} for code, details in failure._causes.items()]
     hides_compensation = sealer.codec is not None and "\ncompensation: " in failure.message
-    if hides_compensation and not failure.has(_COMPENSATION_FAILED) and len(causes) < _MAX_CAUSES:
+    if hides_compensation and not failure.has(_COMPENSATION_FAILED):
         causes.append({"code": _COMPENSATION_FAILED, "details": b""})
+    if len(causes) > _MAX_CAUSES:  # Keelson's own codes stay, and the first of the others.
+        causes = sorted(causes, key=lambda cause: not str(cause["code"]).startswith(("keelson.", "keelson:")))[:_MAX_CAUSES]
     return {"message": sealer.seal_text(failure.message), "causes": causes}
 
 
