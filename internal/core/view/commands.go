@@ -22,6 +22,9 @@ func (m *Machine) perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Erro
 		reply.Results = []*api.Result{{Kind: &api.Result_Pop{Pop: new(api.PopResult)}}}
 		return reply, nil
 	}
+	if err := workflow.CheckNotOvertaken(tx, cmd); err != nil {
+		return reply, err
+	}
 	results, err := execute(tx, cmd.Conditions, cmd.Effects)
 	reply.Results = results
 	return reply, err

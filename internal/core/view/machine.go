@@ -283,6 +283,7 @@ func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinis
 			return nil
 		}
 		if err != nil {
+			workflow.NoteRefusal(tx, cmd, err)
 			return err.Encoded()
 		}
 		unfinished = tx.GaveUp() && foundNoWork(reply)

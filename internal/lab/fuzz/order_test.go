@@ -74,16 +74,20 @@ func (w *trial) checkOver(r rows.Run, events []*api.Event) {
 	}
 }
 
-func (w *trial) hasArrived(token string) (found bool) {
-	for _, p := range w.parts {
-		p.Each("records", func(k state.Key, v []byte) {
-			var record viewpb.StreamRecord
-			rows.Must(record.UnmarshalVT(v))
-			parts := k.Parts()
-			found = found || parts.Name()[len("{a}"):] == generate.SentStream && generate.TokenOf(record.Data) == token
-		})
-	}
-	return found
+func (w *trial) hasArrived(token string) bool {
+	return slices.ContainsFunc(w.parts, func(p *partition) bool { return slices.Contains(p.tokensIn(generate.SentStream), token) })
+}
+
+// tokensIn gives those of the records in the streams of all routes that have this name.
+func (p *partition) tokensIn(stream string) (tokens []string) {
+	p.Each("records", func(k state.Key, v []byte) {
+		var record viewpb.StreamRecord
+		rows.Must(record.UnmarshalVT(v))
+		if parts := k.Parts(); strings.HasSuffix(parts.Name(), "}"+stream) {
+			tokens = append(tokens, generate.TokenOf(record.Data))
+		}
+	})
+	return tokens
 }
 
 func TestTheOrderOfEffectsIsFoundWrongInFormat9(t *testing.T) {

@@ -30,6 +30,8 @@ type record struct {
 	forked       bool
 	// overruled has the ids of the runs whose wait an operator has ended.
 	overruled map[string]bool
+	// lostWrites has the commits that a recovery has taken from their sites.
+	lostWrites []string
 }
 
 type commit struct {

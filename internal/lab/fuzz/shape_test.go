@@ -62,8 +62,11 @@ func (w *trial) loseEntries(p *partition) {
 	case p.copied != nil && w.OneIn(8):
 		w.note("recover %d", p.id)
 		w.recovered++
+		had := p.tokensIn(generate.SiteStream)
 		p.close()
 		w.load(p, p.copied)
+		kept := p.tokensIn(generate.SiteStream)
+		w.lostWrites = append(w.lostWrites, slices.DeleteFunc(had, func(token string) bool { return slices.Contains(kept, token) })...)
 		w.pass(1000) // A leap passes the lost numbers by the time.
 		for _, m := range []view.StateMachine{p.machine, p.twin} {
 			m.Leap(w.recovered*state.RecoveryLeap, 0, w.now)

@@ -67,7 +67,7 @@ func (w *trial) auditUpdates(appended, letters map[string]int) {
 		outcome := u.Outcome
 		w.tally["updates "+outcome.Status.String()]++
 		token := generate.TokenOf(slices.Concat(outcome.Result, outcome.Failure.GetDetails()))
-		if outcome.Status != api.UpdateOutcome_STATUS_UNANSWERED && appended[generate.SiteStream+token] != 1 {
+		if outcome.Status != api.UpdateOutcome_STATUS_UNANSWERED && appended[generate.SiteStream+token] != 1 && !slices.Contains(w.lostWrites, token) {
 			w.fail("update", "%s has answered one without its writes", token)
 		}
 	}

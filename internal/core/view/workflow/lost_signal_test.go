@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"bytes"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -74,4 +75,23 @@ func TestAnUpdateIsKnownAfterItsRunsRetention(t *testing.T) {
 	want(t, "the repeat is accepted", c.ok(c.tryEffect(ask)).Results[0].GetSignal().Accepted, false)
 	ask.Payload = []byte("another")
 	c.refused(c.tryEffect(ask), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+}
+
+func TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused(t *testing.T) {
+	for _, s := range []*api.Signal{{Key: "k"}, {UpdateId: "u"}} {
+		c, _, h := anotherStory(t)
+		s.RunId, s.Name = h.id(), "accept"
+		h.finish("")
+		first := &api.Command{Effects: effects(s)}
+		c.prepare(first)
+		c.pass(second)
+		c.refused(c.tryEffect(s), api.Code_CODE_RUN_ENDED)
+		c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: replace})
+		later := &api.Command{Effects: effects(s)}
+		c.prepare(later)
+		c.pass(second)
+		first.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
+		c.refused(c.try(first), api.Code_CODE_RUN_ENDED)
+		want(t, "a copy from after the refusal is accepted", c.ok(c.try(later)).Results[0].GetSignal().Accepted, true)
+	}
 }

@@ -33,6 +33,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Scopes:          {Name: "scopes", Parts: "nu", Value: new(pb.Scope)},
 	Members:         {Name: "scope-members", Parts: "nuu", Value: new(pb.Member)},
 	Jams:            {Name: "jams", Parts: "nnnnn", Value: new(pb.Grace)},
+	Refusals:        {Name: "refused-signals", Parts: "nnnnn", Value: new(pb.OldSignalKey)},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	Updates:         {Name: "updates", Parts: "nnnn", Value: new(pb.Update)},

@@ -70,6 +70,7 @@ const (
 	Members                                           // scope's number, member's number
 	Updates                                           // run id, name, update's id
 	Jams                                              // the workflow and key of a room that is kept, and those of one that is awaited
+	Refusals                                          // run id, signal's name, its key, update's id
 )
 
 // Those of searches.
@@ -110,7 +111,7 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	case Updates:
 		expireUpdate(tx, row)
 		return 1
-	case Jams:
+	case Jams, Refusals:
 		tx.Delete(row)
 		return 1
 	case Members:

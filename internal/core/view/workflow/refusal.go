@@ -1,0 +1,60 @@
+package workflow
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+)
+
+// A sender whose repeat of a keyed signal or of an update finds no live run takes that for the fate of its first copy too. But that
+// copy may still be on its way, and the id may get a run meanwhile. So a row in Refusals says when the repeat was sent, for as long
+// as an older request can come. A later one is a new decision, and is not refused.
+
+// senderClockMs is how far two senders may disagree about the time. It also spares a request that comes promptly the read.
+const senderClockMs = 100
+
+// refusalKey is nil for an effect that cannot be repeated.
+func refusalKey(tx *state.Tx, s *api.Signal) state.Key {
+	if s.GetKey() == "" && s.GetUpdateId() == "" || s.Start != nil {
+		return nil
+	}
+	return tx.Key(Refusals).Name(s.RunId).Name(s.Name).Name(s.Key).Name(s.UpdateId).In(api.NameSlot(tx.Namespace, s.RunId))
+}
+
+// NoteRefusal is for a command whose failure has been undone.
+func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
+	if code := why.GetCode(); !tx.Mended() || cmd.Step != nil || code != api.Code_CODE_RUN_ENDED && code != api.Code_CODE_NOT_FOUND {
+		return
+	}
+	windowMs := api.RetryWindow.Milliseconds()
+	for _, effect := range cmd.Effects {
+		if row, kept := refusalKey(tx, effect.GetSignal()), new(pb.OldSignalKey); row != nil {
+			tx.Load(row, kept)
+			tx.Reschedule(state.Deadlines, row, kept.ScheduledMs, tx.Now+windowMs)
+			tx.Save(row, &pb.OldSignalKey{SinceMs: max(kept.SinceMs, min(cmd.Id.GetFirstSentMs(), tx.Now)), ScheduledMs: tx.Now + windowMs})
+		}
+	}
+}
+
+// CheckNotOvertaken refuses a command with a signal whose later copy has been refused, unless a third has been accepted since.
+func CheckNotOvertaken(tx *state.Tx, cmd *api.Command) *api.Error {
+	sentByMs := cmd.Id.GetFirstSentMs() + senderClockMs
+	if !tx.Mended() || cmd.Id == nil || sentByMs >= tx.Now {
+		return nil
+	}
+	for _, effect := range cmd.Effects {
+		s := effect.GetSignal()
+		row := refusalKey(tx, s)
+		if row == nil {
+			continue
+		}
+		if refused := new(pb.OldSignalKey); !tx.Load(row, refused) || sentByMs >= refused.SinceMs {
+			continue
+		}
+		if duplicate, err := load(tx, s.RunId).judgeRepeat(s); !duplicate && err == nil {
+			return api.Errorf(api.Code_CODE_RUN_ENDED, "a later copy of %q has found no live run %q, and its sender was told so: "+
+				"send it again if it is meant for a new run", s.Name, s.RunId)
+		}
+	}
+	return nil
+}
