@@ -3,7 +3,9 @@ package workflow
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,10 +21,14 @@ import (
 // seekAdoption is for a new fork that does not stand in for its source.
 func (r *run) seekAdoption(source *run) {
 	if parent := cmp.Or(source.parent(), source.Guardian); parent != nil && !source.Detached {
-		r.Guardian = &pb.Follower{RunId: parent.RunId, Incarnation: parent.Incarnation}
+		r.Guardian = guardianOf(parent)
 		r.ParentsScope, r.AwaitsAdoption = cmp.Or(source.membership().GetScope(), source.ParentsScope), true
 		r.askForAdoption()
 	}
+}
+
+func guardianOf(parent *pb.Follower) *pb.Follower {
+	return &pb.Follower{RunId: parent.RunId, Incarnation: parent.Incarnation, ChildUid: parent.ChildUid}
 }
 
 // askForAdoption may be repeated, as after a recovery. It does nothing for a run that no compensation has to wait for.
@@ -32,7 +38,7 @@ func (r *run) askForAdoption() {
 	}
 	parent := cmp.Or(r.parent(), r.Guardian)
 	r.outbox = append(r.outbox, noticeMessage(&pb.Notice{
-		RunId: r.id, Uid: r.uid(), Follower: &pb.Follower{RunId: parent.RunId, Incarnation: parent.Incarnation}, Membership: r.Membership,
+		RunId: r.id, Uid: r.uid(), Follower: guardianOf(parent), Membership: r.Membership,
 		Kind: &pb.Notice_Adopt{Adopt: cmp.Or(r.Membership.GetScope(), r.ParentsScope)},
 	}, nil))
 }
@@ -42,18 +48,37 @@ func takeAdopt(tx *state.Tx, ask *pb.Notice) []*pb.Message {
 	if ask.Membership != nil && tx.Load(memberKey(tx, ask.Membership), new(pb.Member)) {
 		return nil
 	}
-	answer := new(pb.Adoption)
+	answer, member := new(pb.Adoption), &pb.Member{RunId: ask.RunId, Uid: ask.Uid}
 	switch r := findParent(tx, ask.Follower, ask.GetAdopt()); {
-	case r == nil:
-	case r.hasCanceledChildren():
+	case r == nil: // A fork goes on only if the parent is known to have undone nothing.
+		past, err := loadByUID(tx, ask.Follower.RunId, hex.EncodeToString(ask.Follower.Incarnation))
+		answer.TooLate = ask.Membership == nil && (err != nil || past.hasCanceledChildren())
+	case r.hasCanceledChildren() || r.placeLikeChild(member, ask.Follower.ChildUid):
 		answer.TooLate = true
 	default:
-		answer.Membership = r.addMember(&pb.Member{RunId: ask.RunId, Uid: ask.Uid}, false)
+		answer.Membership = r.addMember(member, false)
 		r.save()
 	}
 	return []*pb.Message{noticeMessage(&pb.Notice{
 		RunId: ask.RunId, Uid: ask.Uid, Membership: ask.Membership, Kind: &pb.Notice_Adoption{Adoption: answer},
 	}, nil)}
+}
+
+// placeLikeChild gives a member the branch that has started a child, and tells whether that has lost a race since.
+func (r *run) placeLikeChild(member *pb.Member, uid string) (lost bool) {
+	events := r.events()
+	r.tx.Spend(len(events) * eventWork)
+	i := slices.IndexFunc(events, func(e *api.Event) bool {
+		return e.Kind == api.StepKind_STEP_KIND_CHILD && e.Failure == nil && e.Effects[len(e.Effects)-1].Uid == uid
+	})
+	if i < 0 {
+		return false
+	}
+	member.Branch, member.Compensating = events[i].Place.Branch, events[i].Compensating
+	return slices.ContainsFunc(events[i:], func(e *api.Event) bool {
+		return e.Kind == api.StepKind_STEP_KIND_WIN && e.Failure == nil &&
+			stops(&pb.Winner{Branch: e.Place.Branch, Compensating: e.Compensating}, member.Branch, member.Compensating)
+	})
 }
 
 // findParent gives the run that has a scope, which is the parent or one of its forks, or nil.
@@ -89,8 +114,12 @@ func takeAdoption(tx *state.Tx, notice *pb.Notice, answer *pb.Adoption) []*pb.Me
 		return []*pb.Message{leftMessage(answer.Membership)}
 	}
 	r.Membership, r.AwaitsAdoption = answer.Membership, false
+	if s := r.scope(); s != nil && r.Membership != nil { // The fork now answers for what its source has left behind.
+		r.outbox = append(r.outbox, s.endMembership()...)
+		s.save()
+	}
 	if answer.TooLate && !r.hasCanceledChildren() && !r.endDecided() {
-		r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("the run does the work of a child of %q, which has failed or was canceled, "+
+		r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("the run does the work of a child of %q, which has stopped that child or is gone, "+
 			"and whose compensations have not waited for it: cancel this run, or resume it if its effects are to stand by themselves",
 			cmp.Or(r.parent(), r.Guardian).RunId)))
 	}

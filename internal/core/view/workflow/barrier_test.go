@@ -180,3 +180,44 @@ func TestAForkThatStandsInGetsTheChildsSignals(t *testing.T) {
 	c.signal(kid.id(), "go", "")
 	want(t, "the fork's signals", len(c.describe(fork).UnreadSignals), 1)
 }
+
+func TestARaceStopsTheForkOfItsLosersChild(t *testing.T) {
+	c, _, h := story(t)
+	kid, fork, late := c.startAndTake(h, "0.0/0", in(site, "payment")), in(site, "fork"), in(site, "late")
+	kid.fail()
+	c.do(&api.Fork{RunId: kid.id(), NewRunId: fork})
+	c.settle()
+	h.step("0.1/0", win())
+	h.wantHeldBack("0.0/1", refund())
+	c.wantFate(fork, "cancel")
+	c.do(&api.Fork{RunId: kid.id(), NewRunId: late})
+	c.settle()
+	c.wantStatus(late, paused)
+}
+
+func TestAForkOfAFailedChildLeavesItsParentWaitingForTheGrandchild(t *testing.T) {
+	c, w, h := story(t)
+	kid := c.startAndTake(h, "0", in(site, "payment"))
+	kid.step("0", call("reserve", ""))
+	grandchild := c.startAndTake(kid, "1", in(third, "charge"))
+	kid.fail()
+	c.settle()
+	h.step("1", refund())
+	c.do(&api.Fork{RunId: kid.id(), NewRunId: in(site, "fork"), FromStep: 1})
+	c.wantAwaitedChildren(h.id(), kid.id())
+	grandchild.fail()
+	c.settle()
+	want(t, "the refund is recorded", w.take().step("1", refund()).Event != nil, true)
+}
+
+func TestAForkIsPausedIfItsFailedParentWasReplaced(t *testing.T) {
+	c, _, h := story(t)
+	kid := c.startAndTake(h, "0", in(site, "payment"))
+	kid.fail()
+	h.fail()
+	c.settle()
+	c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: replace})
+	c.do(&api.Fork{RunId: kid.id(), NewRunId: in(site, "fork")})
+	c.settle()
+	c.wantStatus(in(site, "fork"), paused)
+}

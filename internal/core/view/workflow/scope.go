@@ -181,6 +181,8 @@ func orderAgain(tx *state.Tx, key state.Key) {
 func takeOrder(tx *state.Tx, notice *pb.Notice, order *api.Failure) (further []*pb.Message) {
 	r := findMember(tx, notice)
 	switch {
+	case r == nil && tx.Mended() && lingersInHeir(tx, notice):
+		return nil
 	case r == nil:
 		return []*pb.Message{leftMessage(notice.Membership)}
 	case order.Kind == api.Failure_KIND_TERMINATED && r.passesOnTermination():
@@ -258,6 +260,9 @@ func (r *run) leaveParent() {
 	if !s.keepsMembership(r.hasCompleted()) {
 		r.outbox = append(r.outbox, leftMessage(m))
 		return
+	}
+	if r.Guardian != nil { // The scope may still have that of the fork's source.
+		r.outbox = append(r.outbox, s.endMembership()...)
 	}
 	if s.Membership = m; r.tx.Mended() {
 		// This goes ahead of the run's result, after which the parent may complete.
@@ -375,15 +380,30 @@ func (s *scope) endMembership() (messages []*pb.Message) {
 	return messages
 }
 
-// takeOverScope is for a fork that takes over its source's effects. If the source has ended, it now leaves its parent.
+// takeOverScope is for a fork that takes over its source's effects. An ended source stays in its parent's scope
+// until the fork is adopted, or until the members that it stayed for have left.
 func (r *run) takeOverScope(source *run) {
 	r.Scope, source.Scope = source.Scope, 0
 	r.Sent, source.Sent = source.Sent, nil
 	if s := r.scope(); s != nil {
 		s.RunId = r.id
-		r.outbox = append(r.outbox, s.endMembership()...)
+		if !r.tx.Mended() {
+			r.outbox = append(r.outbox, s.endMembership()...)
+		}
 		s.save()
 	}
+}
+
+// lingersInHeir tells whether an ended member's scope, which keeps it a member, has passed to a fork.
+func lingersInHeir(tx *state.Tx, notice *pb.Notice) bool {
+	r, err := loadByUID(tx, notice.RunId, notice.Uid)
+	for depth := 0; err == nil && r.Heir != "" && depth < api.MaxForkDepth; depth++ {
+		r = load(tx, r.Heir)
+		if s := r.scope(); s != nil && s.Membership.GetScope() == notice.Membership.Scope && s.Membership.GetNumber() == notice.Membership.Number {
+			return true
+		}
+	}
+	return false
 }
 
 // unfinishedChildIDs names the first few members.
