@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -161,14 +162,22 @@ func (w *Watch) PollWithCursors(ctx context.Context, wait time.Duration) (change
 	}
 	// It must be cut just as w was, since each part's positions are its own from then on.
 	before := behind.positions
-	behind.positions = map[span]uint64{}
-	for s := range w.positions {
+	// A part with no change left in the page is as far as in w. Otherwise it would never move while pages are cut.
+	behind.positions = maps.Clone(w.positions)
+	spanOf := func(c *api.Change) span { return spanWith(w.positions, api.NameSlot(w.namespace, c.Key.Key)) }
+	left := map[span]int{}
+	for _, change := range changes {
+		s := spanOf(change)
 		behind.positions[s] = before[spanWith(before, s.slot)]
+		left[s]++
 	}
 	size := 0
 	for i := range len(changes) - 1 {
-		key := changes[i].Key
-		behind.positions[spanWith(behind.positions, api.NameSlot(w.namespace, key.Key))] = key.Version
+		s := spanOf(changes[i])
+		behind.positions[s] = changes[i].Key.Version
+		if left[s]--; left[s] == 0 {
+			behind.positions[s] = w.positions[s]
+		}
 		cursors = append(cursors, behind.Cursor())
 		if size += len(cursors[i]); size > maxCursorBytes {
 			return changes[:i+1], cursors, nil

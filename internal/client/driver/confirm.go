@@ -78,13 +78,17 @@ func (d *Driver) Confirm(ctx context.Context, namespace string, reads *Reads, tu
 		byRoute[route] = append(byRoute[route], condition)
 	}
 	for _, route := range routes {
-		for conditions := range slices.Chunk(byRoute[route], api.MaxOperations) {
+		parts := slices.Collect(slices.Chunk(byRoute[route], api.MaxOperations))
+		for i := 0; i < len(parts); i++ {
+			conditions := parts[i]
 			var own *Turn
 			if turn != nil && !turn.passed && turn.line != nil && api.Route(turn.line.key) == route {
 				own = turn
 			}
 			_, err := d.DoInTurn(ctx, &api.Command{Namespace: namespace, Conditions: conditions}, own)
-			if err != nil && !SkipsConditions(Refusal(err)) {
+			if half := len(conditions) / 2; half > 0 && Refusal(err).GetCode() == api.Code_CODE_TOO_LARGE {
+				parts = append(parts, conditions[:half], conditions[half:])
+			} else if err != nil && !SkipsConditions(Refusal(err)) {
 				return err
 			}
 		}

@@ -29,7 +29,11 @@ class Message:
 
 
 support = keelson.Workflow("support", str, str)
-approval = keelson.Signal("approval", bool)
+
+
+def approval(parcel: str) -> keelson.Signal[bool]:
+    """Each parcel has its own, since any of the branches that wait for one signal may get it."""
+    return keelson.Signal(f"approval/{parcel}", bool)
 
 
 def track(key: str, parcel: str) -> str:
@@ -48,9 +52,11 @@ async def use_tool(run: keelson.Run, call: ToolCall) -> Message:
     if call.tool not in TOOLS:
         return Message("tool", f"there is no tool {call.tool}")
     try:
-        if call.tool == "refund" and not await run.wait(approval, timedelta(days=3)):
+        if call.tool == "refund" and not await run.wait(approval(call.argument), timedelta(days=3)):
             return Message("tool", "the refund was refused")
-        return Message("tool", await run.call(call.tool, TOOLS[call.tool], call.argument, max_attempts=3))
+        # A refund that gave up might have been paid all the same, and the model's next try would have a new key.
+        attempts = None if call.tool == "refund" else 3
+        return Message("tool", await run.call(call.tool, TOOLS[call.tool], call.argument, max_attempts=attempts))
     except keelson.Failure as failure:
         if failure.kind == "canceled":
             raise
@@ -91,7 +97,7 @@ async def main() -> None:
         worker.handle(support, Agent(fake_model).answer)
         working = tasks.create_task(worker.run())
         await support.start(client, "ticket-1", "Where are P-12 and P-13?", if_ended="replace")
-        await approval.send(client, "ticket-1", True)
+        await approval("P-13").send(client, "ticket-1", True)
         print(await support.result(client, "ticket-1"))
         working.cancel()
 

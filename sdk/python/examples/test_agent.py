@@ -27,9 +27,24 @@ def test_a_new_worker_goes_on_without_asking_the_model_again(keelson_node: str) 
             prompts.clear()
 
             second = tasks.create_task(work(client, waiting))
-            await approval.send(client, "ticket", True)
+            await approval("P-13").send(client, "ticket", True)
             assert await support.result(client, "ticket") == "P-12 is on its way, P-13 is lost, P-13 is refunded"
             assert set(prompts) == {6}
             second.cancel()
+
+    asyncio.run(scenario())
+
+
+def test_only_the_approved_parcel_is_refunded(keelson_node: str) -> None:
+    async def scenario() -> None:
+        async with keelson.connect() as client, asyncio.TaskGroup() as tasks:
+            await support.start(client, "ticket", "Where are P-3 and P-13?")
+            await approval("P-13").send(client, "ticket", True)
+            await approval("P-3").send(client, "ticket", False)
+            worker = keelson.Worker(client)
+            worker.handle(support, Agent(fake_model).answer)
+            working = tasks.create_task(worker.run())
+            assert (await support.result(client, "ticket")).endswith("the refund was refused, P-13 is refunded")
+            working.cancel()
 
     asyncio.run(scenario())

@@ -148,3 +148,9 @@ print(runner.run(numbers.add(client, "k", 100)))
 
 def test_a_forked_process_cannot_write_under_the_ids_of_its_parent(keelson_node):
     assert subprocess.check_output([sys.executable, "-c", FORKING], text=True).split() == ["invalid", "101"]
+
+
+@pytest.mark.parametrize("empty", [{"tags": {}}, {"status": ""}])
+async def test_a_bulk_action_does_not_ignore_an_empty_condition(client, empty):
+    with refused("invalid", "give it a value"):
+        await client.bulks.terminate("b", {"workflow": "flow", **empty})

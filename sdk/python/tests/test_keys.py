@@ -72,3 +72,31 @@ async def test_older_code_does_not_erase_a_field(client):
             await write
     await client.transact(lambda tx: add_point(tx, dropping=["frozen"]))
     assert await newer.get(client, "k") == {"points": 11}
+
+
+async def test_a_value_with_gos_bytes_is_the_same_value(client):
+    value, from_go = (
+        {"a": 'Smith & "1e-07"', "b": [0.00005, 1e17, 1e-7]},
+        rb'{"a":"Smith \u0026 \"1e-07\"","b":[0.00005,100000000000000000,1e-7]}',
+    )
+    raw, typed = keelson.Keys("", bytes), keelson.Keys("", dict[str, str | list[float]])
+    version = await raw.put(client, "k", from_go, idempotency_key="once")
+    assert await typed.put(client, "k", value, idempotency_key="once") == version
+    with refused("idempotency_mismatch"):
+        await typed.put(client, "k", {"a": "&"}, idempotency_key="once")
+    with refused("conflict"):
+        await typed.put(client, "k", {}, if_value={"a": "&"})
+    await typed.put(client, "k", {}, if_value=value)
+    await raw.put(client, "k", b'{"a":null}')
+    await client.transact(lambda tx: typed.put(tx, "k", {}, if_value={"a": []}))
+
+
+async def test_with_a_codec_a_counters_delete_is_like_any_other(keelson_node):
+    class Codec:
+        encode = decode = digest = bytes
+
+    async with keelson.connect(codec=Codec()) as client:
+        await keelson.Keys("", int).delete(client, "k", idempotency_key="once")
+        await keelson.Counters("").add(client, "k", 1)
+        await keelson.Counters("").delete(client, "k", idempotency_key="once")
+        assert await keelson.Counters("").get(client, "k") == 1

@@ -180,3 +180,50 @@ async def test_a_consumer_with_a_mistake_fails_at_once(client):
             await jobs.consume(client, print, **options)
     with refused("invalid"):
         await keelson.Queue("a\n", int).consume(client, print)
+
+
+async def test_a_job_is_not_acked_before_the_coroutine_that_its_handler_returns_has_run(client):
+    handled = asyncio.Queue()
+
+    async def wrapper(job):
+        return handled.put(job.payload)
+
+    await jobs.push(client, 1)
+    async with running(jobs.consume(client, wrapper)):
+        await eventually(lambda: jobs.describe(client), keelson.QueueInfo(0, 0, 0, 0, 0))
+    assert handled.get_nowait() == 1
+
+
+async def test_an_undelivered_message_that_is_popped_says_what_it_was(client):
+    await keelson.Workflow("flow", None, str).start(client, "r", None)
+    await keelson.Signal("paid", int).send(client, "r", 500)
+    await client.runs.terminate("r")
+    await eventually(lambda: keelson.undelivered.redrive(client, all=True), 1)
+    assert (await keelson.undelivered.pop(client)).undelivered.signal == "paid"
+
+
+async def test_an_empty_queue_is_empty_however_often_the_link_breaks(proxy):
+    losses = [False, True] * 3
+    proxy.loses = lambda request, _: request.HasField("command") and losses and losses.pop()
+    async with keelson.connect(proxy.addr) as client:
+        assert await jobs.pop_from(client, "r") is None
+
+
+async def test_a_handler_that_waits_in_from_thread_is_cut_short(client):
+    begun, cleaned_up = asyncio.Event(), []
+
+    async def hang():
+        begun.set()
+        await asyncio.sleep(60)
+
+    def handle(_):
+        try:
+            client.from_thread(hang())
+        except asyncio.CancelledError:
+            cleaned_up.append(client.from_thread(jobs.describe(client)))
+            raise
+
+    await jobs.push(client, 1)
+    async with running(jobs.consume(client, handle, stop_timeout=0)):
+        await begun.wait()
+    assert cleaned_up and (await jobs.pop(client)).attempt == 1

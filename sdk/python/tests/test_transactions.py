@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import contextvars
 
 import pytest
 from conftest import refused
@@ -138,3 +139,17 @@ async def test_a_put_does_not_round_a_number_that_it_has_read(client):
         with refused("invalid", 'round its number "rate"'):
             await change(visits=2)
         await change(**allowed)
+
+
+async def test_reads_beyond_what_one_command_can_judge_are_confirmed_too(client):
+    for i in range(34):
+        await blobs.put(client, str(i), bytes(1_000_000))
+
+    async def read(tx):
+        for i in range(34):
+            await blobs.get(tx, str(i))
+        if (first := await numbers.get(tx, "k")) is None:
+            await asyncio.create_task(numbers.put(client, "k", 1), context=contextvars.Context())
+        return first
+
+    assert await client.transact(read) == 1

@@ -2,10 +2,11 @@ import enum
 import functools
 import json
 import random
+import sys
 from collections import OrderedDict, namedtuple
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from datetime import UTC, date, datetime, timedelta, timezone
+from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
 from decimal import Decimal
 from typing import Any, Generic, Literal, NewType, NotRequired, TypedDict, TypeVar
 from uuid import UUID
@@ -15,6 +16,7 @@ import pytest
 from conftest import refused
 
 from keelson import DecodeError
+from keelson._attempt import results_of
 from keelson._values import Values
 
 T = TypeVar("T")
@@ -222,3 +224,36 @@ def test_what_a_dataclass_holds_beside_its_fields_is_not_dropped():
     for hint, value in (Order, order), (Basket, basket), (nothing | None, nothing.UNSET):
         with refused("invalid", "read back as something else"):
             Values(hint).encode(value)
+
+
+def test_a_result_is_read_by_its_own_order_of_a_union():
+    for hint in Point | dict, dict | Point:
+        assert type(results_of(print, hint).decode(b'{"x":1}')) is hint.__args__[0]
+
+
+def test_a_deeply_nested_text_is_a_result_like_any_other():
+    values = results_of(print, str)
+    assert values.decode(values.encode("[" * 100_000)) == "[" * 100_000
+
+
+def test_only_the_hint_of_a_steps_result_need_be_known():
+    scope = {"__name__": "steps"}
+    exec(f"def step(key: {'Unknown' if sys.version_info >= (3, 14) else repr('Unknown')}) -> int: ...", scope)
+    assert results_of(scope["step"], ...).decode(b"1") == 1
+
+
+def test_the_marks_of_a_typed_dict_count_in_hints_that_are_strings():
+    class Order(TypedDict):
+        count: "NotRequired[int]"
+        items: "NotRequired[list[str]]"
+
+    assert (Values(Order).decode(b"{}"), Values(Order).encode({})) == ({}, b"{}")
+
+
+def test_a_time_in_a_repeated_hour_is_stored_with_its_offset():
+    class FallingBack(tzinfo):
+        def utcoffset(self, time):
+            return timedelta(hours=-5 if time.fold else -4)
+
+    time = datetime(2027, 11, 7, 1, 30, tzinfo=FallingBack(), fold=1)
+    assert Values(datetime | int).encode(time) == b'"2027-11-07T01:30:00-05:00"'

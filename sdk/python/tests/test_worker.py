@@ -4,6 +4,7 @@ import contextvars
 import gc
 import threading
 import time
+import weakref
 from dataclasses import dataclass
 
 import pytest
@@ -261,3 +262,52 @@ async def test_the_old_value_of_a_put_through_the_outbox_never_leaves_the_proces
         await flow.start(client, "r", None)
         await await_block(client, "condition")
     assert b"replace" in b"".join(sent) and b"4242" * 4 not in b"".join(sent)
+
+
+async def test_a_failure_excuses_the_steps_that_were_to_be_awaited_next(client):
+    async def code(run):
+        waits = [run.wait(nudge, 0), run.wait(nudge)]
+        with contextlib.closing(waits[1]), contextlib.suppress(keelson.Timeout):
+            for wait in waits:
+                await wait
+        return "late"
+
+    assert await execute(client, code) == "late"
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+async def test_a_loop_that_catches_everything_gives_the_thread_back(client):
+    caught = []
+
+    async def code(run):
+        while len(caught) < 10_000:
+            try:
+                await run.wait(nudge)
+            except BaseException as error:
+                caught.append(type(error))
+
+    async def was_closed():
+        gc.collect()
+        return GeneratorExit in caught
+
+    await flow.start(client, "r", None)
+    async with working(client, code):
+        await eventually(was_closed, True)
+    gc.collect()
+    assert len(caught) < 10_000
+
+
+@pytest.mark.skipif(not hasattr(asyncio, "eager_task_factory"), reason="eager tasks came with Python 3.12")
+async def test_an_eager_task_is_not_kept(client):
+    async def at_once(_):
+        tasks.add(asyncio.current_task())
+
+    async def code(run):
+        for _ in range(10):
+            await run.call("c", at_once)
+        gc.collect()
+        return str(len(tasks) < 5)
+
+    tasks = weakref.WeakSet()
+    asyncio.get_running_loop().set_task_factory(asyncio.eager_task_factory)
+    assert await execute(client, code) == "True"

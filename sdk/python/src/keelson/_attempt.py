@@ -4,6 +4,7 @@ import asyncio
 import functools
 import gc
 import inspect
+import sys
 import time
 import typing
 from collections.abc import Callable
@@ -24,11 +25,20 @@ from .tx import Tx, _Contention
 
 
 @functools.lru_cache(maxsize=4096)
-def _values_of(hint: Any) -> Values[Any]:
+def _values_of(hint: Any, spelling: str) -> Values[Any]:
+    """`A | B` equals `B | A`, but is read otherwise, so the spelling is a part of the key."""
     return Values(hint, as_input=True)
 
 
 _resolved_hints: dict[object, Any] = {}
+
+
+def _annotations(code: object) -> Any:
+    if sys.version_info >= (3, 14):  # They are evaluated now, and some may be only for type checkers.
+        import annotationlib
+
+        return annotationlib.get_annotations(code, format=annotationlib.Format.FORWARDREF)
+    return getattr(code, "__annotations__", {})
 
 
 def results_of(code: Callable[..., object], hint: Any) -> Values[Any]:
@@ -39,7 +49,7 @@ def results_of(code: Callable[..., object], hint: Any) -> Values[Any]:
         while isinstance(code := inspect.unwrap(code), functools.partial):
             code = code.func
         code = code if inspect.isroutine(code) else type(code).__call__
-        if isinstance(hint := getattr(code, "__annotations__", {}).get("return", Any), str):
+        if isinstance(hint := _annotations(code).get("return", Any), str):
             if (key := (code.__module__, hint)) not in _resolved_hints:
                 holder = type("Result", (), {"__annotations__": {"result": hint}})  # The other hints may be only for type checkers.
                 try:
@@ -47,7 +57,7 @@ def results_of(code: Callable[..., object], hint: Any) -> Values[Any]:
                 except NameError as error:
                     raise invalid(f"the type of a step's result is unknown when it runs: {error}: import it, or give `returns`") from error
             hint = _resolved_hints[key]
-    return _values_of(hint)
+    return _values_of(hint, repr(hint))
 
 
 @dataclass(slots=True)

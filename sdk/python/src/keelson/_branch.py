@@ -37,7 +37,7 @@ class Branch:
         self.within_compensation: bool = parent is not None and (parent.compensating or parent.within_compensation)
         self.canceled: bool = begin.canceled
         self.recorded: deque[Message] = deque(begin.history)
-        self.unawaited = 0
+        self.unawaited: set[object] = set()
         # The step in progress sets those of these that it needs.
         self.new_attempt: Callable[[Clearance], Attempt]
         self.new_arm: Callable[[Branch, int], Coroutine[Any, Any, dict[str, Any]]]
@@ -137,6 +137,14 @@ class Branch:
     def ask(self, **message: Any) -> Generator["Branch", Message, Message]:
         self.tell(**message)
         return (yield self)
+
+    @types.coroutine
+    def halt_if_over(self) -> Generator["Branch", object, None]:
+        """A step that only raised would never give the thread back, in a loop that catches everything."""
+        if self._misuse and self.dispatcher.driving is self:
+            self.block(self._misuse)
+        if self._gone:
+            yield self
 
     def peek(self, kind: int, name: str) -> Message:
         """Gives the step's event if the history has it, and else None."""

@@ -84,7 +84,7 @@ class Connection:
 
     async def call(self, request: Message, *, write: bool = False) -> Message:
         """Repeats a request until it is settled or its task is canceled. It leaves `in_doubt` set if a copy has gone unanswered."""
-        request.timeout_ms = _FIRST_TIMEOUT_MS
+        request.timeout_ms = request.timeout_ms or _FIRST_TIMEOUT_MS
         pause = Backoff()
         if count_wait := None if request.wait_ms else stopwatch.get():
             count_wait(True)

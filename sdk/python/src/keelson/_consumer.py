@@ -38,11 +38,14 @@ async def _extend(connection: Connection, job: Message, lease_ms: int) -> bool:
 
 
 async def pop_at(connection: Connection, pop: dict[str, Any], slot: int, wait_ms: int) -> tuple[list[Message], float] | None:
-    """Gives jobs, and a time before which their leases did not begin. None means that there may be jobs, though it has got none."""
-    request, since = build(Request, command={"slot": slot, "effects": [{"pop": pop}]}, wait_ms=wait_ms), lease_clock()
-    jobs = list((await connection.call(request, write=True)).reply.results[0].pop.jobs)
-    if not jobs and not request.in_doubt:
-        return [], since
+    """Gives jobs, and a time before which their leases did not begin. None means that all leases were lost on their way."""
+    jobs, request = list[Message](), Request()
+    while not jobs:  # The repeat of a pop lacks the jobs that have been given back, so only a new one tells that there are none.
+        request = build(Request, command={"slot": slot, "effects": [{"pop": pop}]}, wait_ms=wait_ms, timeout_ms=request.timeout_ms)
+        since = lease_clock()
+        jobs = list((await connection.call(request, write=True)).reply.results[0].pop.jobs)
+        if not jobs and not request.in_doubt:
+            return [], since
     # A node that has lost this client gives the jobs back, unless they are extended first.
     trusted_for = 0 if request.in_doubt else pop["lease_ms"] / 2000
     try:

@@ -12,10 +12,10 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from ._connection import Connection
 from ._wire import Duration, millis
@@ -27,13 +27,38 @@ STOP_TIMEOUT = 25.0
 GRACE_SECONDS = 3
 _SLICE_SECONDS = 0.02
 
-_cut_short: contextvars.ContextVar[threading.Event] = contextvars.ContextVar("keelson_cut_short")
+
+class _Cancel(Future[None]):
+    """Is done once the code on a thread is to stop."""
+
+    was_raised = False
+
+
+_cut_short: contextvars.ContextVar[_Cancel] = contextvars.ContextVar("keelson_cut_short")
 
 
 def check_canceled() -> None:
     """Raises CancelledError in a plain handler where an async one would have been canceled. A thread cannot be stopped otherwise."""
-    if (event := _cut_short.get(None)) and event.is_set():
+    if (cancel := _cut_short.get(None)) and cancel.done():
+        cancel.was_raised = True
         raise asyncio.CancelledError
+
+
+def wait_on_thread(request: Coroutine[Any, Any, T], loop: asyncio.AbstractEventLoop) -> T:
+    """As in a task, a cancel is raised once, and requests that clean up after it go through."""
+    if not (cancel := _cut_short.get(None)) or cancel.was_raised:
+        cancel = _Cancel()
+    if cancel.done():
+        request.close()
+    else:
+        running: Future[Any] = asyncio.run_coroutine_threadsafe(request, loop)
+        over: Future[None] = Future()  # `wait` can overlook a future that is canceled.
+        running.add_done_callback(lambda _: over.set_result(None))
+        wait([over, cancel], return_when=FIRST_COMPLETED)
+        if not running.cancel():
+            return cast(T, running.result())
+    cancel.was_raised = cancel.done()
+    raise asyncio.CancelledError
 
 
 def is_async(code: Callable[..., object]) -> bool:
@@ -42,9 +67,13 @@ def is_async(code: Callable[..., object]) -> bool:
 
 async def settle(result: object) -> object:
     """Finishes what a function has returned."""
+    if inspect.isawaitable(result):
+        result = await result
+    while inspect.iscoroutine(result):  # A wrapper has returned the real function's.
+        result = await result
     if inspect.isgenerator(result) or inspect.isasyncgen(result):
         raise invalid("the function is a generator, so none of its code has run")
-    return await result if inspect.isawaitable(result) else result
+    return result
 
 
 class NotBegun(Exception):
@@ -104,7 +133,7 @@ class Service:
 
     async def on_thread(self, code: Callable[[], T]) -> T:
         """A cancel only shows in `check_canceled`, and the code is still waited for."""
-        _cut_short.set(event := threading.Event())
+        _cut_short.set(cancel := _Cancel())
         running = self._threads.submit(contextvars.copy_context().run, code)
         ended = asyncio.Event()
         running.add_done_callback(lambda _: self._to_user.post(ended.set))
@@ -112,7 +141,8 @@ class Service:
             try:
                 await ended.wait()
             except asyncio.CancelledError:
-                event.set()
+                if not cancel.done():
+                    cancel.set_result(None)
         if (error := running.exception()) is not None:  # result() overlooks an exception that is falsy.
             raise error
         return running.result()
@@ -120,7 +150,7 @@ class Service:
     async def _invoke(self, prepare: Callable[[], object], has_lease: Callable[[], bool]) -> None:
         result = self._handle(prepare()) if self._is_async else await self.on_thread(lambda: self._handle(prepare()))
         if not self._is_async and inspect.iscoroutine(result):  # A lambda has only made it, and its code begins here.
-            if _cut_short.get().is_set():
+            if _cut_short.get().done():
                 result.close()
                 raise asyncio.CancelledError
             if not has_lease():

@@ -17,7 +17,7 @@ from decimal import Decimal
 from typing import Any, Generic, NamedTuple, TypeVar
 from uuid import UUID
 
-from .errors import DecodeError, invalid
+from .errors import DecodeError, Misuse, invalid
 from .payload import check_plain
 from .scope import Pending
 
@@ -185,6 +185,8 @@ def _is_same(one: Any, other: Any) -> bool:
         return type(one) is type(other) and len(one) == len(other) and all(map(_is_same, one, other))
     if is_class:
         return all(base.__eq__(one, other) for base in _HOLDERS if isinstance(one, base))
+    if isinstance(one, datetime) and isinstance(other, datetime) and one.tzinfo and other.tzinfo:
+        return not one - other  # By ==, a time in a repeated hour equals none in another zone.
     return bool(one == other) and isinstance(one, enum.Enum) == isinstance(other, enum.Enum)
 
 
@@ -193,6 +195,19 @@ def _read_back(value: Any, data: Any, load: Callable[[Any], Any]) -> Any:
     if not is_known_by_class and not _is_same(value, load(data)):
         raise ValueError(f"this {type(value).__name__} would be read back as something else")
     return data
+
+
+def _required_keys(kind: Any) -> set[str]:
+    """A TypedDict's own list overlooks the marks in hints that are strings."""
+    required = set(kind.__required_keys__)
+    for name, hint in typing.get_type_hints(kind, include_extras=True).items():
+        while (mark := typing.get_origin(hint)) in (typing.Annotated, getattr(typing, "ReadOnly", typing.Annotated)):
+            hint = typing.get_args(hint)[0]
+        if mark is typing.Required:
+            required.add(name)
+        elif mark is typing.NotRequired:
+            required.discard(name)
+    return required
 
 
 class _Planner:
@@ -325,7 +340,7 @@ class _Planner:
         if len(set(stored.values())) < len(stored):
             raise TypeError(f"two fields of {kind.__name__} have one name in JSON")
         fields = [(name, stored[name], self.plan(hints[name], bound)) for name in stored]
-        required = {f.name for f in declared if f.init and f.default is f.default_factory} if is_class else kind.__required_keys__
+        required = {f.name for f in declared if f.init and f.default is f.default_factory} if is_class else _required_keys(kind)
         set_later = [f.name for f in declared if not f.init]
         has_own_code = is_class and (hasattr(kind, "__post_init__") or kind.__init__.__code__.co_filename != "<string>")
         holds_more = is_class and issubclass(kind, _HOLDERS)
@@ -374,6 +389,8 @@ def _may_be_json(text: str) -> bool:
         json.loads(text or "0", parse_constant=_finite, parse_int=str)
     except ValueError:
         return False
+    except RecursionError:
+        pass
     return True
 
 
@@ -390,6 +407,20 @@ def _missing(old: Any, kept: Any, path: str) -> Iterator[str]:
     elif isinstance(old, list) and isinstance(kept, list):
         for part, other in zip(old, kept, strict=False):
             yield from _missing(part, other, path)
+
+
+spelled_as_go = ContextVar("keelson_spelled_as_go", default=False)
+"""Has values encoded with Go's bytes, by which the cluster knows the repeat of a write from Go."""
+_TOKENS = re.compile(r'"(?:[^"\\]++|\\.)*+"|-?\d[\d.e+-]*')
+_GO_ESCAPES = {ord(each): f"\\u{ord(each):04x}" for each in "<>&\u2028\u2029"}
+
+
+def _as_go(match: re.Match[str]) -> str:
+    if (token := match[0]).startswith('"'):
+        return token.translate(_GO_ESCAPES)
+    if "e" in token:
+        return format(Decimal(token), "f") if 1e-6 <= abs(float(token)) < 1e21 else token.replace("e-0", "e-")
+    return token.removesuffix(".0")
 
 
 class _Digits(str):
@@ -429,6 +460,8 @@ class Values(Generic[T]):
             data = self._plan.dump(value)
             is_bare = self._is_text and (not _may_be_json(data) if self._as_input else _unquoted(data) is None)
             text: str = "" if self._hint is None else data if is_bare else _to_json(data)
+            if spelled_as_go.get() and not self._is_text:
+                text = _TOKENS.sub(_as_go, text)
             return text.encode()
         except _MISFITS as error:
             raise invalid(f"the value cannot be stored as {self._hint!r}: {error}") from error
@@ -445,6 +478,13 @@ class Values(Generic[T]):
         except _MISFITS as error:
             raise DecodeError(f"the stored value cannot be read as {self._hint!r}: {error}") from error
         return value  # type: ignore[no-any-return]
+
+    def is_respelling(self, stored: bytes, own: bytes) -> bool:
+        """Tells whether stored bytes are a value that is encoded as `own` here, and hold nothing more."""
+        try:
+            return self.encode(self.decode(stored)) == own and not self.unknown_fields(stored) and not self.rounded_fields(stored, own)
+        except (DecodeError, Misuse):
+            return False
 
     def unknown_fields(self, data: bytes) -> list[str]:
         """The paths of what a stored value has, and would lose if it were read and written back."""

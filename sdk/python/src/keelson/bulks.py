@@ -51,8 +51,8 @@ class Bulks:
         return _info(response.reply.list_bulks.bulks[0])
 
     async def _start(self, action: str, bulk_id: str, which: RunFilter, **more: Any) -> BulkInfo:
-        if empty := [name for name, value in which.items() if value is None]:
-            raise invalid(f"the condition {empty[0]!r} is None: give it a value, or leave it out")
+        if empty := [name for name, value in which.items() if value in (None, "", {})]:
+            raise invalid(f"the condition {empty[0]!r} is {dict(which)[empty[0]]!r}: give it a value, or leave it out")
         return await self._apply(bulk={"id": bulk_id, "action": f"ACTION_{action}", "filter": filter_of(which), **more})
 
     async def cancel(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> BulkInfo:

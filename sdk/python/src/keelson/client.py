@@ -1,7 +1,7 @@
 """The client."""
 
 import asyncio
-import concurrent.futures
+import contextvars
 import os
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
@@ -10,8 +10,9 @@ from typing import Any, Self, TypeVar
 from ._branch import between_steps
 from ._connection import Connection
 from ._link import Credentials, split_addr
-from ._services import Services
-from ._wire import Message, Request, build, named
+from ._services import Services, wait_on_thread
+from ._values import spelled_as_go
+from ._wire import Effect, Message, Request, build, named
 from .bulks import Bulks
 from .errors import KeelsonError, invalid
 from .limits import Limits
@@ -137,10 +138,7 @@ class Client(Scope):
         if not self._loop or asyncio._get_running_loop() is self._loop:
             request.close()
             raise invalid("from_thread needs a client that is connected, and another thread than the client's own: use await")
-        try:
-            return asyncio.run_coroutine_threadsafe(request, self._loop).result()
-        except concurrent.futures.CancelledError:  # That is an ordinary exception, which would count as the caller's own failure.
-            raise asyncio.CancelledError from None
+        return wait_on_thread(request, self._loop)
 
     def _for_read(self) -> Connection:
         if branch := between_steps.get():
@@ -163,7 +161,34 @@ class Client(Scope):
 
     async def _write(self, write: Write) -> Any:
         connection, request = self._for_write(), Request()
-        effect = write.into(request.command.effects.add())
+        try:
+            write.into(request.command.effects.add())
+            return await self._send(connection, write, request)
+        except KeelsonError as error:
+            if error.outcome_unknown or not (again := await self._respelled(write, error.code)):
+                raise
+        return await self._send(connection, write, Request(command={"effects": [again]}))
+
+    async def _respelled(self, write: Write, refusal: str) -> Message:
+        """The cluster compares bytes. This gives the effect with those of another SDK, if the refusal may be due to only that."""
+        if refusal not in ("conflict", "idempotency_mismatch", "already_exists"):
+            return None
+        own = write.into(Effect())
+        if refusal == "conflict" and (not own.put.HasField("if_value") or write.plain or self._sealer.codec is not None):
+            return None
+        if refusal == "conflict" and write.idempotency_key is None:  # Under a key, a repeat could not find these bytes again.
+            stored = (await self._connection.ask(get={"key": own.put.key})).key
+            if not stored.version or stored.value == own.put.if_value or not write.is_respelling(stored.value, own.put.if_value):
+                return None
+            own.put.if_value = stored.value
+            return own
+        context = contextvars.copy_context()
+        context.run(spelled_as_go.set, True)
+        other = context.run(write.into, Effect())
+        return None if other == own else other
+
+    async def _send(self, connection: Connection, write: Write, request: Message) -> Any:
+        effect = request.command.effects[0]
         if (key := write.idempotency_key) is not None:
             request.MergeFrom(build(Request, command={"idempotency_key": named("idempotency key", key)}))
         is_sealed = self._sealer.codec is not None and not write.plain

@@ -111,7 +111,8 @@ class Keys(Generic[T]):
                 raise invalid(f'writing the key "{self.prefix}{key}" would round its number "{path}": {advice}')
 
         check = None if self._values.keeps_all else check_old
-        version: A = await scope._write(Write(fill, lambda result: result.put.version, idempotency_key, self._plain, check))
+        write = Write(fill, lambda result: result.put.version, idempotency_key, self._plain, check, self._values.is_respelling)
+        version: A = await scope._write(write)
         return version
 
     async def delete(self, scope: Scope, key: str, *, if_version: int | EllipsisType = ..., idempotency_key: str | None = None) -> None:
@@ -122,7 +123,7 @@ class Keys(Generic[T]):
             if if_version is not ...:
                 effect.delete.if_version = if_version
 
-        await scope._write(Write(fill, idempotency_key=idempotency_key, plain=self._plain))
+        await scope._write(Write(fill, idempotency_key=idempotency_key))
 
     async def scan(self, client: Client, *, prefix: str = "", after: str = "") -> AsyncIterator[Entry[T]]:
         """Yields keys in the order of their names' bytes. It is no snapshot."""

@@ -64,7 +64,10 @@ class QueueInfo:
 
 def _job(client: Client, job: Message, payload: T) -> Job[T]:
     last_error = client._sealer.show_text(job.last_error)
-    return Job(job.id, payload, job.lease, job.fencing_token, job.attempt, time_of(job.pushed_at_ms), last_error)
+    made, u = Job(job.id, payload, job.lease, job.fencing_token, job.attempt, time_of(job.pushed_at_ms), last_error), job.undelivered
+    if job.HasField("undelivered"):
+        made.undelivered = Undelivered(word(u, "reason", "REASON_"), u.kind, u.target, u.signal, u.signal_key, u.workflow, u.queue)
+    return made
 
 
 def _lease_of(job: Job[Any] | str) -> str:
@@ -189,10 +192,7 @@ class Queue(Generic[T]):
     async def dead(self, client: Client) -> AsyncIterator[Job[bytes]]:
         """Yields the dead letters. Their payloads are not decoded, since that may be what has failed."""
         async for stored in client._list("list_dead", "jobs", queue=self.name):
-            job, u = _job(client, stored, client._sealer.show(stored.payload)), stored.undelivered
-            if stored.HasField("undelivered"):
-                job.undelivered = Undelivered(word(u, "reason", "REASON_"), u.kind, u.target, u.signal, u.signal_key, u.workflow, u.queue)
-            yield job
+            yield _job(client, stored, client._sealer.show(stored.payload))
 
     async def redrive(self, client: Client, job_id: str | None = None, *, all: bool = False) -> int:
         """Makes one dead letter ready again, or all of them, with fresh attempts. It gives their number."""

@@ -112,12 +112,14 @@ def _step(method: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, Coroutine[
     """Has a step block its run if it is never awaited, or raises what is not its outcome. Code that caught that could take a wrong path."""
 
     async def take(branch: Branch, step: Callable[[], Awaitable[T]]) -> T:
-        branch.unawaited -= 1
+        branch.unawaited.discard(step)
+        await branch.halt_if_over()
         if (raised := sys.exception()) is not None and not isinstance(raised, (*_FAILURES, ContinueAsNew)):
             branch.check_caught(raised)
         try:
             return await step()
         except (*_FAILURES, ContinueAsNew):
+            branch.unawaited.clear()  # The code may have meant to await those next.
             raise
         except Exception as error:
             raise branch.refuse(_failures.describe_bug(error)) from error
@@ -125,8 +127,8 @@ def _step(method: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, Coroutine[
     @functools.wraps(method)
     def counted(*args: P.args, **kwargs: P.kwargs) -> Coroutine[Any, Any, T]:
         branch: Branch = args[0]._branch  # type: ignore[attr-defined]
-        branch.unawaited += 1
-        return take(branch, lambda: method(*args, **kwargs))
+        branch.unawaited.add(step := lambda: method(*args, **kwargs))
+        return take(branch, step)
 
     return counted
 
@@ -424,6 +426,7 @@ class Run:
         """Tells whether the run takes the path that a version of the code has added here. See docs/guides/changing-code.md."""
 
         async def ask() -> bool:
+            await self._branch.halt_if_over()
             self._branch.check_own("version_at_least")
             return bool((await self._branch.ask(version_at_least=version)).yes)
 

@@ -113,7 +113,7 @@ class Tx(Scope):
     async def _write(self, write: Write) -> Any:
         async def collect() -> Pending[Any]:
             effect = _effect_of(write)
-            await self._judge(effect)
+            await self._judge(write, effect)
             if write.check_old and (old := self._keys.get(effect.put.key)) and old.version:
                 write.check_old(self._sealer.open(old.value), effect.put.value)
             self._effects.append(self._sealed(write, effect))
@@ -126,7 +126,7 @@ class Tx(Scope):
             self._sealer.seal_effect(effect)
         return effect
 
-    async def _judge(self, effect: Message) -> None:
+    async def _judge(self, write: Write, effect: Message) -> None:
         """Checks a write's own condition by a read, and takes it off. A conflict at the commit then means that a read was stale."""
         kind = effect.WhichOneof("kind")
         part = getattr(effect, kind)
@@ -140,7 +140,8 @@ class Tx(Scope):
             part.ClearField("if_version")
         if kind == "put" and part.HasField("if_value"):
             now = await self._key(part.key, versioned=False)
-            holds = holds and now.version and self._sealer.open(now.value) == part.if_value
+            stored = self._sealer.open(now.value)
+            holds = holds and now.version and (stored == part.if_value or write.is_respelling(stored, part.if_value))
             part.ClearField("if_value")
         if not holds:
             raise KeelsonError("conflict", f'the key "{part.key}" is not as expected')
@@ -208,6 +209,8 @@ class Tx(Scope):
             if not inspect.isawaitable(running := code(self)):
                 raise invalid("a transaction's function must be async")
             value = await running
+            while inspect.iscoroutine(value):  # A wrapper has returned the real function's.
+                value = await value
         finally:
             self._over = True
             enclosing.reset(token)

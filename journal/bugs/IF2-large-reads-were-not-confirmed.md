@@ -1,0 +1,7 @@
+# IF2: reads of over 32 MiB were never confirmed
+
+Found by an independent test of the interfaces. `Driver.Confirm` passed over a command that was too large, so a Python transaction that only read gave values that never stood together.
+
+**Fix.** It halves such a command until each part is judged. A transaction that only reads may still have several routes.
+
+**Test.** `test_reads_beyond_what_one_command_can_judge_are_confirmed_too`.
