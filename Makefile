@@ -1,4 +1,4 @@
-.PHONY: build release chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format compile-tests test test-short race open-bugs stress test-programs lint vuln generate typescript help
+.PHONY: build release chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format compile-tests test test-short race open-bugs open-checks stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -48,6 +48,10 @@ race: ## Run the tests of the Go SDK and what is under it with the race detector
 
 open-bugs: test-programs ## Run the tests of the known issues, which are expected to fail
 	go run ./internal/lab/cmd/openbugs
+
+open-checks: test-programs ## Show the other open bugs on real processes, as root; each is expected to say BROKEN (BUGS has ids)
+	tools/need nft:nftables jq:jq
+	-JOBS=8 internal/lab/cmd/openbugs/testdata/run $(BUGS)
 
 STRESS_RUNS ?= 20
 STRESS_SUITES ?= 4
