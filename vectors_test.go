@@ -34,6 +34,17 @@ func TestVectorsOfSlots(t *testing.T) {
 	}
 }
 
+func TestVectorsOfJobs(t *testing.T) {
+	for _, v := range vectors[struct {
+		Namespace, ID, Key string
+		PushedAtMs         int64
+	}](t, "jobs") {
+		if key := (Job[int]{ID: v.ID, PushedAt: timeOf(v.PushedAtMs)}).IdempotencyKey(&Client{namespace: v.Namespace}); key != v.Key {
+			t.Errorf("got the key %s, want %+v", key, v)
+		}
+	}
+}
+
 func TestVectorsOfCommands(t *testing.T) {
 	for _, v := range vectors[struct {
 		Command json.RawMessage

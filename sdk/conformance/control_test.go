@@ -283,8 +283,7 @@ func TestASuspectRunsOnlyOnceItsWorkerHasStoppedAllOtherCalls(t *testing.T) {
 		if got, want := strings.Join(calls, ", "), "called slow, aborted slow, called suspect, called slow"; got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
-		open := map[bool]string{false: `[]`, true: `["0 call slow"]`}[opensCalls(sdk)]
-		user.begin(`describe {"run": "bystander"}`).want(`{"status": "running", "lostLeases": 0, "open": ` + open + `}`)
+		user.begin(`describe {"run": "bystander"}`).want(`{"status": "running", "lostLeases": 0, "open": ["0 call slow"]}`)
 	})
 }
 

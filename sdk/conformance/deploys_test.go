@@ -172,10 +172,6 @@ func TestACallUnderWayKeepsItsKeyThroughADeploy(t *testing.T) {
 			deploy("no version", func(lost, heir client) {
 				script := list(`{"op": "call", "name": "insure", "edition": 1}`, inParallel(`{"op": "now", "edition": 1}, `+charge))
 				old, changed := loseInCall(lost, script, 0, "charge"), heir.begin(`work {"edition": 1}`)
-				if !opensCalls(sdk) {
-					checkCalls(heir, "charge insure", old, changed)
-					return
-				}
 				awaitBlocked(heir, "r", "mismatch")
 				changed.stop()
 				checkCalls(heir, "charge", old, changed, heir.begin("work"))

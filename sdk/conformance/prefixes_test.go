@@ -12,9 +12,6 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 )
 
-// opensCalls tells whether an SDK's workers open every call before its code starts.
-func opensCalls(sdk string) bool { return sdk != "typescript" }
-
 // prefixes has a worker lose its run just before each change to the history, so that the run is replayed from every prefix of that.
 type prefixes struct {
 	// abruptly keeps the worker from yielding the run, which then goes with its lease.
@@ -73,7 +70,7 @@ func TestARunTakesTheSameStepsUnderTheSameKeysFromEachPrefixOfItsHistory(t *test
 		var plays all
 		defer plays.Wait()
 		for name, story := range stories {
-			if name == "a loop" && sdk != "go" { // Python gives no advice, and TypeScript does not record it.
+			if name == "a loop" && sdk == "python" { // It gives no advice.
 				continue
 			}
 			for _, abruptly := range []bool{false, true} {

@@ -102,7 +102,7 @@ export async function connect(options: ConnectOptions = {}): Promise<Client> {
   const oneConnection = isSet("KEELSON_ONE_CONNECTION") || !!options.oneConnection;
   const connection = await Connection.open({ addrs, credentials: await credentialsOf(options), zone, oneConnection }, options.signal);
   const driver = new Driver(connection, options.namespace || env.KEELSON_NAMESPACE || "default");
-  return new Client(driver, options.trace, new Sealer(options.codec, driver));
+  return new Client(driver, options.trace, new Sealer(options.codec, driver, driver.namespace));
 }
 
 function isSet(variable: string): boolean {

@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { Undelivered_Reason, type Job as JobMessage, type Undelivered as UndeliveredMessage } from "./gen/api/queues_pb.js";
 import type { Sealer } from "./payload.js";
 
@@ -5,6 +6,8 @@ import type { Sealer } from "./payload.js";
 export interface Job<T> {
   /** What its push answered. */
   id: string;
+  /** Is for outside services. Every attempt has the same, and no job of any namespace shares it. */
+  idempotencyKey: string;
   /** What was pushed. */
   payload: T;
   /** Proves the hold on the job. It can be passed to another process. A dead letter has none. */
@@ -44,6 +47,11 @@ function undeliveredOf({ reason, kind, target, signal, signalKey, workflow, queu
   return { reason: Undelivered_Reason[reason].toLowerCase() as Undelivered["reason"], kind, target, ...Object.fromEntries(names) };
 }
 
+/** @internal An id is unique only in one namespace of one cluster. This must never change, and must be the same in every SDK. */
+export function jobKey(namespace: string, id: string, pushedAtMs: bigint): string {
+  return createHash("sha256").update(`${namespace}\0${id}\0${pushedAtMs}`).digest("hex").slice(0, 32);
+}
+
 /** @internal A payload that cannot be opened stays sealed, so that only its own job fails, when it is decoded. */
 export function rawJobOf(
   { id, payload, lease, fencingToken, attempt, pushedAtMs, lastError, undelivered }: JobMessage,
@@ -51,6 +59,7 @@ export function rawJobOf(
 ): Job<Uint8Array> {
   const job = {
     id,
+    idempotencyKey: jobKey(sealer.namespace, id, pushedAtMs),
     payload: sealer.show(payload),
     lease,
     fencingToken: Number(fencingToken),

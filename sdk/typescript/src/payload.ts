@@ -59,6 +59,8 @@ export class Sealer {
   constructor(
     readonly codec?: PayloadCodec,
     private readonly cluster?: { hasFormat(format: number): boolean },
+    /** The client's, which is part of the key of each job that it opens. */
+    readonly namespace: string = "",
   ) {}
 
   seal(plain: Uint8Array): Uint8Array {

@@ -472,7 +472,8 @@ export class Run<In = never> {
 
   /**
    * Tells a loop when to `continueAsNew`, which it must then do without a further step. It turns true when `historyUsed` reaches 0.4,
-   * but never in a branch of `parallel` or in a compensation. It is false wherever the run has already gone on. So it can be added under
+   * but never in a branch of `parallel` or in a compensation. A yes is recorded, and it is false wherever the run has gone on without one.
+   * So it can be added under
    * live runs, without `versionAtLeast`, and also frees a run that a full history has blocked just after this point.
    */
   shouldContinueAsNew(): boolean {

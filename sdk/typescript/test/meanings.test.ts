@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ApplicationError, CodecError, counters, queue, runWorker, workflow, type Failure } from "keelson";
+import { jobKey } from "../src/job.js";
 import { eventually, open, serve } from "./fixture.js";
 
 const stock = counters("stock/");
@@ -56,4 +57,13 @@ test("a commit whose read hangs leaves room for other runs", async (t) => {
   await eventually(() => reading);
   const result = sound.execute(client, "{a}sound", undefined, { signal: AbortSignal.timeout(30_000) });
   assert.equal(await result.finally(() => (reading = false)), "done");
+});
+
+test("a job's idempotency key has its namespace, at every attempt", async (t) => {
+  const [client, jobs] = [await open(t), queue<number>("jobs")];
+  const id = await jobs.push(client, 7, { route: "r" });
+  const first = (await client.transact((tx) => jobs.popFrom(tx, { route: "r" })))!;
+  await jobs.release(client, first);
+  const key = jobKey(client.namespace, id, BigInt(first.pushedAt.getTime()));
+  assert.deepEqual([first.idempotencyKey, (await jobs.pop(client)).idempotencyKey], [key, key]);
 });

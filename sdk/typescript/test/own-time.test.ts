@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { streams, workflow } from "keelson";
+import { runWorker, streams, workflow } from "keelson";
 import { eventually, open, serve } from "./fixture.js";
 
 const block = (ms: number) => void Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
@@ -67,4 +67,22 @@ test("no code starts near the end of a lease, where the thread could not renew i
   driver.applyOne = (effect: { case: string }, ...rest: unknown[]) => applyOne(effect, ...rest).finally(() => order.push(effect.case));
   await report.execute(client, "r", undefined);
   assert.match(order.join(" "), /late .*renew .*code/);
+});
+
+test("no call begins on a claim that was read after a terminate", async (t) => {
+  let [called, left] = [false, false];
+  const order = workflow("order", (run) => run.call("charge", () => (called = true)));
+  const client = await open(t);
+  const { driver } = client;
+  const [claim, applyOne] = [driver.claim.bind(driver), driver.applyOne.bind(driver)];
+  driver.claim = async (...request) => {
+    const answer = await claim(...request);
+    if (answer.claimed.length > 0) await client.runs.terminate("r");
+    return answer;
+  };
+  driver.applyOne = (effect, ...rest) => ((left ||= effect.case === "yield"), applyOne(effect, ...rest));
+  void runWorker(client, [order]);
+  await order.start(client, "r", undefined);
+  await eventually(() => called || left);
+  assert.equal(called, false);
 });

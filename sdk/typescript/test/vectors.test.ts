@@ -9,6 +9,7 @@ import { idempotencyKey } from "../src/engine/attempt.js";
 import { Failure } from "../src/failure.js";
 import { CallSchema, CommandSchema } from "../src/gen/api/command_pb.js";
 import { FailureSchema } from "../src/gen/api/runs_pb.js";
+import { jobKey } from "../src/job.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../conformance/testdata/vectors.json", import.meta.url), "utf8"));
 
@@ -27,6 +28,10 @@ test("commands", () => {
 
 test("idempotency keys", () => {
   for (const v of vectors.keys) assert.equal(idempotencyKey(v.namespace, v.run, v.path, Buffer.from(v.incarnation, "base64")), v.key);
+});
+
+test("keys of jobs", () => {
+  for (const v of vectors.jobs) assert.equal(jobKey(v.namespace, v.id, BigInt(v.pushedAtMs)), v.key);
 });
 
 test("cursors", () => {

@@ -1,5 +1,6 @@
 """Queues."""
 
+import hashlib
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from datetime import datetime
@@ -49,6 +50,8 @@ class Job(Generic[T]):
     pushed_at: datetime
     last_error: str
     undelivered: Undelivered | None = None
+    idempotency_key: str = ""
+    """Is for outside services. Every attempt has the same, and no job of any namespace shares it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,9 +65,15 @@ class QueueInfo:
     held: int
 
 
+def _job_key(namespace: str, job_id: str, pushed_at_ms: int) -> str:
+    """It must never change, and must be the same in every SDK."""
+    return hashlib.sha256(f"{namespace}\0{job_id}\0{pushed_at_ms}".encode()).hexdigest()[:32]
+
+
 def _job(client: Client, job: Message, payload: T) -> Job[T]:
     last_error = client._sealer.show_text(job.last_error)
     made, u = Job(job.id, payload, job.lease, job.fencing_token, job.attempt, time_of(job.pushed_at_ms), last_error), job.undelivered
+    made.idempotency_key = _job_key(client.namespace, job.id, job.pushed_at_ms)
     if job.HasField("undelivered"):
         made.undelivered = Undelivered(word(u, "reason", "REASON_"), u.kind, u.target, u.signal, u.signal_key, u.workflow, u.queue)
     return made

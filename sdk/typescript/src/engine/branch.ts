@@ -17,6 +17,8 @@ import { Usage } from "./usage.js";
 
 /** The shares of a history at which code is advised to continue as new, and at which the worker warns. */
 const [ADVISE_AT, WARN_AT] = [0.4, 0.5];
+/** The name of the step that records that advice. It is the same in every SDK. */
+const ADVICE = "keelson: continue as new";
 
 /**
  * One line of a run's steps: the main line, or one arm of a parallel step. Its steps follow one another, so their numbers are the
@@ -27,10 +29,6 @@ export class Branch {
   compensating: boolean;
   /** The time of the latest event. */
   lastMs: bigint;
-  /** The place of the last step, if the answer came from its site and nothing has come from home since. */
-  answeredBySite?: Step["place"];
-  /** When home last said that the run was held, and whether it was canceled. */
-  heardMs: number;
   /** This activation has recorded a step before this point, so no former holder has come as far. */
   advanced: boolean;
   readonly used: Usage;
@@ -57,9 +55,7 @@ export class Branch {
     this.#track = run.history.track(path);
     this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
     this.#inCompensation = this.compensating = parent?.compensating ?? false;
-    this.answeredBySite = parent?.answeredBySite;
-    this.heardMs = parent?.heardMs ?? run.claimedMs;
-    this.used = new Usage(parent?.used.steps, parent?.used.bytes, parent?.used.warned);
+    this.used = new Usage(parent?.used.steps, parent?.used.bytes, parent?.used.storedBytes, parent?.used.warned);
     this.popped = new PoppedJobs(parent?.popped);
     this.advanced = parent?.advanced ?? false;
     this.lastMs = parent?.lastMs ?? (run.activation.dueSinceMs || run.activation.createdAtMs);
@@ -163,28 +159,45 @@ export class Branch {
       if (--running > 0) this.run.branched(-1); // The last arm passes its life back to the branch that forked.
     };
     await Promise.all(arms.map(play));
-    const { steps, bytes } = this.used;
+    const { steps, bytes, storedBytes } = this.used;
     for (const { used, popped } of arms) {
       this.popped.join(popped);
       this.used.steps += used.steps - steps;
       this.used.bytes += used.bytes - bytes;
+      this.used.storedBytes += used.storedBytes - storedBytes;
       this.used.warned ||= used.warned;
     }
   }
 
-  /** It is false all through a replay, as it was for the code that went on. So new code can take over a run that older code has filled. */
+  /** A yes is recorded, and a no shows in the step that follows it. So a replay gets the same answers. */
   shouldContinueAsNew(): boolean {
-    if (!this.isFreeFor("shouldContinueAsNew") || this.path || this.compensating || this.used.share < ADVISE_AT) return false;
-    // A cancel turns a continue-as-new into compensations, whose replay needs the same answer.
-    if (this.passed) return !!this.#track.next?.compensating && this.run.canceled;
-    // A former holder may have begun a call here, which the next generation would make again under another key.
-    return this.advanced || this.run.activation.settled;
+    if (!this.isFreeFor("shouldContinueAsNew") || this.path || this.compensating) return false;
+    const [{ run }, { next }] = [this, this.#track];
+    if (next?.kind !== StepKind.VALUE || next.name !== ADVICE) {
+      if (this.used.fullness < ADVISE_AT) return false;
+      // Earlier releases recorded no yes, and a cancel has turned theirs into compensations.
+      if (this.passed) return run.canceled && this.#compensatesNext;
+      if (!run.lease) return run.canceled;
+      // One of their workers may have begun a call here, which the next generation would make again under another key.
+      if (!this.advanced && !run.activation.settled) return false;
+    }
+    const step = new Step(this, StepKind.VALUE, ADVICE);
+    const recorded = this.#assign(step) && this.#replay(step);
+    this.#count(recorded || create(EventSchema, { name: ADVICE }));
+    if (recorded) return !recorded.failure;
+    run.advice = this.#goLive(step, () => step.record({})).then(({ failure }) => failure && run.leave(HAND_BACK));
+    return true;
+  }
+
+  /** Whether the next step in the history is a compensation, or a parallel step of compensations. */
+  get #compensatesNext(): boolean {
+    return this.#track.next?.compensating ?? this.run.history.tracksAt(`${this.#next}`).every(({ next }) => !next || next.compensating);
   }
 
   #count(event: Event): void {
     const { used, run } = this;
     used.add(event);
-    if (used.warned || used.share < WARN_AT) return;
+    if (used.warned || used.fullness < WARN_AT) return;
     used.warned = true;
     const advice = "and the run will be blocked when it is full: continue as new before that";
     if (!this.passed) run.lease?.config.warn(`the history of the run ${run.activation.workflow}/${run.id} is half full, ${advice}`);
@@ -284,6 +297,7 @@ export class Branch {
 
   async #goLive(step: Step, live: (step: Step) => Promise<Event>): Promise<Event> {
     const { run } = this;
+    if (run.advice) await run.advice;
     run.asked = step;
     // A Promise.all, a missing await, or a branch that fails on its last recorded result shows here, before the step has done anything.
     if (run.history.unmatched > 0) await run.stall();

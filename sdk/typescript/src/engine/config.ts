@@ -55,6 +55,10 @@ export const SEAT_PATIENCE_MS = 5000;
 export const HOLD_CHECK_MS = 1000;
 /** How old the last word from a run's home may be when a call begins. Otherwise the worker asks first. */
 export const NEWS_LIFE_MS = 100;
+/** Bounds how often that is made longer for a slow link. */
+export const MAX_LATE_ANSWERS = 3;
+/** The first format with `Claim.opensCalls` and `Retry.notBegun`. */
+export const OPENED_CALLS_SINCE = 10;
 /** How long a call goes on while its worker is unsure of the lease and gets no answer. It outlasts an election. */
 export const CUT_OFF_GRACE_MS = 5000;
 /** After so long, code between two steps is taken to hang. */

@@ -1,5 +1,5 @@
 import { inspect } from "node:util";
-import { Bell, drained, ignore, leaseClock, never, paced } from "../async.js";
+import { Bell, drained, ignore, never, paced } from "../async.js";
 import { partOf } from "../driver/driver.js";
 import { enclosing } from "../enclosing.js";
 import { invalid } from "../errors.js";
@@ -45,14 +45,13 @@ export class Execution {
   canceled: boolean;
   /** Set once home has said so. */
   historyFull = false;
-  readonly claimedMs = leaseClock();
   stopped = false;
   /** The last step that the code asked for, and that the history has no outcome of. */
   asked?: Step;
   /** Counts the outside calls in progress. */
   calling = 0;
-  /** Counts the calls whose code has been run, and whose outcome is not known to be recorded. */
-  unrecordedCalls = 0;
+  /** Resolves once the advice to continue as new is recorded. The code does not await that, so whatever follows it does. */
+  advice?: Promise<unknown>;
   /** Counts the arms of the parallel steps that have begun and are not joined. */
   branches = 0;
   /** Set once a branch waits for the others to finish their steps, so that the run can be handed back. */
@@ -138,6 +137,7 @@ export class Execution {
   /** Ends the run, whose code has come to an end. */
   async finish(main: Branch, outcome: Finish["outcome"], hasCompensations = false): Promise<never> {
     main.end();
+    if (this.advice) await this.advice;
     await drained(); // A function that nobody has awaited may be about to start a step, which blocks the run.
     if (this.history.unmatched > 0) return this.mismatch(`${this.history.describeUnmatched()}, but the code has ended`);
     return this.leave({ finish: outcome, hasCompensations });

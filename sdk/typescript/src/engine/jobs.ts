@@ -1,9 +1,9 @@
 import { ignore, leaseClock } from "../async.js";
 import type { Driver } from "../driver/driver.js";
-import { codeOf } from "../errors.js";
+import { codeOf, type KeelsonError } from "../errors.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind } from "../gen/api/runs_pb.js";
-import type { Event } from "../gen/api/workers_pb.js";
+import type { Activation, Event } from "../gen/api/workers_pb.js";
 import { JobLease } from "../job-lease.js";
 import type { Track } from "./history.js";
 
@@ -20,12 +20,16 @@ type Job = Event["effects"][number]["jobs"][number];
  * The jobs of a branch's last step that popped, but for those that a later step has acked or released.
  *
  * A replay must give the recorded jobs, whose leases may have ended. So their leases are extended before a call and while it runs,
- * and the first call fails if one is lost. journal/bugs/a-call-for-a-job-that-the-run-has-lost.md says why only the first.
+ * and a call fails if one has run out. The first also fails if one has ended in any other way, since nobody else can have had it.
  */
 export class PoppedJobs {
   #jobs: readonly Job[];
   /** A step may have given a lease to someone else, who may rightly have ended it. */
   #passedOn: boolean;
+  /** A call has ended, whose code may have acked or released a job. */
+  #called: boolean;
+  /** A job whose lease is known to have ended without an ack or a release. */
+  #ranOut?: Job;
   /** When the last extension before a call was sent. */
   #extendedMs = -Infinity;
   /**
@@ -37,6 +41,8 @@ export class PoppedJobs {
   constructor(parent?: PoppedJobs) {
     this.#jobs = parent ? parent.#jobs : [];
     this.#passedOn = !!parent && parent.#passedOn;
+    this.#called = !!parent && parent.#called;
+    this.#ranOut = parent && parent.#ranOut;
     this.#shared = parent && parent.#shared;
   }
 
@@ -53,13 +59,21 @@ export class PoppedJobs {
     const shared = this.#shared;
     if (!shared || shared.inUse || !mayEndLeases(step)) return undefined;
     return (shared.check ??= extendAll(driver, this.#jobs)
-      .catch(() => [true])
-      .then((kept) => void (shared.inUse = !kept.includes(false))));
+      .catch(() => ["live"])
+      .then((states) => void (shared.inUse = states.every((state) => state === "live"))));
   }
 
   /** Whether a call may begin only while the leases are live. */
   get areNeeded(): boolean {
-    return this.#jobs.length > 0 && !this.#passedOn;
+    return this.#jobs.length > 0 && !this.#passedOn && !this.#called;
+  }
+
+  get areHeld(): boolean {
+    return this.#jobs.length > 0;
+  }
+
+  get mayStopCall(): boolean {
+    return this.mustExtend || !!this.#ranOut;
   }
 
   get mustExtend(): boolean {
@@ -68,28 +82,35 @@ export class PoppedJobs {
 
   /** Takes account of a step's event. After a refused ack or extension, the code knows of the loss. */
   note({ kind, failure, effects }: Event): void {
-    this.#passedOn ||= kind === StepKind.CALL || failure?.kind === Failure_Kind.REFUSED;
+    this.#called ||= kind === StepKind.CALL;
+    this.#passedOn ||= failure?.kind === Failure_Kind.REFUSED;
     let popped: Job[] | undefined;
     for (const { kind, name, jobs } of effects) {
       if (kind === "pop") (popped ??= []).push(...jobs);
       else if (kind === "ack" || kind === "release") this.#jobs = this.#jobs.filter(({ lease }) => lease !== name);
       else this.#passedOn ||= !WITHOUT_PAYLOAD.includes(kind);
     }
-    if (popped) [this.#jobs, this.#passedOn, this.#extendedMs] = [popped, false, -Infinity];
+    if (popped) [this.#jobs, this.#passedOn, this.#called, this.#ranOut, this.#extendedMs] = [popped, false, false, undefined, -Infinity];
   }
 
   /** Takes account of an arm that has ended. */
   join(arm: PoppedJobs): void {
+    this.#called ||= arm.#called;
     this.#passedOn ||= arm.#passedOn || this.#jobs.some((job) => !arm.#jobs.includes(job));
   }
 
-  /** Extends the leases, and gives a job whose lease is lost, if there is one and no other arm can have ended it. */
-  async extend(driver: Driver): Promise<Job | undefined> {
-    const jobs = this.#jobs;
-    this.#extendedMs = leaseClock();
-    const kept = await extendAll(driver, jobs);
-    this.#jobs = jobs.filter((_, i) => kept[i]);
-    return this.#shared?.inUse ? undefined : jobs.find((_, i) => !kept[i]);
+  /** Extends the leases if that is due, and gives a job whose lease is lost, if there is one and the run itself cannot have ended it. */
+  async confirm(driver: Driver): Promise<Job | undefined> {
+    let ended: Job | undefined;
+    if (this.mustExtend) {
+      const jobs = this.#jobs;
+      this.#extendedMs = leaseClock();
+      const states = await extendAll(driver, jobs);
+      this.#jobs = jobs.filter((_, i) => states[i] === "live");
+      this.#ranOut ??= jobs[states.indexOf("run out")];
+      if (!this.#called && !this.#shared?.inUse) ended = jobs[states.indexOf("ended")];
+    }
+    return this.#passedOn ? undefined : (this.#ranOut ?? ended);
   }
 
   /** Extends the leases while `isWanted` holds, also if the event loop is blocked, until the function that it gives is called. */
@@ -103,12 +124,21 @@ export class PoppedJobs {
   }
 }
 
-/** Tells for each job whether its lease is live. */
-function extendAll(driver: Driver, jobs: readonly Job[]): Promise<boolean[]> {
-  const extend = ({ lease }: Job): Promise<boolean> =>
+/** Whether a history that was lost may have made calls for a job. */
+export function lostHistoryHad({ callsInDoubt, eventsInDoubt, history }: Activation, job: Job): boolean {
+  return callsInDoubt || history.slice(0, eventsInDoubt).some(({ effects }) => effects.some(({ jobs }) => jobs.includes(job)));
+}
+
+type LeaseState = "live" | "ended" | "run out";
+
+function extendAll(driver: Driver, jobs: readonly Job[]): Promise<LeaseState[]> {
+  const extend = ({ lease }: Job): Promise<LeaseState> =>
     driver.applyOne({ case: "extend", value: { lease, leaseMs: BigInt(EXTENSION_MS) } }, {}).then(
-      () => true,
-      (error) => (codeOf(error) === Code.LEASE_LOST ? false : Promise.reject(error)),
+      () => "live",
+      (error: KeelsonError) => {
+        if (codeOf(error) !== Code.LEASE_LOST) throw error;
+        return error.refusal.message.endsWith("it has run out") ? "run out" : "ended"; // The protocol fixes these words.
+      },
     );
   return Promise.all(jobs.map(extend));
 }

@@ -22,6 +22,7 @@ import {
   LEASE_SLACK_MS,
   MAX_EXTRA_CLAIMS,
   MAX_STALLED_PER_PLACE,
+  OPENED_CALLS_SINCE,
   PARKED_CLAIMS,
   RENEW_EVERY_MS,
   ROUSE_MS,
@@ -368,7 +369,8 @@ export class Lease {
       const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), most);
       this.#credit -= limit;
       this.#reserved += limit;
-      const claim = { lease: this.#id, sources, limit, busy: !!connection.zone && calls.areScarce, prefetch: prefetcher.asked };
+      const opensCalls = driver.hasFormat(OPENED_CALLS_SINCE);
+      const claim = { lease: this.#id, sources, limit, opensCalls, busy: !!connection.zone && calls.areScarce, prefetch: prefetcher.asked };
       const { claimed, renewal } = await driver.claim(claim, this.#slot, this.#untilMoment(CLAIM_LAG_MS), this.#life.signal);
       if (this.#life.signal.aborted) return claimed.forEach(({ keys }) => keys.forEach((key) => key.drop()));
       this.#reserved -= limit;
@@ -407,7 +409,7 @@ export class Lease {
   }
 
   /** Tells the partition how the worker's hold on a run has ended. */
-  async #release({ activation: { hold, workflow }, unrecordedCalls }: Execution, exit: Exit): Promise<void> {
+  async #release({ activation: { hold, workflow } }: Execution, exit: Exit): Promise<void> {
     const trouble = troubleOf(exit);
     if (trouble)
       this.config.logger.error(
@@ -418,7 +420,7 @@ export class Lease {
       const effect: EffectInit =
         "finish" in exit
           ? { case: "finish", value: { hold, outcome: exit.finish, hasCompensations: exit.hasCompensations } }
-          : { case: "yield", value: { hold, reason: exit.yield, settled: unrecordedCalls === 0 } };
+          : { case: "yield", value: { hold, reason: exit.yield, settled: true } }; // Each call that it has begun is open.
       try {
         return void (await this.config.driver.applyOne(effect));
       } catch (error) {

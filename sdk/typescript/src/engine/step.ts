@@ -18,8 +18,11 @@ import type { Branch } from "./branch.js";
 import {
   CUT_OFF_GRACE_MS,
   HOLD_CHECK_MS,
+  LEASE_MS,
   MAX_CONFLICTS,
+  MAX_LATE_ANSWERS,
   NEWS_LIFE_MS,
+  OPENED_CALLS_SINCE,
   QUIET_FAILURES,
   REMOTE_PATIENCE_MS,
   SEAT_PATIENCE_MS,
@@ -31,6 +34,7 @@ import {
 } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
+import { lostHistoryHad } from "./jobs.js";
 import { awaitingUpgrade, isFinal, isGone, type Lease } from "./lease.js";
 import { LOST_RACE } from "./race.js";
 import { slotTimeoutMs } from "./postpone.js";
@@ -91,10 +95,12 @@ export class Step {
   /** The reads of the attempt whose command is on its way. */
   #reads?: Condition[];
   #checkingHold = false;
-  /** Set once a call's code has been run in this activation. */
-  #called = false;
-  /** Set once an attempt has passed all checks, which comes after that. */
+  /** Set once the step's code has started in this activation. */
   #begun = false;
+  #opened = false;
+  /** Until when home's last word lets a call begin, and how many of its answers in a row have come too late for that. */
+  #heardUntilMs = 0;
+  #lateAnswers = 0;
 
   constructor(
     private readonly branch: Branch,
@@ -120,8 +126,9 @@ export class Step {
     return this.branch.racing?.lost ? newFailure(Failure_Kind.CANCELED, LOST_RACE) : undefined;
   }
 
-  get #beginsNestedArm(): boolean {
-    return this.place.number === 0 && !this.open && this.place.branch.split("/").length > 2;
+  /** Whether a call's code has started, as far as the history shows. */
+  get #hasBegun(): boolean {
+    return this.#begun || (!!this.open && !this.open.notBegun);
   }
 
   observe(phase: Phase, event?: Event): void {
@@ -206,32 +213,21 @@ export class Step {
   async call(policy: Policy, code: (key: string, attempt: Attempt) => Promise<Product>): Promise<Event> {
     const run = this.#run;
     const lease = this.#lease;
-    if (this.#mustCheckWithHome) await this.#checkWithHome();
-    if (run.stopped) return never();
     if ((run.historyFull || run.activation.refuseNewCalls) && !this.#mayHaveCalled && !this.branch.compensating) {
       const message = `the call "${this.name}" of run "${run.id}" was not made, since the history is full: keep large values in keys, or continue as new`;
       return this.#recordRefusal(create(ErrorSchema, { code: Code.TOO_LARGE, message }));
     }
     const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
-    let openedWith: number | undefined;
     // An attempt may succeed after its time-out. That counts for as long as the step is open.
     let success: Product | undefined;
     const noting = (attempt: Attempt) => code(key, attempt).then((product) => (product.failure ? product : (success = product)));
     return await this.#persist(async () => {
       if (success) return this.#judge(policy, success);
-      const failure = this.branch.popped.mustExtend && (await this.#extendJobs());
+      const failure = this.branch.popped.mayStopCall && (await this.#extendJobs());
       if (failure) return this.#failed(failure);
-      // The call is opened before its code starts if the activation asks for that, or if the code has taken a new version's path
-      // that the partition has not heard of: an older worker could otherwise take the run over, and never learn of the call. So is
-      // the first step of an arm of a nested parallel step, which the next holder could otherwise refuse for lack of branches.
-      // And so is a compensation, or a fork could count on what it has undone, and the first call for a popped job, whose lease the
-      // call itself may end.
-      const { versions, activation } = run;
-      const mustOpen = activation.openCallsFirst || this.#beginsNestedArm || this.branch.compensating || this.branch.popped.areNeeded;
-      if (openedWith !== undefined) {
-        versions.recorded = Math.max(versions.recorded, openedWith); // The step is only tried again once that has been accepted.
-      } else if (versions.needed > versions.recorded || mustOpen) {
-        openedWith = versions.needed;
+      // Each activation opens the call before its code starts. So a history shows all the calls that may have had an effect.
+      if (!this.#opened) {
+        this.#opened = true;
         return this.#command({ retry: { postponed: true } });
       }
       if (!lease.config.calls.take(this.name) && !(await this.#awaitSlot())) {
@@ -240,8 +236,6 @@ export class Step {
         return this.#cancellation ? this.#failed(this.#cancellation) : this.#postponed("the worker has too many calls in progress");
       }
       lease.lendCredit(run);
-      if (!this.#called) run.unrecordedCalls++;
-      this.#called = true;
       const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS);
       const stopKeepingJobs = this.branch.popped.keep(lease.config.driver, () => !run.stopped);
       let product;
@@ -341,7 +335,12 @@ export class Step {
     const again = () => this.#try(policy, code, true, observed, piece);
     const due = startDue(piece);
     if (due) return due.then(again);
-    if (!this.#lease.mayStartCode) return this.#lease.changed.next().then(again);
+    if (!this.#lease.mayStartCode) {
+      if (this.kind !== StepKind.CALL) return this.#lease.changed.next().then(again);
+      // A partition that is down must not keep the slots of calls from the others.
+      const isSilent = within(LEASE_MS, undefined, (limit) => this.#lease.changed.next(limit).then(() => limit.aborted));
+      return isSilent.then((silent) => (silent && this.#lease.overdueMs > 0 ? { heldUp: true } : again()));
+    }
     if (this.kind === StepKind.CALL) {
       // At the end of a long line, the news would be too old again.
       if (this.#mustCheckWithHome) return this.#checkWithHome().then(() => this.#try(policy, code, true, observed, "urgent"));
@@ -361,9 +360,8 @@ export class Step {
   /** Extends the leases of the branch's popped jobs, and gives the failure of a call that must not begin. */
   async #extendJobs(): Promise<Failure | undefined> {
     const { popped, compensating } = this.branch;
-    const needed = popped.areNeeded && !this.#begun && !this.open && !compensating;
-    const lost = await popped.extend(this.#lease.config.driver).catch(() => void this.#run.stop(HAND_BACK));
-    if (!lost || !needed) return undefined;
+    const lost = await popped.confirm(this.#lease.config.driver).catch(() => void this.#run.stop(HAND_BACK));
+    if (!lost || compensating || this.#hasBegun || lostHistoryHad(this.#run.activation, lost)) return undefined;
     const why = `the lease of the job ${lost.id}, which the run has popped, has ended: another consumer may have that job`;
     return refused({ code: Code.LEASE_LOST, message: `the call "${this.name}" was not made, since ${why}` });
   }
@@ -446,27 +444,37 @@ export class Step {
     this.#leaveSeat();
     const dueMs = Date.now() - Number(this.branch.lastMs);
     const afterMs = this.#lease.config.postponements.delay(key ?? this.name, dueMs);
-    return this.#command({ retry: { error: storable(why), afterMs, postponed: true } });
+    const awaitsJobs = this.kind === StepKind.CALL && this.branch.popped.areHeld;
+    const notBegun = awaitsJobs && !this.#hasBegun && this.#lease.config.driver.hasFormat(OPENED_CALLS_SINCE);
+    if (notBegun) this.#opened = false;
+    return this.#command({ retry: { error: storable(why), afterMs, postponed: true, notBegun } });
   }
 
-  /** Home has not spoken lately, or the branch's last step was answered by its site, which cannot know of a cancel. */
   get #mustCheckWithHome(): boolean {
-    const { answeredBySite, compensating, heardMs } = this.branch;
-    return (!!answeredBySite && !compensating) || leaseClock() - heardMs > NEWS_LIFE_MS;
+    return leaseClock() >= this.#heardUntilMs;
   }
 
   /**
-   * Asks home whether the run is canceled, and stops it if it was paused or terminated. Any other step finds out as it reaches home,
-   * but a call goes there only after its code has run. `early` may be asked of a place that is not open.
+   * Home's word is as old as its request, however lately the answer was read. After one that came too late to be of use, the next holds
+   * four times as long. Otherwise no call would ever begin over a slow link.
    */
-  async #checkWithHome(): Promise<void> {
-    const { branch } = this;
-    const where = branch.answeredBySite && !branch.compensating ? { place: branch.answeredBySite } : { place: this.place, early: true };
-    const kind = { case: "awaitStep", value: { hold: this.#run.activation.hold, ...where } } as const;
-    const reply = await this.#lease.config.driver.ask({ kind }).catch(ignore);
-    if (!reply) return this.#run.stop(HAND_BACK);
-    [branch.answeredBySite, branch.heardMs] = [undefined, leaseClock()];
-    this.#isDecided(partOf(reply, "step"));
+  #hear(sentMs: number): void {
+    const tookMs = leaseClock() - sentMs;
+    if (tookMs < NEWS_LIFE_MS) this.#lateAnswers = 0;
+    this.#heardUntilMs = sentMs + NEWS_LIFE_MS * 4 ** this.#lateAnswers;
+    if (this.#mustCheckWithHome) this.#lateAnswers = Math.min(this.#lateAnswers + 1, MAX_LATE_ANSWERS);
+  }
+
+  /** Asks home whether the run is canceled, and stops it if it was paused or terminated. It gives up if home is silent for a lease. */
+  #checkWithHome(): Promise<void> {
+    const kind = { case: "awaitStep", value: { hold: this.#run.activation.hold, place: this.place, early: true } } as const;
+    return within(LEASE_MS, undefined, async (limit) => {
+      const sentMs = leaseClock();
+      const reply = await this.#lease.config.driver.ask({ kind }, limit).catch(ignore);
+      if (!reply) return limit.aborted ? undefined : this.#run.stop(HAND_BACK);
+      this.#hear(sentMs);
+      this.#isDecided(partOf(reply, "step"));
+    });
   }
 
   /** Stops the run if a terminate or a pause has taken it away during a long call, or if the worker has been cut off for long. */
@@ -493,7 +501,6 @@ export class Step {
   #settle({ refusal, event }: StepOutcome): Event | Promise<Event> {
     this.#leaveSeat(true);
     if (refusal) return this.#recordRefusal(refusal);
-    if (this.#called) this.#run.unrecordedCalls--;
     this.branch.advanced = true;
     this.observe("acknowledged", event);
     return event!;
@@ -501,7 +508,7 @@ export class Step {
 
   /** Whether a call's code has been run, or may have been by a former holder. */
   get #mayHaveCalled(): boolean {
-    return this.#called || (!this.branch.advanced && (!!this.open || !this.#run.activation.refuseNewCalls));
+    return this.#hasBegun || (!this.branch.advanced && !this.#run.activation.refuseNewCalls);
   }
 
   async #recordRefusal(first: Refusal): Promise<Event> {
@@ -531,7 +538,7 @@ export class Step {
     step.yield = patienceMs === 0 && this.#run.alone;
     const sentMs = leaseClock(); // The answer may be a stored one, and as old as this.
     let outcome = await this.#apply(command);
-    if (!outcome.refusal) [this.branch.answeredBySite, this.branch.heardMs] = [undefined, sentMs];
+    if (!outcome.refusal) this.#hear(sentMs);
     if (!outcome.refusal && !this.branch.path && !step.retry?.postponed) this.#run.probation?.end();
     if (step.wait && !outcome.refusal) this.observe("waiting");
     if (outcome.yielded) return this.#run.leave();
@@ -549,7 +556,6 @@ export class Step {
       command.step!.atSite = true;
       const outcome = await this.#applyAtSite(command);
       command.step!.atSite = false;
-      this.branch.answeredBySite = this.place;
       if (outcome.event || outcome.refusal?.code === Code.CONFLICT) return outcome;
       // Home would say the same, and by then the attempt's reads could no longer be confirmed.
       if (skipsConditions(outcome.refusal?.code)) return outcome;
@@ -630,7 +636,6 @@ export class Step {
       );
       run.wake(this.branch);
       if (!outcome || run.stopped) return run.leave(HAND_BACK); // Even "lease lost" is only a hint here.
-      this.branch.heardMs = leaseClock();
       if (this.#isDecided(outcome)) return outcome;
       if (outcome.news > news) news = outcome.news;
     }

@@ -1,4 +1,5 @@
-import type { Event } from "../gen/api/workers_pb.js";
+import { EventSchema, type Event } from "../gen/api/workers_pb.js";
+import { toBinary } from "../protobuf.js";
 
 // Code branches on the sums, so these must never change, and must be the same in every SDK.
 const MAX_HISTORY_STEPS = 10_000;
@@ -14,10 +15,18 @@ export class Usage {
   constructor(
     public steps: number = 0,
     public bytes: number = 0,
+    /** The true size of the events, of which `bytes` can be a small part. */
+    public storedBytes: number = 0,
     public warned: boolean = false,
   ) {}
 
-  add({ name, result, failure, effects }: Event): void {
+  add(event: Event): void {
+    const { name, result, failure, effects } = event;
+    this.storedBytes +=
+      result.length +
+      (failure || effects.length > 0
+        ? toBinary(EventSchema, { ...event, result: result.subarray(0, 0) }).length
+        : EVENT_OVERHEAD_BYTES + name.length);
     this.steps++;
     this.bytes += EVENT_OVERHEAD_BYTES + Buffer.byteLength(name) + result.length;
     if (failure) this.bytes += failure.causes.reduce((sum, { details }) => sum + details.length, Buffer.byteLength(failure.message));
@@ -25,6 +34,11 @@ export class Usage {
       this.bytes += EFFECT_OVERHEAD_BYTES + Buffer.byteLength(effect.name);
       for (const job of effect.jobs) this.bytes += EFFECT_OVERHEAD_BYTES + job.payload.length;
     }
+  }
+
+  /** Is `share`, unless the events are far larger than that assumes. */
+  get fullness(): number {
+    return Math.max(this.share, this.storedBytes / MAX_HISTORY_BYTES / 1.25);
   }
 
   get share(): number {

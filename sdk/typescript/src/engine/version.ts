@@ -12,15 +12,11 @@ function mainLineNumber({ branch, number }: Position): number {
 export class Versions {
   /** The highest version whose path the code has been told to take. */
   needed = 0;
-  /** The highest that the partition knows of. */
-  recorded: number;
   readonly #declined: number[] = [];
   /** For each step of the main line that has left anything in the history: the lowest version under which it or a step in it began. */
   #began?: Map<number, number>;
 
-  constructor(private readonly activation: Activation) {
-    this.recorded = activation.needsVersion;
-  }
+  constructor(private readonly activation: Activation) {}
 
   /**
    * Whether the run takes a version's path in front of a place. All the branches of a parallel step get the answer for that step, and
