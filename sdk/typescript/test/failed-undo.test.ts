@@ -26,3 +26,16 @@ for (const [name, [code, cancel]] of Object.entries(stories)) {
     await assert.rejects(booking.result(client, "r"), (failure: Failure) => failure.is("north") && failure.is("south"));
   });
 }
+
+test("no step of a finally block applies after a bug", { todo: "journal/bugs/TS8-finally-after-a-bug.md" }, async (t) => {
+  const booking = workflow("booking", async (run, order: any) => {
+    try {
+      return order.qoute.price as number;
+    } finally {
+      await run.commit("let go", () => {});
+    }
+  });
+  const client = await serve(t, [booking]);
+  await booking.start(client, "r", {});
+  assert.equal((await until(client, "r", ({ failure }) => failure)).steps, 0);
+});

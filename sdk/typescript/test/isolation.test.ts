@@ -18,7 +18,20 @@ test("a call that makes room for a suspect just before its code begins gives its
   const caller = workflow("caller", (run) => run.call("only", () => "done"));
   const client = await serve(t, [caller], { maxCalls: 1 });
   await caller.start(client, "r", undefined);
-  const run = await until(client, "r", (run) => run.endedAt ?? run.openSteps.length);
+  const run = await until(client, "r", (run) => run.endedAt ?? run.openSteps[0]?.lastError);
   assert.deepEqual(run.openSteps, []);
   assert.equal(await caller.result(client, "r"), "done");
+});
+
+test("a call whose home is silent is put off, and so gives its slot back", { timeout: 60_000 }, async (t) => {
+  t.mock.getter(Lease.prototype, "mayStartCode", function (this: Lease) {
+    this.changed.ring = () => {};
+    return false;
+  });
+  t.mock.getter(Lease.prototype, "overdueMs", () => 1);
+  const caller = workflow("caller", (run) => run.call("only", () => "done"));
+  const client = await serve(t, [caller]);
+  await caller.start(client, "r", undefined);
+  const { openSteps } = await until(client, "r", (run) => run.openSteps[0]?.lastError);
+  assert.match(openSteps[0]!.lastError!, /Keelson kept it waiting/);
 });

@@ -67,3 +67,23 @@ test("a job's idempotency key has its namespace, at every attempt", async (t) =>
   const key = jobKey(client.namespace, id, BigInt(first.pushedAt.getTime()));
   assert.deepEqual([first.idempotencyKey, (await jobs.pop(client)).idempotencyKey], [key, key]);
 });
+
+test("a later call is not made for a popped job whose lease has run out", async (t) => {
+  const jobs = queue<number>("jobs");
+  const payout = workflow("payout", async (run) => {
+    await run.commit("pop", (tx) => jobs.popFrom(tx, { route: "r", leaseMs: 1500 }));
+    await run.call("quote", async (): Promise<void> => {
+      await eventually(async () => (await jobs.describe(client)).leased === 0);
+    });
+    await run.sleep("leave the worker", 300);
+    await run.call("pay", () => {});
+  });
+  const client = await serve(t, [payout]);
+  const applyOne = client.driver.applyOne.bind(client.driver);
+  client.driver.applyOne = (effect, ...rest) => {
+    if (effect.case === "extend") effect.value.leaseMs = 1n; // The worker would add half a minute.
+    return applyOne(effect, ...rest);
+  };
+  await jobs.push(client, 7, { route: "r" });
+  await assert.rejects(payout.execute(client, "{r}", undefined), /was not made/);
+});

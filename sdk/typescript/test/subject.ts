@@ -416,6 +416,8 @@ class Worker {
         return run.compensate((run) => this.#play(run, step.steps));
       case "again":
         return (run as Run<Request[] | undefined>).continueAsNew(step.steps);
+      case "advised":
+        return run.shouldContinueAsNew() ? (run as Run<Request[] | undefined>).continueAsNew(step.steps) : undefined;
       case "decline":
         return run.call(name, () => {
           const cause = step.value && new ApplicationError("boom", { code: "declined", details: { reason: step.value } });
