@@ -5,6 +5,6 @@ Found by a test of queues from outside. Each such step was refused as `too_large
 **Cause.** A pop must hold back the whole backlog first. That is more work than a step may do, and the refusal undid it.
 
 **Fix.** At that refusal, the client has a lone pop do the work, gives its job back, and makes the step or the transaction again.
-That covers Go's transactions and the steps of Go and Python. Other transactions, and TypeScript's steps, still get the refusal.
+That is Go's part. Python has no pop in a transaction.
 
 **Test.** `TestAPopInATransactionOrAStepGetsPastABacklogUnderANewLimit`.
