@@ -15,6 +15,7 @@ import (
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/metrics"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/node/rpc"
 	"keelson.dev/keelson/internal/node/thin"
 	"keelson.dev/keelson/internal/wire/trust"
@@ -64,6 +65,8 @@ func (n *Node) admin() *admin.Node {
 func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
 	role, m := trust.RoleOf(r), n.member.Load()
 	switch secret := access.SecretOf(r); {
+	case m != nil && !peers.IsFor(r, m.Layout(), m.ID):
+		return access.Caller{}, api.Errorf(api.Code_CODE_UNAVAILABLE, "the address leads to another node than the one that is meant")
 	case n.cfg.Certs == nil:
 		return access.Caller{Peer: true, Standing: context.Background()}, nil
 	case secret == "" && role == trust.Node:

@@ -161,6 +161,10 @@ func (r *Replica) isGivenUp(node NodeID) bool {
 	return d.vouched && node != r.cfg.Node && heardAt <= d.vouchedAt && r.ticks-heardAt > vouchTicks
 }
 
+// claimSpread bounds the random part of a claim. Without one, two copies of a folder would claim the same
+// incarnation, and each would take the saving of the other's claim for that of its own.
+const claimSpread = 1 << 24
+
 // claimIncarnation reports whether every node on the roll has saved this member's next incarnation, or is given up.
 // The claim also fences those that are given up, so that whoever comes to lead knows of them.
 func (r *Replica) claimIncarnation() bool {
@@ -178,7 +182,7 @@ func (r *Replica) claimIncarnation() bool {
 	}
 	own := r.incarnationOf(r.home.member)
 	if d.claim == 0 || d.claim != own || slices.ContainsFunc(silent, func(node NodeID) bool { return !slices.Contains(d.givenUp, node) }) {
-		d.claim, d.givenUp = own+1, silent
+		d.claim, d.givenUp = own+1+d.ticket%claimSpread, silent
 		r.raiseStanding(&replicapb.Standing{Member: r.home.member, Incarnation: d.claim})
 		for _, m := range r.newestTable.List {
 			if slices.Contains(silent, nodeOf(m.Id)) && !r.isLoneVoter() {

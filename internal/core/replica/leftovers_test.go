@@ -116,10 +116,20 @@ func TestAProcessThatMayHaveBeenReplacedCannotShowThatWritesAreLost(t *testing.T
 }
 
 func TestALoneVoterThatHasGoneOnStillLeapsAtAVouch(t *testing.T) {
+	t.Run("in the same process", func(t *testing.T) { leapAfterGoingOn(t, false) })
+	t.Run("after a restart", func(t *testing.T) { leapAfterGoingOn(t, true) })
+}
+
+func leapAfterGoingOn(t *testing.T, restart bool) {
 	g := newGroup(t, 1, 1)
 	g.write(5)
 	g.powerCut(1)
 	g.start(1)
+	if restart {
+		g.write(5)
+		g.kill(1)
+		g.start(1)
+	}
 	defer g.load(time.Millisecond)()
 	g.write(5)
 	before := g.status(1).Term
@@ -129,4 +139,26 @@ func TestALoneVoterThatHasGoneOnStillLeapsAtAVouch(t *testing.T) {
 	if after := g.status(1).Term; !format.VouchedBetween(before, after) {
 		t.Fatalf("the term went from %d to %d", before, after)
 	}
+}
+
+func TestAProcessThatMayHaveBeenReplacedCannotTakeItsNodesSeat(t *testing.T) {
+	replaced := false
+	g := newGroup(t, 1, 3, func(cfg *replica.Config) {
+		cfg.MayBeReplaced = func(node replica.NodeID) bool { return replaced && node == 3 }
+	})
+	g.write(5)
+	g.settle()
+	g.kill(3)
+	successor := g.Node(3).CopyDisk()
+	g.Node(3).SwapDisk(nil)
+	replaced = true
+	g.start(3)
+	g.Run(20 * time.Second)
+	g.kill(3)
+	g.Node(3).SwapDisk(successor)
+	replaced = false
+	g.start(3)
+	g.write(1)
+	g.settle()
+	g.requireFounder(3)
 }

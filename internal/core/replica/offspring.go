@@ -30,6 +30,7 @@ type Offspring struct {
 
 	parent   Witness
 	accepted bool // as its parent was
+	presumed bool // likewise
 
 	state   *store.Clone // at the fork, or nil for a blank member
 	format  uint32       // of a blank member
@@ -101,7 +102,7 @@ func (o *Offspring) Settle(cfg Config) (*Newborn, error) {
 // them, and neither has it once the member can have spoken. journal/bugs/P5-lead17-kills-in-a-split.md has the argument.
 func (o *Offspring) claimBirthright(child Witness, first witness.Mark) {
 	if child != nil && (o.proven || child.Load().Unopened) {
-		first.Unopened = true
+		first.Unopened, first.Presumed = true, o.presumed
 		child.Store(first)
 	}
 	o.parent.NoteFounded(o.fork.At.Index)

@@ -126,12 +126,22 @@ func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearOf(call.Members)
 	r.hearStandings(call.Roster...)
 	r.report(from, call)
-	if call.Ticket != 0 && r.leader.leading && call.Knows >= r.leader.format {
+	if call.Ticket != 0 && r.leader.leading && call.Knows >= r.leader.format && !r.mayUnseat(from) {
 		r.admit(from, call.Ticket, call.Knows)
 	}
 	if call.ReturnTicket != 0 && r.leader.leading {
 		r.readmit(call)
 	}
+}
+
+// mayUnseat is true if a caller that joined might take the seat of the process that has replaced it.
+func (r *Replica) mayUnseat(node NodeID) bool {
+	votes := func(m *replicapb.Member) bool { return !m.Learner && nodeOf(m.Id) == node }
+	return slices.ContainsFunc(r.members.List, votes) && r.mayBeReplaced(node)
+}
+
+func (r *Replica) mayBeReplaced(node NodeID) bool {
+	return r.cfg.MayBeReplaced != nil && r.cfg.MayBeReplaced(node)
 }
 
 func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
@@ -172,7 +182,7 @@ func (r *Replica) receiveReport(from NodeID, m *replicapb.Report, lineage *repli
 	if r.hasSavedClaim(m) {
 		last.heardAt = r.ticks
 	}
-	d.reports[from] = report{m, last.mustApply, last.firstEnd, last.heardAt, r.cfg.MayBeReplaced != nil && m.Life != strayLife && r.cfg.MayBeReplaced(from)}
+	d.reports[from] = report{m, last.mustApply, last.firstEnd, last.heardAt, m.Life != strayLife && r.mayBeReplaced(from)}
 	if m.Life != last.GetLife() {
 		// That node's last process may have committed something after the others reported.
 		r.startRound()

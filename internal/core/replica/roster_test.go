@@ -1,8 +1,11 @@
 package replica_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
+
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
 // leaveFolderBehind has a node run on a second machine for a while.
@@ -93,4 +96,43 @@ func TestAStayThatNeverLeftDoubtCostsTheFirstMachineNothing(t *testing.T) {
 	goBack()
 	g.start(2)
 	g.write(5)
+}
+
+func TestTwoCopiesOfAFolderNeverClaimTheSameIncarnation(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.settle()
+	member := g.status(3).Member
+	g.kill(3)
+	first, second := g.Node(3).CopyDisk(), g.Node(3).CopyDisk()
+	// The peers hear of neither claim.
+	claim := func() (claimed uint64) {
+		var known *uint64
+		g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+			if from != 3 || m.RollCall == nil {
+				return from == 3
+			}
+			var own uint64
+			for _, s := range m.RollCall.Roster {
+				if s.Member == member {
+					own = s.Incarnation
+				}
+			}
+			if known = cmp.Or(known, &own); own > *known {
+				claimed = own
+			}
+			return claimed != 0
+		})
+		g.powerCut(3)
+		g.start(3)
+		g.await("a claim", func() bool { return claimed != 0 })
+		g.kill(3)
+		return claimed
+	}
+	g.Node(3).SwapDisk(first)
+	ofFirst := claim()
+	g.Node(3).SwapDisk(second)
+	if claim() == ofFirst {
+		t.Fatalf("both claim incarnation %d", ofFirst)
+	}
 }

@@ -39,6 +39,7 @@ func (r *Replica) noteSynced(synced witness.Mark) {
 		synced.AheadTerm, synced.AheadIndex = r.ahead.term, r.ahead.index
 		synced.SeenTerm, synced.SeenIndex, synced.SeenAt = r.clock.newest.term, r.clock.newest.index, r.clock.arrived
 		synced.Incarnation, synced.RosterSaves = r.incarnationOf(r.home.member), r.roster.saves
+		synced.Presumed = r.presumed
 		r.cfg.Witness.Store(synced)
 	}
 }
@@ -88,6 +89,6 @@ func (r *Replica) checkWitness() {
 	case seen.Incarnation != r.incarnationOf(r.home.member) || seen.RosterSaves > r.roster.saves:
 		r.doubt = r.newDoubt("this folder is not the one that last ran on this machine")
 	default:
-		r.ahead = position{seen.AheadTerm, seen.AheadIndex}
+		r.ahead, r.presumed = position{seen.AheadTerm, seen.AheadIndex}, seen.Presumed
 	}
 }

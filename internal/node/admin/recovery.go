@@ -110,7 +110,7 @@ func (s clusterService) tellHeirs(ctx context.Context, layout *api.Layout, recov
 		bequest := &nodepb.Bequest{Layout: layout, Partition: g.Partition, FromNothing: g.Partition == directory.ID && len(g.Survivors) == 0}
 		bequest.Survivors = g.Survivors
 		bequest.DropUnconfirmed = drop && g.Partition != directory.ID // The directory's last entry may revoke a token.
-		if _, err := s.Peers.Succession(layout.Addr(g.Heir)).Bequeath(ctx, bequest); err != nil {
+		if _, err := s.Peers.Only(layout, g.Heir).Succession(layout.Addr(g.Heir)).Bequeath(ctx, bequest); err != nil {
 			return brokeOff("the recovery broke off at node %d, the heir of partition %d: run it again: %v",
 				g.Heir, g.Partition, peers.WithoutCode(err))
 		}

@@ -101,7 +101,7 @@ func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.R
 func (n *Node) enforce(ctx context.Context, layout *api.Layout) (unconfirmed []string) {
 	version := gossip.VersionOf(n.Addr, layout)
 	confirm := func(ctx context.Context, addr string) (*api.Empty, error) {
-		return n.Peers.Gossip(addr).Confirm(ctx, version)
+		return n.Peers.Only(layout, layout.NodeAt(addr).Id).Gossip(addr).Confirm(ctx, version)
 	}
 	silent := callEach(ctx, layout.Nodes, peers.AskTime, confirm)
 	if len(silent) == 0 {
@@ -109,7 +109,7 @@ func (n *Node) enforce(ctx context.Context, layout *api.Layout) (unconfirmed []s
 	}
 	others := slices.DeleteFunc(slices.Clone(layout.Nodes), func(node *api.Node) bool { return slices.Contains(silent, node) })
 	relink := func(ctx context.Context, addr string) (*api.Empty, error) {
-		return n.Peers.Gossip(addr).Relink(ctx, &api.Empty{})
+		return n.Peers.Only(layout, layout.NodeAt(addr).Id).Gossip(addr).Relink(ctx, &api.Empty{})
 	}
 	stillLinked, slow := callEach(ctx, others, peers.AskTime, relink), silent
 	if silent = callEach(ctx, slow, slowConfirmTime, confirm); len(silent) == 0 {

@@ -86,7 +86,7 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 		defer cancel()
 		ctx, call := connect.NewClientContext(ctx)
 		call.RequestHeader().Set(recalledHeader, "true")
-		if _, err := s.Peers.Cluster(layout.Addr(r.node)).Vouch(ctx, &api.Vouch{Partition: &r.partition}); err != nil {
+		if _, err := s.Peers.Only(layout, r.node).Cluster(layout.Addr(r.node)).Vouch(ctx, &api.Vouch{Partition: &r.partition}); err != nil {
 			return fmt.Errorf("partition %d on node %d: %w", r.partition, r.node, peers.WithoutCode(err))
 		}
 		return nil

@@ -55,7 +55,11 @@ func (m *Member) ping(ctx context.Context, node uint32, way detour.Way) error {
 
 // whoIsAt names the process that answers at a node's address.
 func (m *Member) whoIsAt(ctx context.Context, node uint32) (process string, _ error) {
-	return m.pingWith(ctx, m.cfg.Peers.HTTP(0), node, nil)
+	err := m.detours.Try(ctx, node, func(ctx context.Context, way detour.Way) (err error) {
+		process, err = m.pingWith(ctx, m.client(node, way).HTTP(0), node, nil)
+		return err
+	})
+	return process, err
 }
 
 // pingWith asks a question that a node answers without the help of any replica. Another server's answer is an error.

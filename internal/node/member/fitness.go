@@ -103,7 +103,7 @@ func (m measured) MeasureOthers(ctx context.Context, partition uint32) map[uint3
 		key := fmt.Sprint(node, slices.Sorted(slices.Values(others)))
 		return m.measurements.get(ctx, m.life, key, func(ctx context.Context) *nodepb.Measurement {
 			// One that does not answer is no candidate, whatever the reason.
-			answer, _ := m.cfg.Peers.Fitness(layout.Addr(node)).Measure(ctx, &nodepb.Group{ClusterId: layout.ClusterId, Partition: partition})
+			answer, _ := m.cfg.Peers.Only(layout, node).Fitness(layout.Addr(node)).Measure(ctx, &nodepb.Group{ClusterId: layout.ClusterId, Partition: partition})
 			return answer
 		})
 	})

@@ -155,11 +155,17 @@ func mayHaveOneVoter(p *api.Partition) bool {
 	return len(p.Nodes) == 1 || len(p.Hosts())-len(p.Arriving) <= 1
 }
 
-// Halted says why the node runs no replica, or is empty. A halt outlasts restarts, and only an operator ends it.
-func (m *Member) Halted() string { return *m.halted.Load() }
+// Halted says why the node runs no replica, or is empty. A halt outlasts restarts, and only an operator ends it,
+// unless it is that of a replaced process.
+func (m *Member) Halted() string {
+	if m.replaced.Load() {
+		return whyReplaced
+	}
+	return *m.halted.Load()
+}
 
 func (m *Member) halt(why string) {
-	if m.Halted() != "" {
+	if *m.halted.Load() != "" {
 		return
 	}
 	m.cfg.Logger.Error(why)
@@ -171,11 +177,16 @@ func (m *Member) halt(why string) {
 func (m *Member) setHalted(why string) error {
 	m.mu.Lock()
 	m.halted.Store(&why)
+	m.applyHalt()
+	m.mu.Unlock()
+	return m.SaveLayout()
+}
+
+// applyHalt follows each change of Halted, and needs mu.
+func (m *Member) applyHalt() {
 	m.Replicas.CloseLinks()
 	m.Gateway.CloseClients()
 	m.announce()
-	m.mu.Unlock()
-	return m.SaveLayout()
 }
 
 // Divergence says what the node knows of another history, or is empty.
@@ -188,7 +199,7 @@ func (m *Member) Divergence() string {
 	if name := m.Replicas.SetAside(); name != "" {
 		kept = fmt.Sprintf("the cluster has had two histories, and this node's folder %s has what the other wrote after a vouch; %s", name, runbook)
 	}
-	return cmp.Or(m.Halted(), others, kept)
+	return cmp.Or(*m.halted.Load(), others, kept)
 }
 
 // askHosts is replicas.Config.AskHosts.

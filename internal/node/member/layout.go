@@ -145,7 +145,7 @@ func (m *Member) SaveLayoutToMakeRoom() error { return m.save(m.cfg.Folder.SaveI
 func (m *Member) save(write func(*nodepb.Identity) error) error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
-	identity := &nodepb.Identity{Node: m.ID, Layout: m.Layout(), Halted: m.Halted(), MustBranch: m.mustBranch.Load()}
+	identity := &nodepb.Identity{Node: m.ID, Layout: m.Layout(), Halted: *m.halted.Load(), MustBranch: m.mustBranch.Load()}
 	if identity.Layout == m.saved.GetLayout() && identity.Halted == m.saved.GetHalted() && identity.MustBranch == m.saved.GetMustBranch() {
 		return nil
 	}

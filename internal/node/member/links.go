@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
@@ -69,21 +71,40 @@ func (m *Member) greeting(layout *api.Layout, node uint32) http.Header {
 }
 
 func (m *Member) dialPeer(ctx context.Context, node, partition uint32) (*transport.Conn, error) {
-	return m.dialDirectly(ctx, node, partition, peerLink)
+	return m.dialForRaft(ctx, node, partition, peerLink)
 }
 
 func (m *Member) dialNode(ctx context.Context, node uint32) (*transport.Conn, error) {
-	return m.dialDirectly(ctx, node, 0, nodeLink)
+	return m.dialForRaft(ctx, node, 0, nodeLink)
 }
 
-// dialDirectly takes no detour, since Raft does without a link that is cut. It only has the link checked, so that the status names it
-// and the controller can move the lead.
-func (m *Member) dialDirectly(ctx context.Context, node, partition uint32, purpose string) (*transport.Conn, error) {
+// dialForRaft takes no detour, since Raft does without a link that is cut. It only has the link checked, so that the status names it
+// and the controller can move the lead. But a replica whose disk is unproven may need a report from each of its peers.
+func (m *Member) dialForRaft(ctx context.Context, node, partition uint32, purpose string) (*transport.Conn, error) {
+	if m.detours.Detours()[node] != 0 && m.sharesUnproven(ctx, node) {
+		return m.dialByAnyWay(ctx, node, partition, purpose)
+	}
 	conn, err := m.dial(ctx, node, detour.Way{}, partition, purpose)
 	if refusal := new(*transport.Refusal); err != nil && !errors.As(err, refusal) && !errors.Is(err, context.Canceled) {
 		m.detours.Check(node)
 	}
 	return conn, err
+}
+
+func (m *Member) dialByAnyWay(ctx context.Context, node, partition uint32, purpose string) (conn *transport.Conn, _ error) {
+	err := m.detours.Try(ctx, node, func(ctx context.Context, way detour.Way) (err error) {
+		conn, err = m.dial(ctx, node, way, partition, purpose)
+		return err
+	})
+	return conn, err
+}
+
+// sharesUnproven is true if a replica here is unproven, and has a peer on that node.
+func (m *Member) sharesUnproven(ctx context.Context, node uint32) bool {
+	return slices.ContainsFunc(m.Layout().PartitionsOn(node), func(p *api.Partition) bool {
+		hosted := m.Replicas.Get(p.Id)
+		return hosted != nil && hosted.Status(ctx).Role == string(replica.RoleUnproven)
+	})
 }
 
 // dialLink is the gateway's Dial.
@@ -95,11 +116,7 @@ func (m *Member) dialLink(ctx context.Context, node uint32, to gateway.Target) (
 	if to.Follower {
 		purpose = followerLink
 	}
-	var conn *transport.Conn
-	err := m.detours.Try(ctx, node, func(ctx context.Context, way detour.Way) (err error) {
-		conn, err = m.dial(ctx, node, way, to.Partition, purpose)
-		return err
-	})
+	conn, err := m.dialByAnyWay(ctx, node, to.Partition, purpose)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@
 //	tails.go       holding back rebooted replicas until the homes of unconfirmed steps have answered
 //	links.go       connections to and from other nodes' replicas
 //	processes.go   refusing a process whose place another has taken
+//	replaced.go    stopping the lone voters of such a process
 //	detours.go     tunnels through a third node, where a link is cut
 //	fitness.go     measuring links, so that replicas can compare themselves
 //	reach.go       asking for the lead of a node that takes no new connections
@@ -92,6 +93,8 @@ type Member struct {
 	// process tells this one from any other that runs as the same node.
 	process   string
 	processes processes
+	// replaced is set while another process answers at this node's address.
+	replaced atomic.Bool
 
 	mesh    *mesh.Mesh
 	reach   reach
@@ -176,7 +179,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
-		m.callUnheard, m.hearTails, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers,
+		m.callUnheard, m.hearTails, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers, m.checkPlace,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

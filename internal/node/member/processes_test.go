@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -66,6 +67,8 @@ func TestOnlyTheNodeThatIsMeantAnswersAPing(t *testing.T) {
 	defer server.Close()
 	member := func(cluster string, id uint32) *Member {
 		m := &Member{ID: id, process: "a process"}
+		m.detours = detour.New(t.Context(), detour.Config{Ping: m.ping, Helpers: m.helpers, Logger: slog.New(slog.DiscardHandler)})
+		t.Cleanup(m.detours.Wait)
 		m.layout.Store(&api.Layout{ClusterId: cluster, Format: format.Newest, Nodes: []*api.Node{{Id: 1, Addr: server.Listener.Addr().String()}}})
 		return m
 	}

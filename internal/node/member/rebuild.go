@@ -18,7 +18,7 @@ func (m *Member) mayRebuild(ctx context.Context, partition uint32, damaged *host
 	peers.Survey(hosts, func(id uint32) error {
 		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
 		defer cancel()
-		_, err := m.cfg.Peers.Cluster(layout.Addr(id)).Scrub(ctx, &api.Scrub{Partition: partition, MaxAgeMs: time.Since(found).Milliseconds()})
+		_, err := m.cfg.Peers.Only(layout, id).Cluster(layout.Addr(id)).Scrub(ctx, &api.Scrub{Partition: partition, MaxAgeMs: time.Since(found).Milliseconds()})
 		return err // A node that missed this is asked again next time.
 	})
 	statuses := m.AskSome(ctx, layout, hosts)

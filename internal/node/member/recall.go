@@ -39,7 +39,7 @@ func (m *Member) askAbout(ctx context.Context, nodes []*api.Node, end placement.
 		answers := peers.Survey(nodes, func(node *api.Node) *nodepb.Recollection {
 			ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
 			defer cancel()
-			recalled, _ := m.cfg.Peers.Succession(node.Addr).Recall(ctx, at) // A node that fails denies nothing.
+			recalled, _ := m.cfg.Peers.Only(m.Layout(), node.Id).Succession(node.Addr).Recall(ctx, at) // A node that fails denies nothing.
 			return recalled
 		})
 		var pending []*api.Node

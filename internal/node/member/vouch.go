@@ -18,6 +18,9 @@ import (
 // It refuses the word for a partition that is overtaken or may be, and for all if a clock is wrong.
 // With salvage it does not wait for silent homes.
 func (m *Member) Vouch(ctx context.Context, partition *uint32, salvage bool, operator OperatorClock) error {
+	if m.replaced.Load() {
+		return api.Errorf(api.Code_CODE_CONFLICT, whyReplaced)
+	}
 	if partition == nil && m.Halted() != "" {
 		m.cfg.Logger.Warn("an operator has chosen this node's history")
 		return m.setHalted("")

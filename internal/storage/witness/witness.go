@@ -27,6 +27,8 @@ type Mark struct {
 	Incarnation, RosterSaves uint64
 	// Unopened is set by the parent of a member that a fork founds, and is gone before that member has promised anything.
 	Unopened bool
+	// Presumed says that the disk was taken to be current only because the member had no peer to ask.
+	Presumed bool
 }
 
 // page is the mapped file. A process may be killed between any two stores, so a
