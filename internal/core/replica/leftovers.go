@@ -84,9 +84,12 @@ func KeepUncovered(cfg Config, group Served) error {
 // retryDamagedTicks separates the attempts to open a folder that no peer can replace.
 const retryDamagedTicks = 5 * second
 
+// retryNeededTicks does so where a peer has a copy, but cannot lead. They are rarer, since a recovery is refused during one.
+const retryNeededTicks = 20 * second
+
 var errIrreplaceable = errors.New("no peer has a copy to rebuild this replica from, so the folder that was set aside as damaged is tried again")
 
-// checkReplaceable stops an empty replica if the folder that it has set aside is the only voter's. The fault may have passed.
+// checkReplaceable stops an empty replica if the folder that it has set aside is one that the group cannot do without. The fault may have passed.
 func (r *Replica) checkReplaceable() {
 	if r.log != nil || len(r.leftover) == 0 || r.ticks < retryDamagedTicks || r.incoming != nil || r.isSuperseded() {
 		return
@@ -96,9 +99,22 @@ func (r *Replica) checkReplaceable() {
 		report := r.doubt.reports[node]
 		return node != r.cfg.Node && (report.Report == nil || report.Member != 0 && !findMember(r.newestTable, report.Member).GetLearner())
 	}
-	if !r.isRemoved(h.member) && !slices.ContainsFunc(r.knownNodes(), mayHaveCopy) {
+	if !r.isRemoved(h.member) && (!slices.ContainsFunc(r.knownNodes(), mayHaveCopy) || r.ticks >= retryNeededTicks && r.tooFewToElect()) {
 		r.Fail(errIrreplaceable)
 	}
+}
+
+// tooFewToElect is true if this replica and the other empty ones leave the voters without a majority.
+func (r *Replica) tooFewToElect() bool {
+	lacksMajority := func(voters []uint64) bool {
+		left := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+			report := r.doubt.reports[nodeOf(id)]
+			return nodeOf(id) == r.cfg.Node || report.Report != nil && report.Member != id
+		})
+		return len(voters) > 0 && 2*len(left) <= len(voters)
+	}
+	table := confState(r.newestTable)
+	return lacksMajority(table.Voters) || lacksMajority(table.VotersOutgoing)
 }
 
 // takeBack undoes the setting aside of the newest damaged folder.

@@ -162,3 +162,28 @@ func TestAProcessThatMayHaveBeenReplacedCannotTakeItsNodesSeat(t *testing.T) {
 	g.settle()
 	g.requireFounder(3)
 }
+
+func TestFoldersThatWereSetAsideAreTriedAgainIfTheRestIsNoMajority(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.settle()
+	g.kill(3)
+	g.write(5)
+	g.kill(1, 2)
+	flip := func(id uint32) {
+		if err := g.Node(id).FlipBit(g.files(id, "/log/manifest")[0], 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, id := range []uint32{1, 2} {
+		flip(id)
+		g.start(id)
+		g.await("the damage to be found", func() bool { return len(g.files(id, "damaged-")) > 0 })
+		g.kill(id)
+		flip(id)
+	}
+	g.start(1, 2, 3)
+	g.Run(30 * time.Second)
+	g.write(1)
+	g.settle()
+}

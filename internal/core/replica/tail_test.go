@@ -39,3 +39,13 @@ func TestARebootedFollowerOfABusyLeaderWaitsForNoOtherGroup(t *testing.T) {
 		t.Errorf("it took %v of virtual time", took)
 	}
 }
+
+func TestALogThatIsAllConfirmedIsHeldToo(t *testing.T) {
+	g := newGroup(t, 1, 3, holdEveryTail)
+	g.write(3)
+	g.settle()
+	g.powerCut(g.ids...)
+	g.start(g.ids...)
+	g.noProgress()
+	g.requireWaiting(1, "home is silent")
+}

@@ -32,7 +32,7 @@ func EndOf(layout *api.Layout, partition uint32, h *api.Holding) LogEnd {
 
 // UnprovenEnds lists the groups in which a vouch could commit entries that a later leader has replaced. Each has an unproven replica and no leader.
 // Either it lacks a voter, which may return with such entries before the election, or it has unconfirmed ones
-// that hold a step or lie beside disks that are mostly known to be old.
+// that hold a step or lie beside disks that are mostly known to be old, or one of its replicas has learned of a later leader.
 //
 // A vouch for fewer disks than a majority holds until a peer returns. With unseen, it allows for any step in that peer's log.
 func UnprovenEnds(layout *api.Layout, statuses Statuses, unseen bool) []LogEnd {
@@ -56,7 +56,7 @@ func UnprovenEnds(layout *api.Layout, statuses Statuses, unseen bool) []LogEnd {
 		lacking := lacksVoter(newest, present)
 		mostlyOld := len(newest.Voters) > 1 && !isQuorum(sound, newest)
 		end := EndOf(layout, g.Id, best)
-		if !lacking && len(end.Homes) == 0 && (!mostlyOld || best.Unconfirmed == 0) {
+		if !lacking && len(end.Homes) == 0 && (!mostlyOld || best.Unconfirmed == 0) && !g.isOvertaken(s) {
 			continue
 		}
 		if unseen && !isQuorum(present, newest) {

@@ -20,8 +20,9 @@ import (
 
 const (
 	// tailsAtOnce is small, since each question goes to all replicas of a node, and after a power cut every group has one.
-	tailsAtOnce = 4
-	askingHomes = "waiting to learn whether the group has had a later leader"
+	tailsAtOnce    = 4
+	maxOthersAsked = 16
+	askingHomes    = "waiting to learn whether the group has had a later leader"
 )
 
 // tails has a hearing for each partition whose replica has asked for one.
@@ -77,8 +78,12 @@ func (m *Member) hearTails(ctx context.Context) {
 		for _, h := range open {
 			held := statuses.Replica(h.tail.Node, h.partition).GetHolding()
 			if h.isOf(replica.Tail{Term: held.GetLastTerm(), Index: held.GetLastIndex()}) {
-				ends[h.partition] = placement.EndOf(layout, h.partition, held)
-				hosts = append(hosts, hostsOfHomes(layout, ends[h.partition])...)
+				end := placement.EndOf(layout, h.partition, held)
+				if h.tail.Confirmed {
+					end.Homes = nil
+				}
+				ends[h.partition] = end
+				hosts = append(hosts, nodesToAsk(layout, ends[h.partition])...)
 			}
 		}
 		maps.Copy(statuses, m.AskSome(ctx, layout, slices.DeleteFunc(hosts, func(id uint32) bool { return statuses[id] != nil })))
@@ -86,7 +91,7 @@ func (m *Member) hearTails(ctx context.Context) {
 			m.tails.settle(peers.Survey(some, func(h hearing) hearing {
 				if end, known := ends[h.partition]; known {
 					h.why = m.objection(ctx, layout, statuses, end)
-				} else {
+				} else if h.why = ""; !h.tail.Confirmed {
 					h.why = fmt.Sprintf("waiting for node %d to describe the end of its log", h.tail.Node)
 				}
 				return h
@@ -98,7 +103,7 @@ func (m *Member) hearTails(ctx context.Context) {
 
 // objection says why a log must not be elected yet, or is empty.
 func (m *Member) objection(ctx context.Context, layout *api.Layout, statuses placement.Statuses, end placement.LogEnd) string {
-	hosts := hostsOfHomes(layout, end)
+	hosts := nodesToAsk(layout, end)
 	nodes := slices.DeleteFunc(slices.Clone(layout.Nodes), func(n *api.Node) bool { return !slices.Contains(hosts, n.Id) || statuses[n.Id].GetError() != "" })
 	answer := m.askAbout(ctx, nodes, end, time.Now())
 	if answer.overtaken {
@@ -110,7 +115,11 @@ func (m *Member) objection(ctx context.Context, layout *api.Layout, statuses pla
 	return ""
 }
 
-func hostsOfHomes(layout *api.Layout, end placement.LogEnd) (hosts []uint32) {
+// nodesToAsk are the hosts of the homes that must answer. Any other partition may know of a later leader too, but is not waited for.
+func nodesToAsk(layout *api.Layout, end placement.LogEnd) (hosts []uint32) {
+	for i := range min(len(layout.Nodes), maxOthersAsked) { // Each partition has its own, or a few would be asked by all.
+		hosts = append(hosts, layout.Nodes[(int(end.Partition)+i)%len(layout.Nodes)].Id)
+	}
 	for _, home := range end.Homes {
 		hosts = append(hosts, layout.Partition(home).Hosts()...)
 	}

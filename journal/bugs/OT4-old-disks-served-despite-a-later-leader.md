@@ -1,0 +1,7 @@
+# OT4: old disks served though another partition knew of a later leader
+
+Found by an independent test of operations. When all replicas answered, other partitions were asked only about a log with unconfirmed entries.
+
+**Fix.** They are asked about every best log of a group without a leader, and a recovery accepts a group that is held for that. Left: only the homes of unconfirmed steps are waited for, and only 16 other nodes are asked. The cost: one more round of calls after a power cut, which a silent node delays by seconds.
+
+**Test.** `TestALogThatIsAllConfirmedIsHeldToo`.
