@@ -99,7 +99,7 @@ func (r *Replica) checkReplaceable() {
 		report := r.doubt.reports[node]
 		return node != r.cfg.Node && (report.Report == nil || report.Member != 0 && !findMember(r.newestTable, report.Member).GetLearner())
 	}
-	if !r.isRemoved(h.member) && (!slices.ContainsFunc(r.knownNodes(), mayHaveCopy) || r.ticks >= retryNeededTicks && r.tooFewToElect()) {
+	if !r.isRemoved(h.member) && (!slices.ContainsFunc(r.knownNodes(), mayHaveCopy) || r.ticks >= retryNeededTicks && r.newestTable != nil && r.tooFewToElect()) {
 		r.Fail(errIrreplaceable)
 	}
 }
