@@ -103,6 +103,18 @@ func TestAnAwaitThatIsSentAgainKeepsToItsRun(t *testing.T) {
 	}
 }
 
+func TestAnAwaitThatComesBeforeAnyRunGivesTheFirst(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	other := connect(t, nil, cluster.Addrs...)
+	start := &api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "report", Workflow: "report", IfEnded: api.IdPolicy_ID_POLICY_REPLACE}}}
+	end := &api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: "report", Action: api.Control_ACTION_TERMINATE}}}
+	c := connect(t, beforeFirstWait(func() { other.meanwhile(start, end, start, end, start, end) }), cluster.Addrs...)
+	if run := must(c.AwaitRun(c.ctx, "", "report", ""))(t); run.PreviousUid != "" {
+		t.Errorf("the await gave the end of %s, which has replaced %s", run.Uid, run.PreviousUid)
+	}
+}
+
 func appendTo(stream string, records ...string) *api.Effect {
 	a := &api.Append{Stream: stream}
 	for _, record := range records {

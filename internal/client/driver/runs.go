@@ -18,8 +18,8 @@ func (d *Driver) AwaitRun(ctx context.Context, namespace, runID, uid string) (*a
 		q.Namespace = namespace
 		return d.Ask(ctx, q)
 	}
-	for {
-		run, err := AwaitRunOnce(ctx, ask, describe, longWaitMs)
+	for a := (&runAwait{ask: ask, describe: describe}); ; {
+		run, err := a.once(ctx, longWaitMs)
 		if isLastWord(describe, run, err) {
 			return run, err
 		}
@@ -31,17 +31,38 @@ func (d *Driver) AwaitRun(ctx context.Context, namespace, runID, uid string) (*a
 func AwaitRunOnce(
 	ctx context.Context, ask func(context.Context, *api.Query) (*api.Reply, error), describe *api.DescribeRun, waitMs uint32,
 ) (*api.RunInfo, error) {
-	look := func(waitMs uint32) (*api.RunInfo, error) {
-		reply, err := ask(ctx, &api.Query{WaitMs: waitMs, Kind: &api.Query_DescribeRun{DescribeRun: describe}})
-		describe.Uid = cmp.Or(describe.Uid, reply.GetRun().GetUid())
-		return reply.GetRun(), err
-	}
-	if describe.Uid == "" && waitMs > 0 {
-		if run, err := look(0); isLastWord(describe, run, err) {
+	return (&runAwait{ask: ask, describe: describe}).once(ctx, waitMs)
+}
+
+type runAwait struct {
+	ask      func(context.Context, *api.Query) (*api.Reply, error)
+	describe *api.DescribeRun
+	// wasFree says that no run had the id when the await began. Any run that has been replaced since came before the one it finds.
+	wasFree bool
+}
+
+func (a *runAwait) once(ctx context.Context, waitMs uint32) (*api.RunInfo, error) {
+	if a.describe.Uid == "" && waitMs > 0 {
+		if run, err := a.look(ctx, 0); isLastWord(a.describe, run, err) {
 			return run, err
 		}
 	}
-	return look(waitMs)
+	return a.look(ctx, waitMs)
+}
+
+func (a *runAwait) look(ctx context.Context, waitMs uint32) (*api.RunInfo, error) {
+	for {
+		reply, err := a.ask(ctx, &api.Query{WaitMs: waitMs, Kind: &api.Query_DescribeRun{DescribeRun: a.describe}})
+		run := reply.GetRun()
+		if err != nil && a.describe.Uid == "" && Refusal(err).GetCode() == api.Code_CODE_NOT_FOUND {
+			a.wasFree = true
+		}
+		if !a.wasFree || run.GetPreviousUid() == "" {
+			a.describe.Uid = cmp.Or(a.describe.Uid, run.GetUid())
+			return run, err
+		}
+		a.describe.Uid = run.PreviousUid
+	}
 }
 
 // isLastWord tells whether an answer ends an await. Without a uid, a run that is not found may yet start.

@@ -174,14 +174,17 @@ export class Workflow<In, Out> {
     checkOptions(options, "uid");
     let { uid, signal } = options;
     let run: RunInfo | undefined;
+    let wasFree = false;
     // It learns the uid before it waits, since a copy of a query that is sent again without one may find a later run.
     for (let waitMs = uid ? MAX_WAIT_MS : 0; !run || run.status < RunStatus.COMPLETED; waitMs = MAX_WAIT_MS) {
       try {
         const kind = { case: "describeRun", value: { runId: id, uid } } as const;
         run = partOf(await client.driver.ask({ waitMs, kind }, signal), "run");
         uid = run.uid;
+        if (wasFree && run.previousUid) [uid, run] = [run.previousUid, undefined]; // That one has come and gone meanwhile.
       } catch (error) {
         if (uid || codeOf(error) !== Code.NOT_FOUND) throw endUnseen(id, error);
+        wasFree = true;
       }
     }
     if (run.workflow !== this.name) throw invalid(`the run "${id}" is of the workflow "${run.workflow}", not "${this.name}"`);

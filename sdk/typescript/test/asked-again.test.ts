@@ -41,6 +41,17 @@ test("a result without a uid keeps to the run that was there when it began", asy
   await assert.rejects(report.result(client, "r"), /Monday/);
 });
 
+test("a result that is asked for before any run has the id is that of the first", async (t) => {
+  const [client, report] = [await open(t), workflow<number, number>("report")];
+  beforeFirstWait(client, async () => {
+    for (const reason of ["Monday", "Tuesday"]) {
+      await report.start(client, "r", 1, { ifEnded: "replace" });
+      await client.runs.terminate("r", { reason });
+    }
+  });
+  await assert.rejects(report.result(client, "r"), /Monday/);
+});
+
 const events = streams("events/", text);
 
 for (const [name, options] of Object.entries({ "a time": { since: new Date(1) }, "an epoch": { epoch: 0 } })) {

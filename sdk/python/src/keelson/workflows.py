@@ -110,7 +110,7 @@ class Workflow(Generic[In, Out]):
         """Waits for a run's end, and raises a `Failure` unless it has completed. Without a uid, it also waits for the run to start."""
         uid = named_if_given("uid", uid)
         # A wait that is repeated might find a later run, so the run is looked for first.
-        wait_ms = WAIT_MS if uid else 0
+        wait_ms, was_free = WAIT_MS if uid else 0, False
         while True:
             try:
                 run = (await client._for_read().ask(wait_ms, describe_run={"run_id": run_id, "uid": uid})).run
@@ -119,7 +119,11 @@ class Workflow(Generic[In, Out]):
                     # The run may go on, so nobody must take this for a start that has not applied.
                     error.outcome_unknown |= bool(uid) and error.code in ("unavailable", "unauthenticated")
                     raise
+                was_free = True
             else:
+                if was_free and run.previous_uid:  # That one has come and gone meanwhile.
+                    uid = run.previous_uid
+                    continue
                 if run.workflow != self.name:
                     raise KeelsonError("invalid", f'the run "{run_id}" is of the workflow "{run.workflow}", and not of "{self.name}"')
                 uid, status = run.uid, word(run, "status", "RUN_STATUS_")
