@@ -129,6 +129,10 @@ func (q *queue) add(r *Request) {
 	q.countHeavy(r, +1)
 }
 
+func (r *Request) isPop() bool {
+	return r.command.GetStep() == nil && len(r.command.GetEffects()) == 1 && r.command.Effects[0].GetPop() != nil
+}
+
 func (r *Request) isHeavy() bool {
 	return r.weight > lightBytes && r.line != relayLine && r.line != renewalsLine
 }
@@ -173,6 +177,7 @@ func (q *queue) noteCostly(requests []*Request, work []int) {
 //
 // An entry applies its commands in the order of their numbers. The line that used up the budget gets new numbers, and the
 // others keep theirs. So one client's costly commands take turns with other clients', and cannot keep those waiting.
+// Its pops move to a line of their own, since one may take many entries to pass a backlog that a new limit holds back.
 func (q *queue) putBack(requests []*Request, costly lineName) {
 	back := map[lineName][]*Request{}
 	for _, r := range requests {
@@ -180,6 +185,9 @@ func (q *queue) putBack(requests []*Request, costly lineName) {
 		if r.line == costly {
 			q.added++
 			r.number = q.added
+			if r.isPop() {
+				r.line = lineOf(r.command) + " pops"
+			}
 		}
 		l := q.lineFor(r)
 		back[r.line] = append(back[r.line], r)

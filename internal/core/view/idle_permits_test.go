@@ -119,3 +119,63 @@ func TestTheRowsOfRetiredTablesAreDeletedInBothHalvesOfASplit(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseOfTheConsumersGivesNoRoomToALowerPriority(t *testing.T) {
+	for _, route := range []string{"", "r"} {
+		f := newMendedFleet(t)
+		f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 10})
+		f.settle()
+		for i := range uint32(30) {
+			f.must(f.parts[0], &api.Push{Queue: "q", Route: "r", Priority: 2 - i/10})
+		}
+		for range 12 {
+			f.settle()
+			f.pass(1000)
+		}
+		var got []uint32
+		for range 15 {
+			f.settle()
+			for _, job := range f.must(f.owner(api.RouteSlot(api.DefaultNamespace, "r")), &api.Pop{Queue: "q", Route: route}).GetPop().GetJobs() {
+				got = append(got, job.Priority)
+			}
+		}
+		if fmt.Sprint(got) != "[2 2 2 2 2 2 2 2 2 2]" {
+			t.Errorf("pops of the route %q gave the priorities %v", route, got)
+		}
+	}
+}
+
+func TestAFastFlowThatNobodyPopsStarvesNoOtherRoute(t *testing.T) {
+	for _, others := range []int{3, 10} {
+		f := newMendedFleet(t)
+		f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 1})
+		f.settle()
+		done := 0
+		for range 100 {
+			f.must(f.parts[0], &api.Push{Queue: "q", Route: "at work"})
+			f.settle()
+			for range others {
+				f.must(f.parts[0], &api.Push{Queue: "q", Route: "away"})
+			}
+			for range 5 {
+				f.settle()
+				for _, job := range f.must(f.parts[0], &api.Pop{Queue: "q", Route: "at work"}).GetPop().GetJobs() {
+					f.must(f.parts[0], &api.Ack{Lease: job.Lease})
+					done++
+				}
+				f.pass(20)
+			}
+		}
+		if done < 90 {
+			t.Errorf("beside %d times as many, %d jobs of 100 are done", others, done)
+		}
+	}
+}
+
+func newMendedFleet(t *testing.T) *fleet {
+	f := newFleet(t, 1)
+	for _, h := range f.parts {
+		h.at.Format = 10
+	}
+	return f
+}

@@ -155,7 +155,9 @@ func (g *gate) save() (rows int) {
 	rows = g.grant(int(min(g.freePlaces(), g.freeTokens(), int64(held), state.StepRows)))
 	held -= rows
 	if g.mustRecall(held) {
-		rows += g.recall()
+		recalled := g.recall()
+		dismissed := g.dismiss(held - recalled)
+		rows, held = rows+recalled+dismissed, held-dismissed
 	} else if held == 0 {
 		g.RecallingSinceMs = 0
 	}

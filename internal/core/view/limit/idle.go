@@ -101,6 +101,28 @@ func (g *gate) recall() (rows int) {
 	return len(keys)
 }
 
+// dismiss follows a recall, and is given the number of jobs for which that makes no room. A turn for each takes time, and jobs
+// that nobody pops may come faster than that. So they get a grant without a permit, which makes them recalled jobs at once.
+// It stops at the turn of a job that a pop has asked for.
+func (g *gate) dismiss(waiting int) (rows int) {
+	if !g.tx.Mended() || waiting < patientTurns || !g.Selective && g.tx.Steady-g.RecallingSinceMs < patientTurns*firstIdleMs {
+		return 0
+	}
+	var askers []*viewpb.Asker
+	g.line().TakeWhile(g.tx, min(waiting, state.StepRows), func(item ready.Item) bool {
+		turn := new(viewpb.LimitMessage_Ask)
+		if state.Decode(item.Subject, turn); turn.Asker == nil {
+			return false
+		}
+		askers = append(askers, turn.Asker)
+		return true
+	})
+	for _, asker := range askers {
+		send(g.tx, asker.Slot, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Grant_{Grant: &Grant{Asker: asker}}})
+	}
+	return len(askers)
+}
+
 // frontOf has the jobs that get the next turns of a fairness key and a priority. For each of them, the gate's line has a turn with no asker.
 func (g *gate) frontOf(turn *viewpb.LimitMessage_Ask) ready.Line {
 	return ready.Line{Base: lines, Name: "r" + g.Scope.Queue, Lane: fmt.Sprint(len(g.Scope.Key), " ", turn.Priority, " ", turn.FairnessKey)}

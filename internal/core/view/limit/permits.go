@@ -85,7 +85,9 @@ func Accept(permits []*viewpb.Permit, grant *Grant) bool {
 	if last < 0 || permits[last].Ask != grant.Asker.Ask {
 		return false
 	}
-	permits[last] = grant.Permit
+	if grant.Permit != nil {
+		permits[last] = grant.Permit
+	}
 	return true
 }
 
@@ -122,9 +124,9 @@ func returnFrom(tx *state.Tx, permits []*viewpb.Permit, first func(*viewpb.Permi
 	return permits[:i]
 }
 
-// giveBack leaves an ask in its line. Nobody will accept its grant, which then goes back too.
+// giveBack leaves an ask in its line. Nobody will accept its grant, which then goes back too. A dismissal has no permit.
 func giveBack(tx *state.Tx, p *viewpb.Permit) {
-	if p.Ask == 0 {
+	if p != nil && p.Ask == 0 {
 		send(tx, gateSlot(tx, p.Scope), &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Returned{Returned: p}})
 	}
 }

@@ -230,11 +230,15 @@ func wake(tx *state.Tx, queue string) {
 	tx.Wake(state.WorkTopic(tx.Namespace))
 }
 
-// Offer gives a held job the permit that it asked for, and tells whether it still wanted that.
+// Offer gives a held job the permit that it asked for or else its gate's dismissal, and tells whether it still wanted that.
 func Offer(tx *state.Tx, grant *limit.Grant) bool {
 	j, _ := load(tx, grant.Asker.Job, grant.Asker.Slot)
 	if !limit.Accept(j.Permits, grant) {
 		return false
+	}
+	if grant.Permit == nil {
+		j.recall(tx)
+		return true
 	}
 	j.leave(tx)
 	j.advance(tx)
@@ -245,30 +249,51 @@ func Offer(tx *state.Tx, grant *limit.Grant) bool {
 // Recall has a job whose permits are still idle give them back. It counts as ready, so that consumers go on popping.
 func Recall(tx *state.Tx, job *viewpb.Asker) {
 	if j, _ := load(tx, job.Job, job.Slot); j.State == stateReady && j.IdleAtMs == 0 && len(j.Permits) > 0 {
-		j.leave(tx)
-		j.Permits = limit.Return(tx, j.Permits)
-		j.Recalls++
-		j.Recalled = true
-		j.enter(tx, stateReady)
-		j.save(tx)
+		j.recall(tx)
+	}
+}
+
+func (j *job) recall(tx *state.Tx) {
+	j.leave(tx)
+	j.Permits = limit.Return(tx, j.Permits)
+	j.Recalls++
+	j.Recalled = true
+	j.enter(tx, stateReady)
+	j.save(tx)
+}
+
+// recallBelow takes back the room that has gone to lower priorities while a recalled job was not asking for it.
+func recallBelow(tx *state.Tx, queue, route string, priority uint32, n int) {
+	for _, item := range line(queue, route).Below(tx, uint8(priority), n) {
+		number := state.Parts(item.Subject)
+		if j := mustLoad(tx, number.Uint(), item.Slot); len(j.Permits) > 0 {
+			j.recall(tx)
+		}
 	}
 }
 
 // askAgain has the next few recalled jobs ask for permits, now that somebody wants them. Each then gets a whole
 // turn, so a pop by route, whose consumer may not come back, asks for no more than it wants.
 func askAgain(tx *state.Tx, queue, route string, wanted int) {
-	n := state.StepRows
+	n, recalls := state.StepRows, state.StepRows
 	if route != "" {
 		n = min(n, wanted)
 	}
 	if tx.ShouldYield() {
-		n = 1
+		n, recalls = 1, 1
 	}
 	items := recalledLine(queue, route).TakeWhile(tx, n, func(ready.Item) bool { return true })
+	var urgent uint32
 	for _, item := range items {
 		j := loadTaken(tx, item, route)
 		j.advance(tx)
 		j.save(tx)
+		if j.State == stateHeld {
+			urgent = max(urgent, j.Priority)
+		}
+	}
+	if urgent > 0 && tx.Mended() {
+		recallBelow(tx, queue, route, urgent, recalls)
 	}
 	if len(items) > 0 {
 		wake(tx, queue) // The poll may be parked again with more of them left.

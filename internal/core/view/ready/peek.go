@@ -104,3 +104,19 @@ func (l Line) LookAhead(tx *state.Tx, n int, want func(Item)) {
 		v.items.LookAhead(v.front(), show)
 	})
 }
+
+// Below gives copies of up to limit items whose priority is under the given one, beginning with the lowest.
+func (l Line) Below(tx *state.Tx, priority uint8, limit int) (found []Item) {
+	line := l.open(tx)
+	h := line.levels(nil)
+	for i := len(h) - 1; i >= 0 && h[i].priority < uint64(priority) && len(found) < limit; i-- {
+		v, most := line.open(&h[i]), min(limit, len(found)+int(h[i].count))
+		v.items.Scan(v.front(), state.LastPlace, func(at state.Place, value []byte) bool {
+			item := rowOf(at, value).Item
+			item.Subject = append([]byte(nil), item.Subject...)
+			found = append(found, item)
+			return len(found) < most
+		})
+	}
+	return found
+}
