@@ -10,4 +10,4 @@ and nor was a child whose start a recovery had taken from its parent.
 A fork that stands in gets the signals for its source's id. Children that were started before format 9 are still in no scope.
 
 **Tests.** `TestAForkCannotCountOnAChildThatItsSourceHasCanceled`, `TestAParentAdoptsTheForkOfItsChildOrElseThatIsPaused`,
-`TestAForkThatStandsInGetsTheChildsSignals`.
+`TestAForkThatStandsInGetsTheChildsSignals`, `TestAParentAdoptsTheChildWhoseStartItHasLost`.

@@ -221,3 +221,13 @@ func TestAForkIsPausedIfItsFailedParentWasReplaced(t *testing.T) {
 	c.settle()
 	c.wantStatus(in(site, "fork"), paused)
 }
+
+func TestAParentAdoptsTheChildWhoseStartItHasLost(t *testing.T) {
+	c, _, h := story(t)
+	recoverHome := c.survivor(home)
+	kid := c.startAndTake(h, "0", in(site, "payment"))
+	recoverHome()
+	c.letHeldRunsTell()
+	c.control(h.id(), cancel)
+	c.wantFate(kid.id(), "cancel")
+}
