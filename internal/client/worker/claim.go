@@ -75,11 +75,14 @@ func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, cl
 	r := newRun(&l.held, l.worker, l, activation)
 	r.firstReads.keys, r.firstReads.claimed = keys, claimed
 	defer func() { r.main.unwound(recover()) }()
+	grow := func(int) bool { return true }
 	if l.Remote != nil {
-		defer r.admit()()
+		var free func()
+		grow, free = r.admit()
+		defer free()
 	}
 	r.awaitProbation()
-	r.fetchResults()
+	r.fetchResults(grow)
 	r.play()
 }
 

@@ -141,8 +141,8 @@ func PlaceName(place *api.Place) string {
 	return place.GetBranch() + decimal(place.GetNumber())
 }
 
-// fetchResults completes the events whose results are kept apart from the history.
-func (r *run) fetchResults() {
+// fetchResults completes the events whose results are kept apart from the history. grow takes the memory for each.
+func (r *run) fetchResults(grow func(bytes int) bool) {
 	for _, event := range r.History {
 		if event.ResultApart == 0 {
 			continue
@@ -150,7 +150,7 @@ func (r *run) fetchResults() {
 		question := &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: event.Place}}
 		reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{Namespace: r.worker.Namespace, Kind: question})
 		whole := reply.GetStep().GetEvent()
-		if err != nil || whole == nil {
+		if err != nil || whole == nil || !grow(whole.SizeVT()) {
 			r.leave(r.handBack())
 		}
 		event.Result, event.Failure, event.ResultApart = whole.GetResult(), whole.GetFailure(), 0

@@ -18,7 +18,8 @@ type Remote interface {
 	// Overdue is closed once a stopping worker may wait no longer for its steps, whatever its StopTimeout.
 	Overdue() <-chan struct{}
 	// Admit takes the memory for a run, and gives what frees that. It gives nil if there is no room.
-	Admit(activation *api.Activation) (free func())
+	// grow takes more, for a result that was kept apart, or reports false.
+	Admit(activation *api.Activation) (grow func(bytes int) bool, free func())
 }
 
 // RemotePanic is a cause for a panic that says all about itself. The stack of this process would be of no use.
@@ -31,11 +32,11 @@ func (w *worker) overdue() <-chan struct{} {
 	return w.Remote.Overdue()
 }
 
-func (r *run) admit() (free func()) {
-	if free = r.worker.Remote.Admit(r.Activation); free == nil {
+func (r *run) admit() (grow func(bytes int) bool, free func()) {
+	if grow, free = r.worker.Remote.Admit(r.Activation); free == nil {
 		r.leave(r.handBack())
 	}
-	return free
+	return grow, free
 }
 
 // Recorded gives the events of the branch that its code has yet to ask for.

@@ -60,6 +60,8 @@ type Lobby struct {
 	tenants map[string]*tenant
 	// queued has the tenants that have waiters.
 	queued map[*tenant]struct{}
+	// settled is what all guests have by Settle.
+	settled int64
 }
 
 // New makes a lobby, which tells onEvict each time that it has made room.
@@ -94,8 +96,9 @@ type Guest struct {
 	evict func()
 	// left is closed by Leave.
 	left chan struct{}
-	// waiters are those of the lobby's that are this guest's. The lobby's mu guards them.
+	// waiters are those of the lobby's that are this guest's. The lobby's mu guards them, and settled.
 	waiters []*waiter
+	settled int64
 
 	mu sync.Mutex
 	// tenant is changed under the lobby's mu too.
@@ -155,6 +158,20 @@ func (g *Guest) add(bytes int64) {
 	l.add(bytes)
 }
 
+// Settle counts memory that the guest needs for as long as it stays, and that must not come from the pool of its requests.
+// It reports false if all of that together would pass a third of the budget. One guest may always settle.
+func (g *Guest) Settle(bytes int) bool {
+	l := g.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, isThere := l.guests[g]; !isThere || l.settled > 0 && l.settled+int64(bytes) > l.budget/3 {
+		return false
+	}
+	g.settled, l.settled = g.settled+int64(bytes), l.settled+int64(bytes)
+	l.add(int64(bytes))
+	return true
+}
+
 // holdForStranger is Hold or Release for a stranger's request.
 func (g *Guest) holdForStranger(bytes int) {
 	g.mu.Lock()
@@ -189,7 +206,8 @@ func (g *Guest) leave() (wasThere bool) {
 	g.mu.Lock()
 	if wasThere = !g.gone; wasThere {
 		g.add(-g.held)
-		l.add(-g.forStrangers)
+		l.add(-g.forStrangers - g.settled)
+		l.settled -= g.settled
 		l.leaveTenant(g.tenant)
 		g.gone = true
 		close(g.left)

@@ -169,3 +169,17 @@ func TestAGuestThatLeavesWhileRoomIsMadeIsNotClosed(t *testing.T) {
 		}
 	})
 }
+
+func TestGuestsSettleInAThirdOfTheBudgetAndLeaveThePoolAlone(t *testing.T) {
+	l := lobby.New(t.Context(), 90*mib, func(int) {})
+	first, second := l.Enter(nil), l.Enter(nil)
+	if !first.Settle(20*mib) || second.Settle(20*mib) || l.Usage().Held < 20*mib {
+		t.Fatalf("only the first must settle, and be counted: %+v", l.Usage())
+	}
+	if first.Leave(); !second.Settle(20*mib) || l.Usage().Held > 21*mib {
+		t.Errorf("the second must have the first one's room: %+v", l.Usage())
+	}
+	if !second.TryReserve(mib) || !second.Fits(15*mib) {
+		t.Error("its requests have less room")
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -64,10 +66,9 @@ type attempt struct {
 	aborted   bool
 	// noRoom is set once a read has been refused for want of memory.
 	noRoom bool
-	// The attempt's clock stands still while its code waits for the cluster, or for a thread that other code blocks.
-	forCluster, forThread wait
-	// usedCluster says that the code has made a read or a request.
-	usedCluster bool
+	// The attempt's clock stands still while its code waits for a thread that other code blocks.
+	forThread   wait
+	hasRead     bool
 	began       time.Time
 	lagBeforeUs int64
 }
@@ -76,13 +77,14 @@ type attempt struct {
 // then, since the frame that would have stopped it was on its way.
 func (a *attempt) lostTimeToLag() bool {
 	lag := time.Duration(a.worker.lagUs.Load()-a.lagBeforeUs) * time.Microsecond
-	return a.usedCluster && errors.Is(a.ctx.Err(), context.DeadlineExceeded) && 10*lag >= time.Since(a.began)
+	return (a.hasRead || a.requests.made.Load()) && errors.Is(a.ctx.Err(), context.DeadlineExceeded) && 10*lag >= time.Since(a.began)
 }
 
 // run returns only once the code has, or is sure never to begin. So, as in a Go worker, the run is not handed on before.
 func (a *attempt) run(key string) worker.Attempt {
 	w := a.worker
-	defer a.forCluster.set(a.ctx, false)
+	a.requests.chargeTo(a.ctx)
+	defer a.requests.chargeTo(context.Background())
 	defer a.forThread.set(a.ctx, false)
 	a.began, a.lagBeforeUs = time.Now(), w.lagUs.Load()
 	by := w.clear(a.LeaseLeft)
@@ -118,15 +120,11 @@ func (a *attempt) abort() {
 }
 
 func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
-	held, isHeld := frame.GetKind().(*api.FromWorker_HeldUp)
-	a.usedCluster = a.usedCluster || isHeld || frame.GetRead() != nil
 	switch result := frame.GetResult(); {
 	case frame.Refusal.GetCode() == api.Code_CODE_TOO_LARGE && a.reader != nil:
 		return worker.Attempt{Failure: frame.Refusal.AsFailure(), Permanent: true}, true
-	case isHeld:
-		a.forCluster.set(a.ctx, false) // Each request begins a wait of its own.
-		a.forCluster.set(a.ctx, held.HeldUp)
 	case frame.GetRead() != nil && a.reader != nil:
+		a.hasRead = true
 		a.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: a.read(frame.GetRead())}})
 	case result == nil:
 		panic(outOfPlace(frame))
@@ -155,6 +153,31 @@ func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
 		}, true
 	}
 	return made, false
+}
+
+// requests stops an attempt's clock while its code waits for the cluster on another link.
+type requests struct {
+	made atomic.Bool
+	mu   sync.Mutex
+	ctx  context.Context
+	wait wait
+}
+
+func (r *requests) chargeTo(ctx context.Context) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wait.set(ctx, false)
+	r.made.Store(false)
+	r.ctx = ctx
+}
+
+func (r *requests) note(outstanding bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.made.Store(true); r.ctx != nil {
+		r.wait.set(r.ctx, false) // Each request begins a wait of its own.
+		r.wait.set(r.ctx, outstanding)
+	}
 }
 
 // wait is one reason for an attempt's clock to stand still.

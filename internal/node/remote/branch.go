@@ -24,6 +24,8 @@ type branch struct {
 	markGone sync.Once
 	// free is that of the last frame, which is in use until the branch waits for the next.
 	free func()
+	// requests is told of at once, since the branch's goroutine may be busy with a read, and the link must not wait for that.
+	requests requests
 }
 
 // play has the process run a branch's code, and takes the steps that it asks for.
@@ -71,6 +73,11 @@ func (w *Worker) newBranch(own *worker.Branch, parent *branch) *branch {
 func (b *branch) send(message *api.ToWorker) { b.worker.link.Send(b.tag, message) }
 
 func (b *branch) deliver(frame Frame) {
+	if held, ok := frame.GetKind().(*api.FromWorker_HeldUp); ok {
+		b.requests.note(held.HeldUp)
+		frame.Free()
+		return
+	}
 	select {
 	case b.inbox <- frame:
 	case <-b.gone:

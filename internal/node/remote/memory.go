@@ -9,6 +9,8 @@ import (
 const (
 	// branchBytes is about what a branch costs in stack, steps and small frames.
 	branchBytes = 32 << 10
+	// laneBytes and claimsPerLane were measured on idle workers.
+	laneBytes, claimsPerLane = 52 << 10, 5
 	// itemBytes is about what a decoded event, or a read, costs besides its size.
 	itemBytes = 384
 	// Runs and their reads leave as much free as they take, up to maxSpareBytes. They could not end if their results found no room.
@@ -23,15 +25,24 @@ type room struct {
 }
 
 // Admit is for worker.Remote.
-func (w *Worker) Admit(activation *api.Activation) (free func()) {
-	size := branchBytes + activation.SizeVT()
-	for _, event := range activation.History {
-		size += itemBytes
-		if event.ResultApart != 0 {
-			size += api.MaxValueBytes
-		}
+func (w *Worker) Admit(activation *api.Activation) (grow func(bytes int) bool, free func()) {
+	size := branchBytes + activation.SizeVT() + len(activation.History)*itemBytes
+	if !w.reserve(size) {
+		return nil, nil
 	}
-	return w.take(size)
+	return func(bytes int) bool {
+		if !w.reserve(bytes) {
+			w.lacked.Store(int64(size + bytes))
+			return false
+		}
+		size += bytes
+		return true
+	}, func() { w.release(size) }
+}
+
+// ownBytes is about what a worker takes before it has any run. Each partition has a lane, a lease, and claims that repeat the hello.
+func ownBytes(hello *api.RemoteHello, layout *api.Layout) int {
+	return len(layout.DataPartitions()) * (laneBytes + claimsPerLane*hello.SizeVT())
 }
 
 // take is reserve, and gives what undoes that, or nil.

@@ -6,6 +6,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/remote"
 )
 
@@ -62,5 +63,21 @@ func TestAReadThatFindsNoRoomCostsNoAttempt(t *testing.T) {
 	})
 	if held := p.memory.Usage().Held; outcome.Failure != nil || held > budget/2 {
 		t.Errorf("the step has the failure %v, and %d bytes are held", outcome.Failure, held)
+	}
+}
+
+func TestResultsThatAreKeptApartTakeOnlyTheirOwnSize(t *testing.T) {
+	memory := lobby.New(t.Context(), 384<<20, nil)
+	w, run := remote.New(t.Context(), remote.Link{Memory: memory.Enter(func() {})}), new(api.Activation)
+	idle := memory.Usage().Held
+	for i := range uint32(250) {
+		run.History = append(run.History, &api.Event{ResultApart: i + 1})
+	}
+	grow, free := w.Admit(run)
+	if !grow(25<<20) || grow(200<<20) || memory.Usage().Held > 26<<20 {
+		t.Errorf("25 MiB of results must fit, and 200 more must not: %+v", memory.Usage())
+	}
+	if free(); memory.Usage().Held != idle {
+		t.Errorf("memory is still held: %+v", memory.Usage())
 	}
 }

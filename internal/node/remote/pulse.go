@@ -26,8 +26,7 @@ const (
 	leastLag = 200 * time.Millisecond
 	// lookEvery is how often a request that is held back looks again.
 	lookEvery = 20 * time.Millisecond
-	// A node that reaches none of probedKeys within cutOffTime sends the process to another. That outlasts an election.
-	probedKeys = 4
+	// A node that reaches no partition within cutOffTime sends the process to another. That outlasts an election.
 	cutOffTime = 4 * time.Second
 )
 
@@ -167,15 +166,34 @@ func (w *Worker) watchReach(ctx context.Context, redialed <-chan struct{}) {
 	}
 }
 
+// keysToProbe gives a key of each partition. It may miss one that has a tiny share of the slots.
+func keysToProbe(layout *api.Layout, namespace string) (keys []string) {
+	const drawsEach = 256
+	partitions, found := len(layout.DataPartitions()), map[*api.Partition]bool{}
+	for draws := 0; len(keys) < partitions && draws < drawsEach*partitions; draws++ {
+		key := strconv.FormatUint(rand.Uint64(), 36)
+		if owner := layout.Owner(api.NameSlot(namespace, key)); !found[owner] {
+			found[owner], keys = true, append(keys, key)
+		}
+	}
+	return keys
+}
+
 func (w *Worker) reachesCluster(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, cutOffTime)
 	defer cancel()
 	var reached atomic.Bool
 	var probes sync.WaitGroup
-	for range probedKeys {
+	keys := keysToProbe(w.driver.Layout(), w.link.Namespace)
+	for i, key := range keys {
 		probes.Go(func() {
 			defer contain.Panic(w.link.HangUp)
-			get := &api.Query_Get{Get: &api.Get{Key: strconv.FormatUint(rand.Uint64(), 36)}}
+			select { // Mostly the first answers, and the others are spared.
+			case <-time.After(cutOffTime / 2 * time.Duration(i) / time.Duration(len(keys))):
+			case <-ctx.Done():
+				return
+			}
+			get := &api.Query_Get{Get: &api.Get{Key: key}}
 			if _, err := w.driver.Ask(ctx, &api.Query{Namespace: w.link.Namespace, Kind: get}); err == nil {
 				reached.Store(true)
 				cancel()

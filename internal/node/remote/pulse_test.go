@@ -64,7 +64,7 @@ func TestOnlyAStallOfTheLinkExcusesATimeOut(t *testing.T) {
 		for sentAfter, want := range map[time.Duration]bool{250 * time.Millisecond: true, stall: false} {
 			w := New(t.Context(), Link{})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			a := &attempt{branch: &branch{worker: w}, ctx: ctx, began: time.Now(), usedCluster: true}
+			a := &attempt{branch: &branch{worker: w}, ctx: ctx, began: time.Now(), hasRead: true}
 			w.notePing(new(api.RemotePing))
 			time.Sleep(stall)
 			if w.notePing(&api.RemotePing{ClockUs: sentAfter.Microseconds()}); a.lostTimeToLag() != want {
@@ -73,4 +73,32 @@ func TestOnlyAStallOfTheLinkExcusesATimeOut(t *testing.T) {
 			cancel()
 		}
 	})
+}
+
+func TestABranchThatIsBusyDoesNotHoldUpItsLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, freed := New(t.Context(), Link{}), 0
+		b := w.newBranch(nil, nil)
+		for range 2 * maxQueuedFrames {
+			w.Deliver(Frame{Tag: b.tag, FromWorker: &api.FromWorker{Kind: &api.FromWorker_HeldUp{HeldUp: true}}, Free: func() { freed++ }})
+		}
+		if freed != 2*maxQueuedFrames {
+			t.Errorf("only %d frames have been taken", freed)
+		}
+	})
+}
+
+func TestANodeAsksEveryPartitionBeforeItTakesItselfForCutOff(t *testing.T) {
+	const partitions = 16
+	layout, asked := new(api.Layout), map[uint32]bool{}
+	for i := range uint32(partitions) {
+		layout.Partitions = append(layout.Partitions, &api.Partition{Id: i + 1, Slot: i * (api.DirectorySlot / partitions), SlotEnd: (i + 1) * (api.DirectorySlot / partitions)})
+	}
+	layout.Partitions = append(layout.Partitions, &api.Partition{Slot: api.DirectorySlot, SlotEnd: api.DirectorySlot + 1})
+	for _, key := range keysToProbe(layout, "n") {
+		asked[layout.Owner(api.NameSlot("n", key)).Id] = true
+	}
+	if len(asked) != partitions {
+		t.Errorf("it asks only %v", asked)
+	}
 }

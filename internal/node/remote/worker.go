@@ -120,6 +120,15 @@ func (w *Worker) run(hello *api.RemoteHello) (err error) {
 	if err != nil {
 		return err
 	}
+	if !w.link.Memory.Settle(ownBytes(hello, w.driver.Layout())) {
+		_ = w.driver.Close() // It cannot fail.
+		config.Logger.Warn("keelson: the node has no memory for another worker")
+		select { // The process would come back at once.
+		case <-time.After(quietTime):
+		case <-w.closed.Done():
+		}
+		return driver.ErrClosed
+	}
 	life, end := context.WithCancel(w.closed)
 	var watching sync.WaitGroup
 	defer watching.Wait()

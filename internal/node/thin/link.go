@@ -40,6 +40,8 @@ const (
 	bufferBytes = 16 << 10
 	// maxUnwritten bounds the responses in line for the socket. Further ones wait with their requests.
 	maxUnwritten = 256
+	// alwaysAdmitted requests of a link wait for memory, and are never refused for want of it.
+	alwaysAdmitted = 64
 	// maxIdle bounds the goroutines that are kept for further requests, until the next ping.
 	maxIdle   = 256
 	pingEvery = 500 * time.Millisecond
@@ -148,6 +150,9 @@ func (l *link) read(life context.Context, in io.Reader) error {
 	case earlier != nil || tag == 0:
 		return errMalformed
 	}
+	if refusal == nil && request.Id == nil && l.isCrowded(request) {
+		refusal = errCrowded
+	}
 	ctx, cancel := context.WithTimeout(ctx, waitOf(request)+time.Duration(request.TimeoutMs)*time.Millisecond)
 	l.cancels[tag] = cancel
 	l.spawn(life, func() {
@@ -162,6 +167,18 @@ func (l *link) read(life context.Context, in io.Reader) error {
 		}
 	})
 	return nil
+}
+
+var errCrowded = api.Errorf(api.Code_CODE_OVERLOADED, "the node has no memory for more of this connection's reads at a time")
+
+// isCrowded tells whether another read would leave too little memory for replies, and for the writes that keep leases.
+// One that waits keeps its memory for long, and so must leave more. The caller holds l.mu.
+func (l *link) isCrowded(read *api.ThinRequest) bool {
+	spare := len(l.cancels) * bufferBytes
+	if read.WaitMs > 0 {
+		spare *= 2
+	}
+	return len(l.cancels) >= alwaysAdmitted && !l.Memory.Fits(spare)
 }
 
 // spawn prefers a goroutine whose stack has grown already, since that takes a fifth of a small write's time.

@@ -52,3 +52,16 @@ func TestAWorkerIsExcusedForAWhileIfItsFrameWaitsForMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsLeaveRoomForRepliesAndWaitsForReads(t *testing.T) {
+	l := &link{Client: Client{Memory: lobby.New(t.Context(), 48<<20, nil).Enter(func() {})}, cancels: map[uint64]context.CancelFunc{}}
+	for _, read := range []*api.ThinRequest{{WaitMs: 1}, {}} {
+		before := len(l.cancels)
+		for !l.isCrowded(read) && l.Memory.TryReserve(bufferBytes) {
+			l.cancels[uint64(len(l.cancels))] = nil
+		}
+		if len(l.cancels) == before || !l.Memory.Fits(2*api.MaxValueBytes) {
+			t.Fatalf("the link went from %d to %d requests, which leave no room", before, len(l.cancels))
+		}
+	}
+}

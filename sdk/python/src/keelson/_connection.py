@@ -45,6 +45,12 @@ stopwatch: ContextVar[Callable[[bool], None] | None] = ContextVar("keelson_stopw
 """Is told when a request of a step's code begins and ends, since a wait for the cluster does not count toward its time-out."""
 
 
+async def _poll_instead(request: Message) -> None:
+    """It is for a wait that finds no room."""
+    await asyncio.sleep(_random.uniform(1, 3))
+    request.wait_ms = 0
+
+
 class Connection:
     """It is for the event loop on which it is used first."""
 
@@ -106,6 +112,8 @@ class Connection:
                     request.in_doubt |= write and refusal.outcome_unknown
                     if code == "unavailable" and not refusal.clocks_disagree and len(self.layout.nodes) > 1:
                         self._leave_if_cut_off(link, request.timeout_ms, link.successes > successes)
+                    if code == "overloaded" and request.wait_ms and not write:
+                        await _poll_instead(request)
                     request.timeout_ms = min(2 * request.timeout_ms, _MAX_TIMEOUT_MS)
                 else:
                     error = KeelsonError(code, refusal.message, refusal.outcome_unknown, refusal.offset, refusal.epoch)
@@ -133,8 +141,7 @@ class Connection:
         """Gives the link, its successes beforehand, and the response, which is None if it was lost."""
         self.check_process()
         if request.wait_ms and self._waits >= _MAX_WAITS and not write:
-            await asyncio.sleep(_random.uniform(1, 3))
-            request.wait_ms = 0
+            await _poll_instead(request)
         if wait_ms := request.wait_ms:
             self._waits += 1
         else:
