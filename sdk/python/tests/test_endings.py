@@ -60,12 +60,14 @@ class Held:
 
     async def __aexit__(self, kind, *_):
         await self.run.now()
-        return kind is KeyError
+        return kind in (KeyError, TypeError)
 
 
-async def typo_under_with(run):
-    async with Held(run):
-        run.uper()
+async def pages(run):
+    try:
+        yield 1
+    finally:
+        await run.now()
 
 
 @pytest.mark.parametrize(
@@ -75,7 +77,6 @@ async def typo_under_with(run):
         (lambda run: run.call("c", sys.exit, max_attempts=1), "SystemExit"),
         (catches_all, "Receipt"),
         (typo_under_finally, "uper"),
-        (typo_under_with, "uper"),
         (bug_that_is_raised_again, "missing"),
     ],
 )
@@ -105,6 +106,10 @@ async def test_code_that_catches_an_exception_may_take_steps_meanwhile(client):
                 int(None)
             finally:
                 await run.now()
+        async with Held(run):
+            int(None)
+        async with contextlib.aclosing(pages(run)) as each:
+            await anext(each)
         return "caught"
 
     await flow.start(client, "r", None)

@@ -257,3 +257,17 @@ def test_a_time_in_a_repeated_hour_is_stored_with_its_offset():
 
     time = datetime(2027, 11, 7, 1, 30, tzinfo=FallingBack(), fold=1)
     assert Values(datetime | int).encode(time) == b'"2027-11-07T01:30:00-05:00"'
+    model = pydantic.create_model("Pickup", at=(datetime, ...))
+    assert Values(model).encode(model(at=time)) == b'{"at":"2027-11-07T01:30:00-05:00"}'
+
+
+@dataclass
+class Wrapped(Generic[T]):
+    body: T
+
+
+@pytest.mark.parametrize(
+    ("hint", "value"), [(Model | Stamped, Stamped(balance=1, note="")), (Wrapped[int] | Wrapped[Point], Wrapped(Point(1)))]
+)
+def test_a_union_knows_the_fields_of_the_type_that_it_is_read_as(hint, value):
+    assert Values(hint).unknown_fields(Values(hint).encode(value)) == []

@@ -12,7 +12,7 @@ from contextvars import Context, ContextVar
 from typing import TYPE_CHECKING, Any
 
 from ._connection import MAX_COMMAND_BYTES
-from ._failures import describe_bug, is_typo, stops_the_program
+from ._failures import describe_bug, stops_the_program
 from ._unwinding import is_escaping
 from ._wire import Message, Request, build
 from .errors import CodecError, invalid
@@ -119,7 +119,7 @@ class Branch:
     def check_caught(self, raised: BaseException) -> None:
         """A step on a bug's way out, as in a `finally`, would stand in the history, and mended code could never match that."""
         is_new = self.dispatcher.driving is self and not self.recorded and not self._gone
-        if is_new and is_escaping(raised, Branch._resume.__code__, may_be_suppressed=not is_typo(raised)):
+        if is_new and is_escaping(raised, Branch._resume.__code__):
             raise self.block(describe_bug(raised))
 
     def frame(self, message: dict[str, Any]) -> bytes:

@@ -12,15 +12,16 @@ import traceback
 from types import CodeType, FrameType
 
 _ALWAYS_JUMPS = ("JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT")
-_AWAITS = ("GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE", "RESUME")
 
 
-def is_escaping(error: BaseException, driver: CodeType, *, may_be_suppressed: bool) -> bool:
-    """Tells whether the exception in flight will reach the driver. `may_be_suppressed` says that an `async with` might swallow it."""
+def is_escaping(error: BaseException, driver: CodeType) -> bool:
+    """Tells whether the exception in flight will reach the driver."""
+    if not isinstance(error, Exception) or isinstance(error, StopIteration | StopAsyncIteration):  # The interpreter catches these itself.
+        return False
     stack = itertools.takewhile(lambda frame: frame.f_code is not driver, (frame for frame, _ in traceback.walk_stack(sys._getframe())))
     handler = error.__traceback__ and error.__traceback__.tb_frame
     ahead = [f for f in itertools.dropwhile(lambda frame: frame is not handler, stack) if f.f_globals.get("__package__") != __package__]
-    return bool(ahead) and _raises_again(ahead[0], may_be_suppressed) and not any(_may_catch(frame, error) for frame in ahead)
+    return bool(ahead) and _raises_again(ahead[0]) and not any(_may_catch(frame, error) for frame in ahead)
 
 
 def _ways_on(code: CodeType, start: int, ends: tuple[str, ...]) -> list[dis.Instruction]:
@@ -42,10 +43,7 @@ def _ends_it(step: dis.Instruction) -> bool:
     return step.opname == "POP_EXCEPT" or (step.opname == "RAISE_VARARGS" and step.arg != 0)
 
 
-def _raises_again(frame: FrameType, may_be_suppressed: bool) -> bool:
-    done = [step.opname for step in dis.get_instructions(frame.f_code) if step.offset <= frame.f_lasti and step.opname not in _AWAITS]
-    if done[-1] == "WITH_EXCEPT_START":
-        return not may_be_suppressed
+def _raises_again(frame: FrameType) -> bool:
     return not any(map(_ends_it, _ways_on(frame.f_code, frame.f_lasti, ("POP_EXCEPT",))))
 
 

@@ -11,7 +11,7 @@ import types
 import typing
 from collections import Counter, abc, deque
 from collections.abc import Callable, Iterator
-from contextvars import ContextVar
+from contextvars import Context, ContextVar, copy_context
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -27,7 +27,8 @@ _EXACT_FLOATS = 2**53
 # A dataclass that inherits from one of these holds more than its attributes.
 _HOLDERS: tuple[Any, ...] = (list, tuple, dict, set, frozenset, deque, str, bytes, bytearray, int, float)
 # A survey dumps a value only to see which fields it has. What cannot be dumped then stands as _OPAQUE.
-_surveying = ContextVar("keelson_surveying", default=False)
+# It notes by which option each union has loaded a value, by the ids of both.
+_survey: ContextVar[dict[tuple[int, int], tuple[Any, "_Plan"]] | None] = ContextVar("keelson_survey", default=None)
 _OPAQUE = "\0opaque"
 
 
@@ -185,14 +186,17 @@ def _is_same(one: Any, other: Any) -> bool:
         return type(one) is type(other) and len(one) == len(other) and all(map(_is_same, one, other))
     if is_class:
         return all(base.__eq__(one, other) for base in _HOLDERS if isinstance(one, base))
+    if hasattr(one, "__pydantic_private__") and type(one) is type(other) and one != other:
+        return all(
+            _is_same(getattr(one, part), getattr(other, part)) for part in ("__dict__", "__pydantic_private__", "__pydantic_extra__")
+        )
     if isinstance(one, datetime) and isinstance(other, datetime) and one.tzinfo and other.tzinfo:
         return not one - other  # By ==, a time in a repeated hour equals none in another zone.
     return bool(one == other) and isinstance(one, enum.Enum) == isinstance(other, enum.Enum)
 
 
 def _read_back(value: Any, data: Any, load: Callable[[Any], Any]) -> Any:
-    is_known_by_class = _surveying.get() and (dataclasses.is_dataclass(value) or hasattr(value, "__pydantic_validator__"))
-    if not is_known_by_class and not _is_same(value, load(data)):
+    if _survey.get() is None and not _is_same(value, load(data)):
         raise ValueError(f"this {type(value).__name__} would be read back as something else")
     return data
 
@@ -277,16 +281,22 @@ class _Planner:
         return _Plan(dump, load)
 
     def _union(self, options: list[_Plan], optional: bool) -> _Plan:
+        def load_as(option: _Plan, data: Any) -> Any:
+            value = option.load(data)
+            if (chosen := _survey.get()) is not None:
+                chosen[id(options), id(value)] = value, option
+            return value
+
         def load(data: Any) -> Any:
             if data is None and optional:
                 return None
             # A plain value stays what it is in JSON, if the union allows that.
             for option in sorted(options, key=lambda option: option is not _SCALARS.get(type(data)))[:-1] if len(options) > 1 else ():
                 try:
-                    return option.load(data)
+                    return load_as(option, data)
                 except _MISFITS:
                     continue
-            return options[-1].load(data)
+            return load_as(options[-1], data)
 
         def dump(value: Any) -> Any:
             if value is None and optional:
@@ -294,6 +304,9 @@ class _Planner:
             if len(options) == 1:
                 data = options[0].dump(value)
                 return _read_back(value, data, load) if data is None else data
+            if (chosen := _survey.get()) is not None:
+                loaded = chosen.get((id(options), id(value)))
+                return loaded[1].dump(value) if loaded else Context().run(dump, value)
             problems = []
             for option in options:
                 try:
@@ -349,7 +362,7 @@ class _Planner:
             try:
                 return _within(name, plan.dump, part)
             except _MISFITS:
-                if is_class and _surveying.get():
+                if is_class and _survey.get() is not None:
                     return _OPAQUE
                 raise
 
@@ -490,17 +503,18 @@ class Values(Generic[T]):
         """The paths of what a stored value has, and would lose if it were read and written back."""
         if self._plan in _SCALARS.values():
             return []
+        return copy_context().run(self._survey, data)
+
+    def _survey(self, data: bytes) -> list[str]:
+        _survey.set({})
         try:
             old, value = _from_json(data.decode("utf-8-sig")), self.decode(data)
         except _MISFITS:
             return []  # Nobody has read it, so the write is meant to replace it.
-        token = _surveying.set(True)
         try:
             kept = self._plan.dump(value)
         except _MISFITS:
             kept = _OPAQUE
-        finally:
-            _surveying.reset(token)
         return list(_missing(old, kept, ""))
 
     def rounded_fields(self, old: bytes, new: bytes) -> list[str]:
