@@ -65,13 +65,16 @@ func startProcess(t *testing.T, budget int64) *process {
 			return 0
 		},
 	})
-	ended := make(chan struct{})
+	ended, entered := make(chan struct{}), p.memory.Usage().Held
 	go func() {
 		defer close(ended)
 		p.worker.Run(&api.RemoteHello{Sources: []*api.Claim_Source{{Workflow: "flow"}}, MaxRuns: 1000, MaxCalls: 1000})
 	}()
 	t.Cleanup(func() { <-ended; client.Close() })
 	p.say(0, &api.FromWorker{Kind: &api.FromWorker_Ping{Ping: &api.RemotePing{}}})
+	for p.memory.Usage().Held == entered && ctx.Err() == nil { // The worker has yet to count its own memory.
+		time.Sleep(time.Millisecond)
+	}
 	return p
 }
 
