@@ -160,7 +160,9 @@ func openAfterAKill(t *testing.T, release process.Release) {
 	})
 }
 
-func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) { eachUpgradable(t, upgradeUnderOldAndNewSDKs) }
+func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) {
+	eachUpgradable(t, upgradeUnderOldAndNewSDKs)
+}
 
 func upgradeUnderOldAndNewSDKs(t *testing.T, release process.Release) {
 	c, _ := startReleasedCluster(t, release, 3)
