@@ -148,7 +148,7 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 		return job, err
 	}
 	if len(jobs) == 0 {
-		return job, withOutcome(ErrNoJob, ErrNotApplied)
+		return job, ErrNoJob
 	}
 	return openPopped[T](ctx, c, jobs[0], opts.Lease)
 }

@@ -93,7 +93,9 @@ func TestARequestThatCannotDecodeSaysWhetherItMayHaveApplied(t *testing.T) {
 	f.fails(errorOf(parcels.Pop(f.ctx, keyless)), keelson.ErrCodec, keelson.ErrOutcomeUnknown)
 	f.fails(errorOf(notes.Get(f.ctx, keyless, "k")), keelson.ErrCodec, keelson.ErrNotApplied)
 	f.fails(errorOf(keelson.NewKeys[int]("").Get(f.ctx, f.client, "k")), keelson.ErrNotApplied)
-	f.fails(errorOf(parcels.PopFrom(f.ctx, f.client, keelson.PopOptions{Route: "empty"})), keelson.ErrNoJob, keelson.ErrNotApplied)
+	if _, err := parcels.PopFrom(f.ctx, f.client, keelson.PopOptions{Route: "empty"}); err != keelson.ErrNoJob { //nolint:errorlint // as users may
+		t.Errorf("an empty queue gives %v", err)
+	}
 }
 
 func TestASlowCodecTakesNoneOfAStepsTime(t *testing.T) {

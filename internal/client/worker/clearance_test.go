@@ -115,3 +115,15 @@ func TestNoCodeBeginsAndNoRunIsClaimedWhileTheProcessorsAreBehind(t *testing.T) 
 		}
 	})
 }
+
+func TestCodeStillBeginsSlowlyWhileOtherCodeKeepsTheProcessorsBusy(t *testing.T) {
+	p := pace{batch: 1, measuring: true}
+	p.join()
+	admitted := p.join()
+	for range slowBatchEvery / maxSchedulingDelay {
+		p.noteDelay(2 * maxSchedulingDelay)
+	}
+	if !isClosed(admitted) {
+		t.Error("code that only waits keeps all other code from beginning")
+	}
+}

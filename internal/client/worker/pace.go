@@ -12,6 +12,10 @@ import (
 // A renewal passes through several goroutines, and must do so well within the lease.
 const maxSchedulingDelay = 60 * time.Millisecond
 
+// The delay may come from other code than that which has lately begun. So a batch still begins each slowBatchEvery,
+// unless the delay is over dangerousDelay, at which the lease is about to be lost.
+const slowBatchEvery, dangerousDelay = time.Second, 4 * maxSchedulingDelay
+
 // pace keeps steps that compute from starving the worker's renewals. Go has no priorities, and nothing tells code that computes from
 // code that waits. So code begins a batch at a time, and the next batch only once a goroutine has soon got a processor.
 type pace struct {
@@ -23,6 +27,8 @@ type pace struct {
 	// line is served from its end, since those who have just come need not ask their home again. No claim adds to it meanwhile.
 	line      []chan struct{}
 	measuring bool
+	// behindFor is how long the measurements since the last batch have taken.
+	behindFor time.Duration
 	// drained is made at a bad measurement, and closed once the line is empty.
 	drained chan struct{}
 }
@@ -93,8 +99,9 @@ func (p *pace) measure() {
 func (p *pace) noteDelay(delay time.Duration) (waiting bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.recent = min(p.recent, p.running); delay <= maxSchedulingDelay {
-		p.recent = 0
+	p.recent, p.behindFor = min(p.recent, p.running), p.behindFor+2*delay
+	if delay <= maxSchedulingDelay || delay <= dangerousDelay && p.behindFor >= slowBatchEvery {
+		p.recent, p.behindFor = 0, 0
 	} else if p.drained == nil {
 		p.drained = make(chan struct{})
 	}

@@ -51,10 +51,15 @@ func (s *step) postponed(awaited, why string) *api.Command {
 	s.endFirstReads(&Attempt{})
 	delay := s.run.worker.postponements.delay(awaited, s.longestPostponement())
 	cmd.Step.Retry = &api.Retry{Error: api.CleanText(why), AfterMs: TimerMillis(delay), Postponed: true}
-	if s.kind == api.StepKind_STEP_KIND_CALL && len(s.popped.jobs) > 0 && !s.hasBegun() && s.run.worker.Driver.HasFormat(openedCallsSince) {
+	if s.mustSayNotBegun() {
 		cmd.Step.Retry.NotBegun, s.opening = true, nil
 	}
 	return cmd
+}
+
+// mustSayNotBegun tells whether the next holder needs to know that the call has not begun, since a job may be lost by then.
+func (s *step) mustSayNotBegun() bool {
+	return s.kind == api.StepKind_STEP_KIND_CALL && len(s.popped.jobs) > 0 && !s.hasBegun() && s.run.worker.Driver.HasFormat(openedCallsSince)
 }
 
 // longestPostponement is half as long as the step has been due. Without that bound, the pace would hold back a burst that its key could take quickly.

@@ -123,6 +123,10 @@ func (r *run) mustStandDown() bool {
 func (s *step) standDown() {
 	r := s.run
 	r.standingDown.Store(true)
+	if s.opening != nil && s.mustSayNotBegun() {
+		// If this fails, the next holder takes the call for begun, as after a crash.
+		_, _ = r.worker.Driver.Do(r.ctx, s.postponed(s.name, "its worker let the run go before the call began"))
+	}
 	r.markIdle(s.Branch, 0)
 	<-r.ctx.Done()
 	r.leave(nil)

@@ -24,6 +24,9 @@ func saysFull(f *api.Failure) bool {
 		(strings.Contains(words, "would take its history over") || strings.Contains(words, "since the history is full"))
 }
 
+// adviceStep records the advice to continue as new, which is the way out of a full history. The protocol fixes its name.
+const adviceStep = "keelson: continue as new"
+
 // wouldUseUpReserve tells whether a failure or a value would take a place that is kept for the steps of a cancel. No worker
 // refuses such steps, and nothing is lost if one is taken again. A call may have been made, and so is not among them.
 func (r *run) wouldUseUpReserve(step *api.Step) bool {
@@ -31,7 +34,7 @@ func (r *run) wouldUseUpReserve(step *api.Step) bool {
 		step.Compensating || r.cancelOf(step.Place.Branch, false) != nil {
 		return false
 	}
-	return step.Kind == api.StepKind_STEP_KIND_VALUE || step.Failure != nil && step.Kind != api.StepKind_STEP_KIND_CALL
+	return step.Kind == api.StepKind_STEP_KIND_VALUE && step.Name != adviceStep || step.Failure != nil && step.Kind != api.StepKind_STEP_KIND_CALL
 }
 
 // blockIfFull takes the run from its worker if the step says that it had no room. In a canceled run the step fails with the cancel.

@@ -249,3 +249,11 @@ func TestStepsThatFailOrGiveValuesLeaveRoomForACancel(t *testing.T) {
 		})
 	}
 }
+
+func TestTheAdviceToContinueAsNewHasRoomWhereOtherValuesHaveNone(t *testing.T) {
+	_, _, h := story(t)
+	const full = api.MaxHistorySteps + api.ReserveHistorySteps/2
+	h.fill(0, func() *api.Command { return call("take", "") })
+	advice := &api.Command{Step: &api.Step{Name: "keelson: continue as new", Kind: api.StepKind_STEP_KIND_VALUE}}
+	want(t, "the advice is recorded", h.step(fmt.Sprint(full), advice).Event != nil, true)
+}
