@@ -67,11 +67,12 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 	controls, vouchesFor := meddlings(h), vouchesInARunsLife(h)
 	forkMayBeHeld, called := reasonsToHoldAFork(h), first(charges(h), name)
 	for id, pauses := range pausesFound(h) {
-		held := 0
+		holds := map[bool]int{}
 		for i, found := range pauses {
 			switch {
 			case isHeld(found):
-				held++
+				holds[mayHaveNewKey(found)]++
+				held := holds[mayHaveNewKey(found)]
 				reasons := where(vouchesFor(id, found.Number), func(vouch *record.Op) bool { return vouch.Start < found.Start })
 				f.require(held <= len(reasons), "%v is hold number %d, and %d vouches came in the run's life", found, held, len(reasons))
 			case isHeldAsAFork(found):
@@ -89,7 +90,8 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 	// and that hold also stands for any vouch that had yet to hold it.
 	for id, pauses := range pausesFound(h.restored) {
 		inTheBackup := min(len(vouchesFor(id, pauses[0].Number)), 1)
-		f.require(len(where(pauses, isHeld)) <= 1+inTheBackup && len(where(pauses, isHeldAsAFork)) <= 1, "the restored cluster held a run again: %v", pauses)
+		overNewKeys := len(where(pauses, mayHaveNewKey))
+		f.require(max(overNewKeys, len(where(pauses, isHeld))-overNewKeys) <= 1+inTheBackup && len(where(pauses, isHeldAsAFork)) <= 1, "the restored cluster held a run again: %v", pauses)
 		for _, found := range pauses {
 			f.require(isHeld(found) || isHeldAsAFork(found) && forkMayBeHeld(id) || wasAskedFor(found, controls[id], false), "in the restored cluster, %v came after %v", found, controls[id])
 		}
@@ -143,6 +145,7 @@ const retryWindow = 10 * time.Minute
 const longestRequest = 10 * time.Second
 
 func isHeld(found *record.Op) bool        { return strings.Contains(found.Value, record.KeyInDoubt) }
+func mayHaveNewKey(found *record.Op) bool { return strings.Contains(found.Value, record.KeyMayBeNew) }
 func isHeldAsAFork(found *record.Op) bool { return strings.Contains(found.Value, record.CallInDoubt) }
 
 // meddlings has what clients may have done to each run. It leaves out the operator's resumes.

@@ -150,6 +150,12 @@ var deployForgeries = []forgery{
 		s.then(record.Op{Kind: record.Fault, Name: either(s, record.Vouch, record.Wipe)})
 		s.found(record.KeyInDoubt, record.OK)
 	}},
+	{"one vouch holds a run twice over a new key", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.found(either(s, record.KeyInDoubt, record.KeyMayBeNew), record.OK)
+		s.found(record.KeyMayBeNew, record.OK)
+	}},
 	{"a restored cluster holds the fork of a run that ended by itself", noRunNeedsAnOperator, func(s *story) {
 		s.stopAndFork(either(s, "terminate", "cancel"), "r")
 		s.restored = &story{}

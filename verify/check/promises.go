@@ -74,7 +74,7 @@ var promises = []promise{
 	promised("4l", "Parallel branches, and runs that continue as new, apply each step once.", branchesAndGenerationsRunOnce),
 	promised("4m", "Through deploys and rollbacks, a call has one key, no other has it, and it is recorded once.", callsKeepTheirKeysThroughDeploys).through(deploys...),
 	promised("4n", "Through them every run completes, and a version applies to it wholly or not at all.", versionsApplyWholeOrNotAtAll).through(deploys...),
-	promised("4o", "No run needs an operator: none is blocked, or is paused but by a client, once by a vouch, or once as a fork whose source may have begun a call.", noRunIsBlocked, noRunNeedsAnOperator),
+	promised("4o", "No run needs an operator: none is blocked, or is paused but by a client, once by a vouch over old keys and once over new ones, or once as a fork whose source may have begun a call.", noRunIsBlocked, noRunNeedsAnOperator),
 	promised("4p", "A version that is asked for in a branch, after a wait, gives the run one path.", branchesTakeOnePath).through(deploys...),
 	promised("4q", "A step that fails or is too large on another route fails its run, which compensates.", stepsFailElsewhereToo),
 	promised("4r", "A wait for a turn, or a fault of the cluster, uses up no attempt of a step.", soundStepsDoNotFail),

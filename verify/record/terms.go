@@ -164,5 +164,8 @@ func StepOf(result string) string {
 // KeyInDoubt is in the reason of a run that a restore, a recovery or a vouch has paused before a call.
 const KeyInDoubt = "an idempotency key is in doubt"
 
+// KeyMayBeNew is in the second such reason that one loss may give a run, as when that has continued as new.
+const KeyMayBeNew = KeyInDoubt + ", and may be new"
+
 // CallInDoubt is in the reason of a fork that is paused because its source may have made a call without a record.
 const CallInDoubt = "a call is in doubt"
