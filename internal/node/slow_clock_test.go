@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,5 +37,27 @@ func TestAKeyIsNotReadAfterAnOutageThatASlowClockHides(t *testing.T) {
 			t.Error("the key is read ten minutes after its TTL")
 		}
 		return err == nil
+	})
+}
+
+// The same, but the machines only sleep, so that the leader keeps its term.
+func TestAKeyIsNotReadAfterASleepThatASlowClockHides(t *testing.T) {
+	t.Parallel()
+	var slept, slow atomic.Int64
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Replicas: 3, Configure: func(i int, cfg *node.Config) {
+		cfg.Now = func() time.Time { return time.Now().Add(time.Duration(slept.Load() - int64(i)*slow.Load())) }
+	}})
+	client := connect(t, c.Addrs[0])
+	c.Stop(2)
+	put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "key", TtlMs: 600_000}}}
+	sure(client.Do(client.ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}}))
+	slow.Store(int64(time.Hour))
+	slept.Store(int64(time.Hour))
+	// A leader with the slow clock learns of the other's at its next reading of the clocks.
+	c.Await("the key to be withheld", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		reply, _ := client.Ask(ctx, &api.Query{Namespace: api.DefaultNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: "key"}}})
+		return reply.GetKey().GetVersion() == 0
 	})
 }

@@ -175,7 +175,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 
 	lastLoss, lastFormat := tx.LastLoss(), tx.Format
-	tx.WatchForOutage(at, term, entry.CountedSinceTerm)
+	tx.WatchForOutage(at, term, entry.CountedSinceTerm, entry.MayHaveSlept)
 	tx.Begin(at, term)
 	queue.ClearRetiredAfter(tx, lastFormat)
 	if tx.LastLoss() != lastLoss && tx.Config().LayoutVersion != 0 {

@@ -1,15 +1,15 @@
 package state
 
 // Log time keeps up with the true time on the leaders' monotonic clocks. But none of those sees an outage in which all
-// replicas reboot, so only wall clocks can measure that. While those disagree, log time follows the earlier, and
+// replicas reboot or the leader sleeps, so only wall clocks can measure that. While those disagree, log time follows the earlier, and
 // whatever was to end by a time between the two may or may not have ended.
 
-// WatchForOutage comes right before Begin. countedSinceTerm is the entry's.
-func (tx *Tx) WatchForOutage(at Time, term, countedSinceTerm uint64) {
+// WatchForOutage comes right before Begin. The last two arguments are the entry's.
+func (tx *Tx) WatchForOutage(at Time, term, countedSinceTerm uint64, mayHaveSlept bool) {
 	switch {
 	case !at.Uncertain():
 		tx.head.UnmeasuredAfter = 0
-	case term != tx.head.Term && countedSinceTerm != tx.head.Term:
+	case term != tx.head.Term && countedSinceTerm != tx.head.Term, mayHaveSlept && at.Mended():
 		tx.head.UnmeasuredAfter = tx.head.Counter
 	}
 }

@@ -101,6 +101,8 @@ type Entry struct {
 	ConfirmedMs int64 `protobuf:"varint,11,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// In a term's first entries: the leader's monotonic clock has counted all of the time since this earlier term, if any.
 	CountedSinceTerm uint64 `protobuf:"varint,14,opt,name=counted_since_term,json=countedSinceTerm,proto3" json:"counted_since_term,omitempty"`
+	// Since the leader's last entry, its wall clock has leapt ahead of its monotonic one, which a sleep of its machine stops.
+	MayHaveSlept bool `protobuf:"varint,120,opt,name=may_have_slept,json=mayHaveSlept,proto3" json:"may_have_slept,omitempty"`
 	// After a split: the next part of what the leader has found the other half's rows to count for.
 	Deductions *Deductions `protobuf:"bytes,60,opt,name=deductions,proto3" json:"deductions,omitempty"`
 	// Likewise: the key up to which the entry may sweep, since the leader has found few rows before it, deleted ones included.
@@ -221,6 +223,13 @@ func (x *Entry) GetCountedSinceTerm() uint64 {
 		return x.CountedSinceTerm
 	}
 	return 0
+}
+
+func (x *Entry) GetMayHaveSlept() bool {
+	if x != nil {
+		return x.MayHaveSlept
+	}
+	return false
 }
 
 func (x *Entry) GetDeductions() *Deductions {
@@ -1784,7 +1793,7 @@ var File_internal_core_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\x82\x04\n" +
+	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xa8\x04\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1798,7 +1807,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\x17settings_known_until_ms\x18\n" +
 	" \x01(\x03R\x14settingsKnownUntilMs\x12!\n" +
 	"\fconfirmed_ms\x18\v \x01(\x03R\vconfirmedMs\x12,\n" +
-	"\x12counted_since_term\x18\x0e \x01(\x04R\x10countedSinceTerm\x128\n" +
+	"\x12counted_since_term\x18\x0e \x01(\x04R\x10countedSinceTerm\x12$\n" +
+	"\x0emay_have_slept\x18x \x01(\bR\fmayHaveSlept\x128\n" +
 	"\n" +
 	"deductions\x18< \x01(\v2\x18.keelson.view.DeductionsR\n" +
 	"deductions\x12\x19\n" +
