@@ -13,5 +13,5 @@ a loss needs a resume, perhaps much later.
 These cases stay open under KN11:
 
 - A generation that ends later than the lost one makes its last calls under new keys before the pause.
-- After a release of all workflows, what a run starts or pushes carries no doubt. So a job without a run id, or a child that loops, is not paused.
+- After a release, a run is not paused if it lies more than four starts below one that was in doubt.
 - A client starts a lost run again with a new request.

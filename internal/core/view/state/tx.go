@@ -356,6 +356,9 @@ func Either(a, b *viewpb.Repetition) *viewpb.Repetition {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
+	if a.StartsSinceRelease > 0 && b.StartsSinceRelease > 0 {
+		return a
+	}
 	return &viewpb.Repetition{Losses: LatestLosses(a.Losses, b.Losses), MayDiffer: a.MayDiffer || b.MayDiffer, MayHaveMoved: a.MayHaveMoved || b.MayHaveMoved}
 }
 

@@ -557,9 +557,11 @@ type Repetition struct {
 	// The lost request may have had the same origin and another content.
 	MayDiffer bool `protobuf:"varint,2,opt,name=may_differ,json=mayDiffer,proto3" json:"may_differ,omitempty"`
 	// The lost request may have had the same content and another origin.
-	MayHaveMoved  bool `protobuf:"varint,4,opt,name=may_have_moved,json=mayHaveMoved,proto3" json:"may_have_moved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayHaveMoved bool `protobuf:"varint,4,opt,name=may_have_moved,json=mayHaveMoved,proto3" json:"may_have_moved,omitempty"`
+	// If this is not 0, it is all that is set: a release has ended the doubt, this many starts ago.
+	StartsSinceRelease uint32 `protobuf:"varint,5,opt,name=starts_since_release,json=startsSinceRelease,proto3" json:"starts_since_release,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Repetition) Reset() {
@@ -611,6 +613,13 @@ func (x *Repetition) GetMayHaveMoved() bool {
 		return x.MayHaveMoved
 	}
 	return false
+}
+
+func (x *Repetition) GetStartsSinceRelease() uint32 {
+	if x != nil {
+		return x.StartsSinceRelease
+	}
+	return 0
 }
 
 // Loss names a restore, a recovery or a vouch without the help of a clock. It is never changed in place.
@@ -736,13 +745,14 @@ const file_internal_core_view_viewpb_queues_proto_rawDesc = "" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\x03R\x04dead\x12\x1b\n" +
 	"\tdead_from\x18\x04 \x01(\x04R\bdeadFrom\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\x03R\x04held\"\x83\x01\n" +
+	"\x04held\x18\x05 \x01(\x03R\x04held\"\xb5\x01\n" +
 	"\n" +
 	"Repetition\x12*\n" +
 	"\x06losses\x18\x03 \x03(\v2\x12.keelson.view.LossR\x06losses\x12\x1d\n" +
 	"\n" +
 	"may_differ\x18\x02 \x01(\bR\tmayDiffer\x12$\n" +
-	"\x0emay_have_moved\x18\x04 \x01(\bR\fmayHaveMovedJ\x04\b\x01\x10\x02\"2\n" +
+	"\x0emay_have_moved\x18\x04 \x01(\bR\fmayHaveMoved\x120\n" +
+	"\x14starts_since_release\x18\x05 \x01(\rR\x12startsSinceReleaseJ\x04\b\x01\x10\x02\"2\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06numberB/Z-keelson.dev/keelson/internal/core/view/viewpbb\x06proto3"

@@ -481,6 +481,11 @@ func (m *Repetition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartsSinceRelease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartsSinceRelease))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MayHaveMoved {
 		i--
 		if m.MayHaveMoved {
@@ -759,6 +764,9 @@ func (m *Repetition) SizeVT() (n int) {
 	}
 	if m.MayHaveMoved {
 		n += 2
+	}
+	if m.StartsSinceRelease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartsSinceRelease))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2061,6 +2069,25 @@ func (m *Repetition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveMoved = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsSinceRelease", wireType)
+			}
+			m.StartsSinceRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartsSinceRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3462,6 +3489,25 @@ func (m *Repetition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayHaveMoved = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsSinceRelease", wireType)
+			}
+			m.StartsSinceRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartsSinceRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,8 +2,6 @@ package workflow
 
 import (
 	"cmp"
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
@@ -97,8 +95,15 @@ func (r *run) openSteps() (steps []*api.OpenStep) {
 // lastingOpenSteps is openSteps for an answer that may outlive the draft, as a page does that takes several slices of time.
 func (r *run) lastingOpenSteps() []*api.OpenStep {
 	steps := r.openSteps()
-	if i := slices.Index(steps, &r.parts.step); i >= 0 {
-		steps[i] = proto.CloneOf(steps[i])
+	for i, step := range steps {
+		// The row keeps why a step was put off, for isShown.
+		stale := step.LastError != "" && step.Attempts == 0 && step.WakeAtMs == 0 && !r.AwaitsChildren
+		if stale || step == &r.parts.step {
+			steps[i] = proto.CloneOf(step)
+		}
+		if stale {
+			steps[i].LastError = ""
+		}
 	}
 	return steps
 }

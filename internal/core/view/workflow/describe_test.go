@@ -34,3 +34,14 @@ func TestAListThatTakesSeveralSlicesShowsEachRunsOwnStep(t *testing.T) {
 		want(t, "the open step", run.OpenSteps[0].Name, run.RunId)
 	}
 }
+
+func TestAStepThatHasBegunNoLongerSaysWhyItWasPutOff(t *testing.T) {
+	c, _, h := story(t)
+	putOff := opening("charge")
+	putOff.Step.Retry.AfterMs, putOff.Step.Retry.Error = 5, "no room"
+	h.step("0", putOff)
+	want(t, "while it waits", c.describe(h.id()).OpenSteps[0].LastError, "no room")
+	c.pass(10)
+	h.step("0", opening("charge"))
+	want(t, "once it has begun", c.describe(h.id()).OpenSteps[0].LastError, "")
+}

@@ -153,6 +153,8 @@ func (r *run) childStart(start *api.Start) *pb.Notice {
 func (r *run) repetition(kind api.StepKind, place *api.Place) (repetition *viewpb.Repetition) {
 	if inDoubt := r.repeatsLostSteps(); inDoubt || r.Released {
 		repetition = &viewpb.Repetition{Losses: r.losses(), MayDiffer: inDoubt && kind != api.StepKind_STEP_KIND_CHILD}
+	} else if r.OutlivedLoss && r.StartsSinceRelease < maxStartsSinceRelease {
+		repetition = &viewpb.Repetition{StartsSinceRelease: r.StartsSinceRelease + 1}
 	}
 	if number := r.openAt(place).GetLostAt(); number != 0 {
 		return state.Either(repetition, &viewpb.Repetition{Losses: r.tx.LossAt(number), MayDiffer: true})
@@ -162,6 +164,10 @@ func (r *run) repetition(kind api.StepKind, place *api.Place) (repetition *viewp
 
 // inheritDoubt is for a run that has just started.
 func (r *run) inheritDoubt(start *viewpb.Repetition) {
+	if r.StartsSinceRelease = start.GetStartsSinceRelease(); r.StartsSinceRelease > 0 {
+		r.OutlivedLoss = true
+		return
+	}
 	r.StartedAgain, r.MayHaveDiverged, r.Doubts = start != nil, start.GetMayDiffer(), start.GetLosses()
 	r.KeysMayBeNew = start.GetMayHaveMoved()
 }

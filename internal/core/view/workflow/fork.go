@@ -32,6 +32,9 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	for _, event := range events {
 		r.extendHistory(event)
 	}
+	if tx.Mended() {
+		r.inheritSignalKeys(events)
+	}
 	r.inheritVersion(source, events)
 	r.CallInDoubt = source.CallInDoubt || source.mayHaveUnrecordedCall()
 	r.Steps, r.Next = uint32(len(events)), f.FromStep
@@ -84,6 +87,21 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	}
 	sendNotice(tx, follows...)
 	return nil
+}
+
+// inheritSignalKeys is for a sender that turns to the fork with its repeat.
+func (r *run) inheritSignalKeys(events []*api.Event) {
+	setAside := map[string]bool{}
+	for _, e := range events {
+		if e.Kind == api.StepKind_STEP_KIND_SET_ASIDE {
+			setAside[placeName(&api.Place{Branch: e.Place.Branch, Number: e.Place.Number - 1})] = true
+		}
+	}
+	for _, e := range events {
+		if e.SignalKey != "" && !setAside[placeName(e.Place)] {
+			r.rememberKey(r.SignalKeys, signalOf(e), e.SignalKey, nil)
+		}
+	}
 }
 
 // eventsToFork gives the history before a step of the main line. A branch's events lie before its

@@ -32,3 +32,14 @@ func TestATerminatedForkSetsACopiedSignalAsideOnlyIfItsSourceDoesNotAnswerForIt(
 		})
 	}
 }
+
+func TestAForkKnowsTheKeysOfTheSignalsThatItHasCopied(t *testing.T) {
+	c, w, h := story(t)
+	for _, at := range []string{"0", "1"} {
+		c.send(keyed(h.id(), at))
+		h.read(at)
+	}
+	fork := w.forkOf(h, 1)
+	want(t, "the one that it has", c.send(keyed(fork.id(), "0")), "duplicate")
+	want(t, "the one that it lacks", c.send(keyed(fork.id(), "1")), "accepted")
+}

@@ -40,7 +40,7 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 		r.unsettle()
 	}
 	if y.Reason != nil && !y.GetHandBack() {
-		r.Losses = nil // The worker has lived through all that the code had to do.
+		r.acquit()
 	}
 	wanted := true
 	switch reason := y.Reason.(type) {

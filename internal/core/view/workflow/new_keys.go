@@ -18,6 +18,9 @@ import (
 //   - Some origins have a step's number in them, or a count of all starts. See origin.go.
 //   - The run of a job without a run id is named by the job's number, and a schedule's by its time.
 
+// maxStartsSinceRelease bounds how far that follows the runs which a released run starts. In a chain of runs it would never end.
+const maxStartsSinceRelease = 4
+
 // mayHaveLeftLostPath tells whether a lost history may have had this generation with other steps.
 func (r *run) mayHaveLeftLostPath() bool {
 	return (r.MayHaveDiverged || r.OutlivedLoss) && r.tx.Mended()

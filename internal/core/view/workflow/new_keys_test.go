@@ -62,7 +62,29 @@ func TestTheRunOfAJobWithoutAnIDIsPausedIfALossMayHaveRepeatedItsPush(t *testing
 	c, w, h := afterLoss(t)
 	h.step("0", commit("order", add(in(home, "n")), &api.Push{Queue: jobs}))
 	c.releaseRuns("")
-	h = w.take()
-	h.step("0", opening("charge"))
-	c.wantNewKey(h.id(), true)
+	h.step("1", commit("order", add(in(home, "n")), &api.Push{Queue: jobs}))
+	runs := w.claim(2)
+	want(t, "runs", len(runs), 2)
+	for _, h := range runs {
+		h.step("0", opening("charge"))
+		c.wantNewKey(h.id(), true)
+	}
+}
+
+func TestALoopThatAReleasedRunStartsIsPausedInItsNextGeneration(t *testing.T) {
+	for depth, held := range map[int]bool{1: true, 4: true, 5: false} {
+		t.Run(fmt.Sprint(depth), func(t *testing.T) {
+			c, _, h := afterLoss(t)
+			c.releaseRuns("")
+			for i := range depth {
+				h = c.startAndTake(h, "0", in(site, fmt.Sprint("kid", i)))
+			}
+			h.step("0", commit("tidy"))
+			want(t, "a call of its first generation may begin", h.step("1", opening("charge")).RetryNow, true)
+			h.step("1", call("charge", ""))
+			h.continueAsNew("")
+			c.takeAt(h.id()).step("0", opening("charge"))
+			c.wantNewKey(h.id(), held)
+		})
+	}
 }

@@ -118,6 +118,13 @@ func (r *run) noteProgress(step *api.Step) {
 	}
 }
 
+// acquit is for a worker that has lived through all that the code had to do.
+func (r *run) acquit() {
+	if r.Losses != nil && !slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return r.leavesCodeRunning(o.Step.LastError) }) {
+		r.Losses = nil
+	}
+}
+
 // leavesCodeRunning tells whether an attempt has failed because its code was abandoned. Released workers say that only in words.
 func (r *run) leavesCodeRunning(attemptsError string) bool {
 	return r.tx.Mended() && strings.Contains(attemptsError, "its code did not return when its context ended")

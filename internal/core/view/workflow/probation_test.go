@@ -192,7 +192,10 @@ func TestCodeThatKillsItsWorkerAfterItWasAbandonedIsCaught(t *testing.T) {
 			}
 			timedOut := retry("render", 1)
 			timedOut.Step.Retry.Error = "the attempt took longer than 1s, and its code did not return when its context ended: context deadline exceeded"
-			h.step("0", timedOut)
+			h.step("0", yielding(timedOut))
+			c.pass(5)
+			h = c.worker(home, shortLease).take()
+			h.beginProbation()
 		})
 	}
 }

@@ -223,7 +223,7 @@ func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
 			r.unblock()
 		}
 		if !step.Retry.GetPostponed() {
-			r.Losses = nil
+			r.acquit()
 		}
 		outcome.Yielded = true
 	} else if step.Stay {

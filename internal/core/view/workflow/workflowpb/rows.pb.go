@@ -222,6 +222,8 @@ type Run struct {
 	Doubts []*viewpb.Loss `protobuf:"bytes,126,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// A doubt has ended in this generation, whose end a lost history may have had in another place. See new_keys.go.
 	OutlivedLoss bool `protobuf:"varint,402,opt,name=outlived_loss,json=outlivedLoss,proto3" json:"outlived_loss,omitempty"`
+	// With that: as in the Repetition of its start.
+	StartsSinceRelease uint32 `protobuf:"varint,404,opt,name=starts_since_release,json=startsSinceRelease,proto3" json:"starts_since_release,omitempty"`
 	// A lost history may have made its next calls under other keys, and nobody has been told yet.
 	KeysMayBeNew bool `protobuf:"varint,403,opt,name=keys_may_be_new,json=keysMayBeNew,proto3" json:"keys_may_be_new,omitempty"`
 	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
@@ -852,6 +854,13 @@ func (x *Run) GetOutlivedLoss() bool {
 		return x.OutlivedLoss
 	}
 	return false
+}
+
+func (x *Run) GetStartsSinceRelease() uint32 {
+	if x != nil {
+		return x.StartsSinceRelease
+	}
+	return 0
 }
 
 func (x *Run) GetKeysMayBeNew() bool {
@@ -3870,7 +3879,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x8d#\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xc0#\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -3957,7 +3966,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12\x1a\n" +
 	"\breleased\x18| \x01(\bR\breleased\x12*\n" +
 	"\x06doubts\x18~ \x03(\v2\x12.keelson.view.LossR\x06doubts\x12$\n" +
-	"\routlived_loss\x18\x92\x03 \x01(\bR\foutlivedLoss\x12&\n" +
+	"\routlived_loss\x18\x92\x03 \x01(\bR\foutlivedLoss\x121\n" +
+	"\x14starts_since_release\x18\x94\x03 \x01(\rR\x12startsSinceRelease\x12&\n" +
 	"\x0fkeys_may_be_new\x18\x93\x03 \x01(\bR\fkeysMayBeNew\x12#\n" +
 	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x121\n" +
 	"\x14after_sources_signal\x18\xa0\x01 \x01(\rR\x12afterSourcesSignal\x12)\n" +

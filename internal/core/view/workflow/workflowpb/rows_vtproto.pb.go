@@ -188,6 +188,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.StartsSinceRelease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartsSinceRelease))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.KeysMayBeNew {
 		i--
 		if m.KeysMayBeNew {
@@ -4272,6 +4279,9 @@ func (m *Run) SizeVT() (n int) {
 	if m.KeysMayBeNew {
 		n += 3
 	}
+	if m.StartsSinceRelease != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartsSinceRelease))
+	}
 	if len(m.Sent) > 0 {
 		for _, e := range m.Sent {
 			l = e.SizeVT()
@@ -8003,6 +8013,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeysMayBeNew = bool(v != 0)
+		case 404:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsSinceRelease", wireType)
+			}
+			m.StartsSinceRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartsSinceRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 420:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sent", wireType)
@@ -17450,6 +17479,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeysMayBeNew = bool(v != 0)
+		case 404:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsSinceRelease", wireType)
+			}
+			m.StartsSinceRelease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartsSinceRelease |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 420:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sent", wireType)

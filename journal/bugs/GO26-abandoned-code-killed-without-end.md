@@ -1,0 +1,8 @@
+# GO26: a call that killed its worker after its time-out was never caught
+
+An independent test of the Go worker found it. The retry of the abandoned attempt was taken for proof that the code was harmless.
+
+An attempt whose code is left running no longer clears the run's losses. `TestCodeThatKillsItsWorkerAfterItWasAbandonedIsCaught` covers it.
+
+Home knows such an attempt by its error's words, so it misses one from TypeScript, or one whose error a codec has sealed.
+A death after the worker has let the run go is not counted either.
