@@ -50,7 +50,10 @@ func Probation(tx *state.Tx, p *api.Probation) (*api.ProbationResult, *api.Error
 		case *api.Probation_Attempt_:
 			losses.Step, losses.LastAttempt = stage.Attempt.GetStep(), stage.Attempt.GetLast()
 		case *api.Probation_Survived:
-			losses.OnProbation, losses.Survived, losses.Crashes = false, true, 0
+			losses.OnProbation, losses.Survived = false, true
+			if !r.hasAbandonedCode() {
+				losses.Crashes = 0
+			}
 		}
 		r.save()
 	}
@@ -77,7 +80,9 @@ func (r *run) loseLease() {
 	losses := cmp.Or(r.Losses, new(pb.Losses))
 	r.Losses = losses
 	losses.Leases++
-	crashed, lastAttempt := losses.OnProbation, losses.LastAttempt
+	// A worker hands a run back as it abandons its code, which may then kill while the run waits to be alone again.
+	crashed := losses.OnProbation || losses.Crashes >= aloneAfter && !losses.Survived && r.hasAbandonedCode()
+	lastAttempt := losses.LastAttempt
 	if crashed {
 		losses.Crashes++
 	} else if losses.Survived {
@@ -120,9 +125,13 @@ func (r *run) noteProgress(step *api.Step) {
 
 // acquit is for a worker that has lived through all that the code had to do.
 func (r *run) acquit() {
-	if r.Losses != nil && !slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return r.leavesCodeRunning(o.Step.LastError) }) {
+	if r.Losses != nil && !r.hasAbandonedCode() {
 		r.Losses = nil
 	}
+}
+
+func (r *run) hasAbandonedCode() bool {
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return r.leavesCodeRunning(o.Step.LastError) })
 }
 
 // leavesCodeRunning tells whether an attempt has failed because its code was abandoned. Released workers say that only in words.
