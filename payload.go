@@ -37,7 +37,7 @@ var ErrCodec = ownError("codec", "the payload codec has failed")
 
 const (
 	// sealedPrefix begins all bytes that have been through a codec. Its first byte is in no text or JSON.
-	sealedPrefix = "\xffKeelson"
+	sealedPrefix = api.SealedPrefix
 	// sealedTextPrefix does the same for fields that must be text. Base64 follows it.
 	sealedTextPrefix = "keelson.encoded:"
 	// maxSealedText is how much of a text is kept. It leaves room for the codec's own bytes, and for base64.

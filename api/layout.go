@@ -93,6 +93,9 @@ func (l *Layout) Public() *Layout {
 // ChangeHeader has a random number that is the same in all copies of an operator's change of the layout, so that only one applies.
 const ChangeHeader = "Keelson-Change"
 
+// SealedPrefix begins each payload that has been through a client's codec.
+const SealedPrefix = "\xffKeelson"
+
 // ClusterHeader names the cluster that a caller knows, so that another one's node passes no judgment on its token.
 const ClusterHeader = "Keelson-Cluster"
 

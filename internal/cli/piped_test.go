@@ -97,3 +97,13 @@ func TestAScriptGetsAWholeList(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupShowsARecordOfACodecAsAReadDoes(t *testing.T) {
+	t.Parallel()
+	addr := nodetest.Start(t, nodetest.Options{Nodes: 1}).Addrs[0]
+	piped(t, addr, "\xffKeelson sealed", "stream", "append", "events", "-")
+	read := piped(t, addr, "", "stream", "read", "events")
+	if got := piped(t, addr, "", "stream", "consume", "billing", "events", "--limit", "1"); got != "events\t"+read {
+		t.Errorf("consumed %q, and read %q", got, read)
+	}
+}

@@ -139,9 +139,20 @@ for an hour at most. It keeps the streams, so read the lines before the next con
 	return cmd
 }
 
+// asStored is the codec of a reader that shows payloads as they are stored. It writes none.
+type asStored struct{}
+
+func (asStored) Decode(encoded []byte) ([]byte, error) {
+	return append([]byte(api.SealedPrefix), encoded...), nil
+}
+func (asStored) Encode([]byte) ([]byte, error) { return nil, errors.ErrUnsupported }
+func (asStored) Digest(plain []byte) []byte    { return plain }
+
 // consume leaves it to the SDK to be a member.
 func (s *session) consume(group string, opts keelson.GroupOptions, limit int) error {
-	client, err := keelson.Connect(s.ctx, s.sdkOptions())
+	options := s.sdkOptions()
+	options.Codec = asStored{}
+	client, err := keelson.Connect(s.ctx, options)
 	if err != nil {
 		return err
 	}

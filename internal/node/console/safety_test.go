@@ -130,3 +130,26 @@ func TestTheConsoleCanDoOnlyWhatItsTokenCan(t *testing.T) {
 	s.submit("Token", must(tokens.Create(t.Context(), &api.CreateToken{Name: "screen", Right: api.Right_RIGHT_MONITOR, Namespace: "*"}))(t).Secret)
 	s.see("Nodes answering 1 of 1")
 }
+
+func TestAnOpenPageShowsTheResultOfTheRunThatHasTakenItsID(t *testing.T) {
+	s := newScene(t, nodetest.Options{})
+	echo := keelson.NewWorkflow[string, string]("echo")
+	s.work(func(w *keelson.Worker) {
+		echo.Handle(w, func(_ *keelson.Run, input string) (string, error) { return input + " result", nil })
+	})
+	s.check(errorOf(echo.Execute(t.Context(), s.client, "r", "first")))
+	s.open("run", "name", "r")
+	s.see("first result")
+	s.check(errorOf(echo.Execute(t.Context(), s.client, "r", "second", keelson.StartOptions{IfEnded: keelson.IDReplace})))
+	s.see("second result", "no:first result")
+}
+
+func TestADiscardWithoutAnAnswerIsNotCalledSafeToRepeat(t *testing.T) {
+	s := newScene(t, nodetest.Options{})
+	s.kill("loads", nil, "no truck")
+	s.open("queue", "name", "loads")
+	s.press("Discard all")
+	eval[bool](s.browser, `() => !!(window.fetch = () => Promise.reject(new TypeError("cut off")))`)
+	s.press("Discard")
+	s.see("look again before you repeat it", "no:safe to repeat")
+}

@@ -100,7 +100,7 @@ func TestARaisedRetentionStillHoldsAfterItWasLoweredAgain(t *testing.T) {
 		return c.value(in(home, key))
 	}
 	addOnce("early")
-	for ms := int64(20 * retention); ms >= retention; ms -= retention { // more lowerings than the head keeps apart
+	for ms := 20 * retention; ms >= retention; ms -= retention { // more lowerings than the head keeps apart
 		c.retain(ms)
 		c.pass(1)
 	}

@@ -123,7 +123,7 @@ func nextTime(tx *state.Tx, row *pb.Schedule, afterMs int64) (int64, error) {
 // That is still a hundred times as fast as any schedule's own pace.
 const (
 	maxMadeUp    uint32 = 100
-	madeUpRestMs        = 1000
+	madeUpRestMs int64  = 1000
 )
 
 // onAgendaAt is 0 for a schedule that has no row.

@@ -12,7 +12,7 @@ const (
 	payloadMarkBytes = 5
 	keyBytes         = hashBytes - payloadMarkBytes
 	// sealedPrefix begins a payload that has been through a codec, which may encode one value differently each time.
-	sealedPrefix = "\xffKeelson"
+	sealedPrefix = api.SealedPrefix
 	// sealedTextPrefix does the same for a message.
 	sealedTextPrefix = "keelson.encoded:"
 )

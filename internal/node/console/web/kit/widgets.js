@@ -70,7 +70,7 @@ export function toast(text) {
 }
 
 // confirmed asks before it acts. act gives the words for its success. After a failure the dialog stays, to try again.
-export function confirmed({ title, text, fields, verb, danger, act }) {
+export function confirmed({ title, text, fields, verb, danger, act, repeat = "and is safe to repeat" }) {
   const failure = h("div");
   let busy = false;
   const submit = async () => {
@@ -80,7 +80,7 @@ export function confirmed({ title, text, fields, verb, danger, act }) {
       toast(await act());
       dialog.close();
     } catch (error) {
-      patch(failure, problem(error, error.unknown && " It may have been done all the same, and is safe to repeat."));
+      patch(failure, problem(error, error.unknown && ` It may have been done all the same, ${repeat}.`));
     }
     busy = false;
   };

@@ -96,6 +96,7 @@ const undeliveredColumns = [
 function deadLetters(page, queue) {
   const discardOrRedrive = (verb, jobId) => action(jobId ? verb : `${verb} all`, "admin", () => confirmed({
     title: `${verb} ${jobId ?? "every dead letter"}?`, verb, text: deadLetterActions[verb][0], danger: verb === "Discard",
+    repeat: "so look again before you repeat it, which would take new dead letters too",
     act: async () => {
       const limit = jobId ? 0 : 2 ** 32 - 1; // A discard of all must say so, by the highest limit.
       const { jobs } = await page.call("Queues/Redrive", { queue, jobId, limit, discard: verb === "Discard" });

@@ -75,7 +75,7 @@ function details(run, { input, incarnation }) {
       ["Trace", run.trace?.traceparent?.split("-")[1]],
     ])),
     incarnation && card("Input", value(input, incarnation)),
-    run.result && card("Result", value(run.result, "result")),
+    run.result && card("Result", value(run.result, `${run.uid} ${run.endedAtMs}`)),
   ];
 }
 
