@@ -127,3 +127,29 @@ func TestCodeStillBeginsSlowlyWhileOtherCodeKeepsTheProcessorsBusy(t *testing.T)
 		t.Error("code that only waits keeps all other code from beginning")
 	}
 }
+
+func TestAResultThatIsNeverEncodedStallsItsAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := &execution{attemptClock: attemptClock{parent: t.Context(), began: time.Now(), timeout: time.Second}}
+		CodeReturned(&e.attemptClock)
+		for e.untilAbandoned() > 0 && time.Since(e.began) < time.Hour {
+			time.Sleep(time.Second)
+		}
+		if _, _, stalled := e.read(); !stalled || time.Since(e.began) < 30*time.Second || time.Since(e.began) > time.Minute {
+			t.Errorf("it is abandoned after %v, and stalled is %v", time.Since(e.began), stalled)
+		}
+	})
+}
+
+func TestAJoinDoesNotTakeALeaseThatHasRunOutForAnAck(t *testing.T) {
+	job := &api.Job{Id: "parcel"}
+	arms := []*Branch{{popped: poppedJobs{ranOut: job}}}
+	before := poppedJobs{jobs: []*api.Job{job}}
+	if before.join(arms); before.passedOn || before.ranOut != job {
+		t.Error("the loss of a job from before the branches is forgotten")
+	}
+	var within poppedJobs
+	if within.join(arms); within.passedOn || len(within.jobs) != 1 {
+		t.Error("a branch's own job is no longer checked")
+	}
+}

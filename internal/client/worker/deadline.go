@@ -54,7 +54,7 @@ type attemptClock struct {
 
 type clockKey struct{}
 
-// CodeReturned stops the clock of the attempt that was given ctx. What the SDK does after that, as to encode the result, cannot time out.
+// CodeReturned stops the clock of the attempt that was given ctx. What the SDK does after that, as to encode the result, fails no attempt.
 func CodeReturned(ctx context.Context) {
 	c := ctx.Value(clockKey{}).(*attemptClock)
 	c.mu.Lock()
@@ -62,9 +62,16 @@ func CodeReturned(ctx context.Context) {
 	c.returnedAt = cmp.Or(c.returnedAt, time.Now())
 }
 
+// minEncodingPatience is the least time for what follows the user's code. A payload codec may hang, and is given no context.
+const minEncodingPatience = 30 * time.Second
+
+// hasReturned tells whether the code has returned, and its outcome is still worth waiting for. Once it is not, the attempt has stalled.
 func (c *attemptClock) hasReturned() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.returnedAt.IsZero() && time.Since(c.returnedAt) > max(c.timeout, minEncodingPatience) {
+		c.returnedAt, c.expiredAt, c.stalled = time.Time{}, cmp.Or(c.expiredAt, time.Now()), true
+	}
 	return !c.returnedAt.IsZero()
 }
 

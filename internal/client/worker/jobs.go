@@ -118,7 +118,12 @@ func (p *poppedJobs) join(arms []*Branch) {
 	var theirs poppedJobs
 	for _, arm := range arms {
 		held := &arm.popped
-		p.passedOn = p.passedOn || held.passedOn || !slices.Equal(p.jobs, held.jobs)
+		p.passedOn = p.passedOn || held.passedOn || !slices.Equal(p.jobs, held.jobs) && !slices.Contains(p.jobs, held.ranOut)
+		if slices.Contains(p.jobs, held.ranOut) { // That is why the arm has fewer jobs.
+			p.ranOut = held.ranOut
+		} else if held.ranOut != nil && held.ranOut != p.ranOut && !held.lostRace {
+			held.jobs = append(slices.Clip(held.jobs), held.ranOut) // It is the arm's own, and the next extension finds it out.
+		}
 		p.called = p.called || held.called
 		if len(held.jobs) > 0 && !held.lostRace && !slices.Contains(p.jobs, held.jobs[0]) {
 			theirs.jobs, theirs.passedOn = append(theirs.jobs, held.jobs...), theirs.passedOn || held.passedOn

@@ -14,7 +14,7 @@ const maxSchedulingDelay = 60 * time.Millisecond
 
 // The delay may come from other code than that which has lately begun. So a batch still begins each slowBatchEvery,
 // unless the delay is over dangerousDelay, at which the lease is about to be lost.
-const slowBatchEvery, dangerousDelay = time.Second, 4 * maxSchedulingDelay
+const slowBatchEvery, dangerousDelay = time.Second, leaseTime / 8
 
 // pace keeps steps that compute from starving the worker's renewals. Go has no priorities, and nothing tells code that computes from
 // code that waits. So code begins a batch at a time, and the next batch only once a goroutine has soon got a processor.
@@ -69,14 +69,12 @@ func (p *pace) join() (admitted chan struct{}) {
 	return admitted
 }
 
-// end is told whether the code has begun after all. If not, it keeps its place in the batch, since it will soon be back.
-func (p *pace) end(begun bool) {
+func (p *pace) end() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.running--; begun {
-		p.recent = min(p.recent, p.running)
-		p.admitLocked()
-	}
+	p.running--
+	p.recent = min(p.recent, p.running)
+	p.admitLocked()
 }
 
 func (p *pace) admitLocked() {
@@ -126,7 +124,7 @@ func (p *pace) awaitRoom(ctx context.Context) {
 	}
 }
 
-// executeInTurn is execute at the worker's pace. The attempt is late if the step's clearance has run out meanwhile.
+// executeInTurn is execute at the worker's pace. The attempt is late if its code may not begin after all.
 func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) Attempt {
 	w := s.run.worker
 	if w.Remote != nil {
@@ -135,9 +133,9 @@ func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) 
 	if !w.pace.begin(s.run.lease.ctx.Done(), w.stopping) {
 		return Attempt{Late: true}
 	}
-	inTime := s.isCleared()
-	defer w.pace.end(inTime)
-	if !inTime {
+	defer w.pace.end()
+	// It keeps its turn while it renews its clearance, since a second wait in the line would outlast that too.
+	if !s.isCleared() && (s.awaitClearance() != cleared || s.run.mustStandDown() || !s.isCleared()) {
 		return Attempt{Late: true}
 	}
 	return s.execute(policy, code)

@@ -121,6 +121,7 @@ func TestARunThatFillsItsReserveWithFailuresEndsOnlyIfItHasNothingToUndo(t *test
 		t.Run(first.String(), func(t *testing.T) {
 			c, _, h := story(t)
 			h.step("0", &api.Command{Step: &api.Step{Name: "first", Kind: first}})
+			c.control(h.id(), api.Control_ACTION_CANCEL) // Any other run is blocked at half of its reserve.
 			h.fill(1, func() *api.Command {
 				cmd := failedCall("again")
 				cmd.Step.Kind = api.StepKind_STEP_KIND_COMMIT
