@@ -26,7 +26,8 @@ import (
 // repeatsLostSteps tells whether a lost history may have used keys that the run has yet to use.
 func (r *run) repeatsLostSteps() bool { return r.StartedAgain || r.LossSeen < r.tx.LastLoss() }
 
-// noteOutcome looks at an event that is about to be recorded. Only a sleep and a join always end the same way.
+// noteOutcome looks at an event that is about to be recorded. Only a sleep and a join always end the same way,
+// and the advice to continue as new, which follows from the history alone.
 func (r *run) noteOutcome(event *api.Event) {
 	if !r.repeatsLostSteps() {
 		return
@@ -34,7 +35,8 @@ func (r *run) noteOutcome(event *api.Event) {
 	open := r.openAt(event.Place).GetStep()
 	slept := open.GetKind() == api.StepKind_STEP_KIND_WAIT && open.Signal == "" && open.ChildRunId == "" && len(open.Sources) == 0 &&
 		event.Failure.GetKind() == api.Failure_KIND_TIMEOUT
-	if !slept && event.Kind != api.StepKind_STEP_KIND_JOIN {
+	advised := event.Kind == api.StepKind_STEP_KIND_VALUE && event.Name == "keelson: continue as new" && r.tx.Mended()
+	if !slept && !advised && event.Kind != api.StepKind_STEP_KIND_JOIN {
 		r.MayHaveDiverged = true
 	}
 }

@@ -88,3 +88,10 @@ func TestALoopThatAReleasedRunStartsIsPausedInItsNextGeneration(t *testing.T) {
 		})
 	}
 }
+
+func TestTheAdviceToContinueAsNewPutsNoKeyInDoubt(t *testing.T) {
+	_, w, h := afterLoss(t)
+	h.step("0", &api.Command{Step: &api.Step{Kind: api.StepKind_STEP_KIND_VALUE, Name: "keelson: continue as new"}})
+	h.continueAsNew("")
+	want(t, "the call may begin", w.take().step("0", opening("charge")).RetryNow, true)
+}
