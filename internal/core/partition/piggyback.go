@@ -19,7 +19,9 @@ func (l *leader) takeRider(r *Request, outdated bool) bool {
 
 // isOutdated tells whether something may have expired since the last applied entry, by whose time queries are judged.
 // The leader's own time will not do for them: the next leader's may be earlier, and a key would then come back.
-func (l *leader) isOutdated() bool { return !l.termBegun || l.untilAgendaDue() <= 0 || l.hasUnloggedSleep() }
+func (l *leader) isOutdated() bool {
+	return !l.termBegun || l.untilAgendaDue() <= 0 || l.hasUnloggedSleep()
+}
 
 // holdReceipt answers a relay batch. A refusal leaves at once, since it stops the sender's channel. A
 // success, the receipt, only lets the sender tidy its outbox, and can wait for others.
