@@ -4,6 +4,6 @@ Found by an independent test of the core.
 
 **Cause.** Each dialing had less time than the resolver gives a dead server, and canceled its lookup.
 
-**Fix.** In Go, clients and nodes dial through one function. A dialing by name outlives its caller, and the address that it reaches is tried whenever a later lookup is slow. Longer time-outs were rejected: they would delay every failover.
+**Fix.** In Go, clients and nodes dial through one function. A dialing by name outlives its caller, and the address that it reaches is tried whenever a later lookup is slow. TypeScript and Python give the lookup time of its own. Longer time-outs were rejected: they would delay every failover.
 
 **Test.** `TestANameIsReachedThoughEachLookupOutlastsItsCaller`.

@@ -217,14 +217,18 @@ function shownBy(get: () => unknown, value: object): string {
 
 const privateFields = new WeakMap<Function, string | undefined>();
 
-/** Names a private field that a class assigns to or reads. Only its text tells. */
+const USED_PRIVATE_NAME = /\bthis\.(#[\p{ID_Continue}$]+)/gu;
+/** A static member, an accessor, a method, or a cache that is filled when it is first needed. */
+const PRIVATE_NAME_WITHOUT_DATA = /(?<=\b(?:static|get|set)\s*)#[\p{ID_Continue}$]+|#[\p{ID_Continue}$]+(?=\s*(?:\(|\?\?=|\|\|=))/gu;
+
+/** Names a private field in which a class keeps its instances' data. Only its text tells. */
 function privateFieldOf(type: unknown): string | undefined {
   if (typeof type !== "function") return undefined;
-  if (!privateFields.has(type))
-    privateFields.set(
-      type,
-      /\bthis\.(#[\p{ID_Continue}$]+)(?![\p{ID_Continue}$(]|\.(bind|call|apply)\()/u.exec(Function.prototype.toString.call(type))?.[1],
-    );
+  if (!privateFields.has(type)) {
+    const source = Function.prototype.toString.call(type);
+    const others = new Set(source.match(PRIVATE_NAME_WITHOUT_DATA));
+    privateFields.set(type, [...source.matchAll(USED_PRIVATE_NAME)].find((use) => !others.has(use[1]!))?.[1]);
+  }
   return privateFields.get(type);
 }
 

@@ -1,6 +1,7 @@
 // What a client does when its node misbehaves.
 
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { once } from "node:events";
 import { connect as dial, createServer, Socket, type AddressInfo } from "node:net";
 import { describe, test, type TestContext } from "node:test";
@@ -87,6 +88,22 @@ describe("a connection", () => {
     const attempts = t.mock.method(client.driver.connection, "attempt");
     assert.deepEqual([await names.get(client, "k", { stale: true }), await names.get(client, "k", { stale: true })], [1, 1]);
     assert.deepEqual([...new Set(attempts.mock.calls.map((call) => call.arguments[0].kind))], ["query", "stale query"]);
+  });
+
+  test("makes one stale read linearizable after a count of runs", async (t) => {
+    const [names, client] = [keys<number>(""), await open(t)];
+    await names.put(client, "k", 1);
+    await client.runs.count({});
+    const attempts = t.mock.method(client.driver.connection, "attempt");
+    await names.get(client, "k", { stale: true });
+    assert.equal(attempts.mock.calls[0]?.arguments[0].kind, "query");
+  });
+
+  test("outwaits a name server that does not answer", async (t) => {
+    const { addr } = (await open(t)).driver.connection.layout.nodes[0]!;
+    const lookup = dns.lookup as (...args: unknown[]) => void;
+    t.mock.method(dns, "lookup", (_name: string, ...rest: unknown[]) => void globalThis.setTimeout(lookup, 5000, "127.0.0.1", ...rest));
+    await open(t, { addr: addr.replace(/.*:/, "localhost:") });
   });
 
   test("ends the reads of an attempt that has timed out", async (t) => {

@@ -156,3 +156,24 @@ test("a worker's logger may use the client", async (t) => {
   await failing.start(client, "r", undefined);
   assert.equal((await until(client, "r", (run) => run.failure)).failure!.kind, "application");
 });
+
+test("private members that hold no data do not keep an object from being stored", () => {
+  class Bill {
+    static #rate = 19;
+    lines = [1, 2];
+    #sum?: number;
+    static rate() {
+      return this.#rate;
+    }
+    get #count() {
+      return this.lines.length;
+    }
+    #gross(net: number) {
+      return net * 2;
+    }
+    total() {
+      return (this.#sum ??= this.lines.map(this.#gross).length + this.#count);
+    }
+  }
+  assert.equal(Buffer.from(json.encode(new Bill())).toString(), '{"lines":[1,2]}');
+});

@@ -17,7 +17,7 @@ const DIAL_STAGGER_TICKS = 5;
 export async function race(addrs: string[], credentials: Credentials, ours: Layout | undefined, signal: AbortSignal) {
   const [racing, settled, errors] = [childOf(signal), new Bell(), [] as unknown[]];
   const open = async (addr: string) => {
-    const link = await Link.open(addr, credentials, racing.signal);
+    const link = await Link.open(addr, credentials, racing.signal, ours?.clusterId);
     const problem = objection(link.greeting.layout, ours);
     if (problem || racing.signal.aborted) {
       link.close();

@@ -5,7 +5,7 @@ import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, RequestIdSchema } from "../gen/api/command_pb.js";
 import type { Answer, Command, EffectSchema, Reply } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
-import { RunStatus, StepKind } from "../gen/api/runs_pb.js";
+import { IdPolicy, RunStatus, StepKind } from "../gen/api/runs_pb.js";
 import { create, toBinary } from "../protobuf.js";
 import type { Activation, ClaimSchema, RenewResult } from "../gen/api/workers_pb.js";
 import { LONG_AGO_MS } from "./clock.js";
@@ -169,6 +169,7 @@ export class Driver {
         turn?.sent(command);
         reply = request.judge(await first);
         while (!reply) reply = request.judge(await request.attempt());
+        if (mayReplaceRun(command)) this.#effectsHeard++;
         onReply?.(reply, request.doubt);
         return reply;
       } catch (error) {
@@ -289,9 +290,17 @@ function tellsOfSteps({ kind, results, error }: Reply): boolean {
   const code = (kind.case === "step" ? kind.value.refusal : error)?.code;
   if (code === Code.RUN_ENDED || code === Code.WRONG_STATUS || code === Code.ALREADY_EXISTS) return true;
   if (kind.case === "step") return !!kind.value.event?.effects.length || kind.value.event?.kind === StepKind.WAIT; // It may be for a child.
-  if (kind.case === "listRuns") return kind.value.runs.some(({ status }) => status >= RunStatus.COMPLETED);
-  if (kind.case === "update") return true;
+  if (kind.case === "listRuns" || kind.case === "update") return true; // A list tells by its count, and by what it lacks, too.
   return kind.case === "history" || kind.case === "countRuns" || (kind.case === "run" && kind.value.status >= RunStatus.COMPLETED);
+}
+
+/** Whether a command's success may tell that an earlier run with some id has ended. */
+function mayReplaceRun({ effects }: Command): boolean {
+  return effects.some(({ kind }) =>
+    kind.case === "start"
+      ? Math.max(kind.value.ifEnded, kind.value.ifRunning) >= IdPolicy.REPLACE
+      : kind.case === "signal" && !!kind.value.start,
+  );
 }
 
 /** Whether a command only renews a lease: a worker's, a job's or a group member's. That is urgent unless the lease dozes or ends. */

@@ -17,6 +17,8 @@ const PROTOCOL = "keelson/1";
 const REVISION = "3";
 /** Bounds the opening of a link, since a paused process still accepts connections. */
 const DIAL_TIMEOUT_MS = 3000;
+/** The lookup of a name comes before that, and a dead name server takes five seconds of it. */
+const LOOKUP_TIMEOUT_MS = 20_000;
 const BEAT_MS = 200;
 const BEATS_IN_SLOW_BEAT = 6;
 /** A node that sends nothing for this many of its beats counts as gone. */
@@ -121,23 +123,29 @@ export class Link {
   #silentBeats = 0;
 
   /** Resolves once the node has greeted. A KeelsonError or a BadToken means that trying again will not help. */
-  static open(addr: string, credentials: Credentials, signal: AbortSignal): Promise<Link> {
-    return within(DIAL_TIMEOUT_MS, signal, async (limit) => {
-      const socket = credentials.standIn?.() ?? (await openSocket(addr, credentials));
-      const forget = onAbort(limit, () => socket.destroy(new Error("no answer came in time")));
-      try {
-        await once(socket, credentials.ca ? "secureConnect" : "connect");
-        await upgrade(socket, addr, credentials);
+  static async open(addr: string, credentials: Credentials, signal: AbortSignal, clusterId = ""): Promise<Link> {
+    const socket = credentials.standIn?.() ?? (await openSocket(addr, credentials));
+    const connected = once(socket, credentials.ca ? "secureConnect" : "connect");
+    const bounded = <T>(ms: number, work: () => Promise<T>) =>
+      within(ms, signal, (limit) => {
+        const forget = onAbort(limit, () => socket.destroy(new Error("no answer came in time")));
+        return work().finally(forget);
+      });
+    try {
+      if (!credentials.standIn && !isIP(parseAddr(addr).host)) {
+        await bounded(LOOKUP_TIMEOUT_MS, () => Promise.race([once(socket, "lookup"), connected]));
+      }
+      return await bounded(DIAL_TIMEOUT_MS, async () => {
+        await connected;
+        await upgrade(socket, addr, credentials, clusterId);
         const link = new Link(addr, socket);
         await link.#greeted();
         return link;
-      } catch (error) {
-        socket.destroy();
-        throw explain(error, addr, socket);
-      } finally {
-        forget();
-      }
-    });
+      });
+    } catch (error) {
+      socket.destroy();
+      throw explain(error, addr, socket);
+    }
   }
 
   private constructor(
@@ -256,7 +264,7 @@ async function openSocket(addr: string, { ca }: Credentials): Promise<Socket> {
   return socket.setNoDelay().on("error", ignore); // "close" follows
 }
 
-async function upgrade(socket: Socket, addr: string, { token, ca }: Credentials): Promise<void> {
+async function upgrade(socket: Socket, addr: string, { token, ca }: Credentials, clusterId: string): Promise<void> {
   if (token && !ca && !/^(::1$|(::ffff:)?127\.)/.test(socket.remoteAddress ?? "")) {
     throw refuse(Code.UNAUTHENTICATED, `the token was not sent to ${addr}, since others could read it without TLS: ${GIVE_CA}`);
   }
@@ -265,6 +273,7 @@ async function upgrade(socket: Socket, addr: string, { token, ca }: Credentials)
     connection: "Upgrade",
     upgrade: PROTOCOL,
     "keelson-revision": REVISION,
+    ...(clusterId && { "keelson-cluster": clusterId }),
     ...(token && { authorization: `Bearer ${token}` }),
   };
   const refusal = await new Promise<IncomingMessage | undefined>((resolve, reject) => {
