@@ -425,3 +425,101 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-failed-compensation-vanished](a-failed-compensation-vanished.md) | A compensation that failed for good vanished with its run |
 | [a-leader-with-slow-links-kept-its-lead](a-leader-with-slow-links-kept-its-lead.md) | A leader with slow links once kept its lead |
 | [open](open.md) | Open bugs |
+| [BU1-a-restored-run-continues-as-new-elsewhere](BU1-a-restored-run-continues-as-new-elsewhere.md) | A restored run continues as new one turn later, so it charges again under a new key, and later calls get each other's keys |
+| [BU11-old-sdk-reads-a-race](BU11-old-sdk-reads-a-race.md) | An old TypeScript SDK threw at the history of a race |
+| [BU2-a-restored-run-denies-a-call-that-it-made](BU2-a-restored-run-denies-a-call-that-it-made.md) | After a restore, a call that the lost history made fails as "not made", so a popped job is charged twice and never refunded |
+| [BU7-no-advice-to-continue-as-new-before-the-raise](BU7-no-advice-to-continue-as-new-before-the-raise.md) | Until the raise, `ShouldContinueAsNew` stays false in a loop that waits, so a program that follows the changelog has its runs fail |
+| [CB8-consume-fails-at-an-encoded-record](CB8-consume-fails-at-an-encoded-record.md) | Stream consume failed at the first record of a payload codec |
+| [CL1-CL5-an-unset-enum](CL1-CL5-an-unset-enum.md) | An unset enum was refused where it was only read, and stored where it was written |
+| [CL10-a-passing-codec-error-replaces-a-failures-message](CL10-a-passing-codec-error-replaces-a-failures-message.md) | In Go, one passing error of the payload codec replaces a failure's message for good |
+| [CL12-a-schedule-without-cron-was-removed](CL12-a-schedule-without-cron-was-removed.md) | Over HTTP and gRPC, a schedule without an expression was removed |
+| [CL2-CL4-CL6-changed-or-moved](CL2-CL4-CL6-changed-or-moved.md) | A changed struct passed for a moved one, and a moved one for a removed one |
+| [CL3-CL11-lengths-do-not-tell-a-loss](CL3-CL11-lengths-do-not-tell-a-loss.md) | A length did not tell whether a custom encoding had lost a field |
+| [CL7-an-untouched-decimal](CL7-an-untouched-decimal.md) | A transaction rounded a long decimal that it never touched |
+| [CL8-CR5-a-partition-missed-a-raised-retention](CL8-CR5-a-partition-missed-a-raised-retention.md) | A partition that was down missed a retention that was raised and lowered again |
+| [CL9-a-changed-expression-dropped-missed-starts](CL9-a-changed-expression-dropped-missed-starts.md) | Changing a schedule's expression dropped the starts that it had yet to make up |
+| [CO3-CO6-pythons-dialing](CO3-CO6-pythons-dialing.md) | Python gave up at another cluster's node, and at a slow lookup |
+| [CR1-a-replaced-lone-voter-went-on](CR1-a-replaced-lone-voter-went-on.md) | A replaced process with lone voters acknowledged lost writes |
+| [CR2-CR7-which-caller-a-wiped-node-believes](CR2-CR7-which-caller-a-wiped-node-believes.md) | A wiped node refused its own cluster, and still joined another |
+| [CR3-one-cut-link-after-a-power-cut](CR3-one-cut-link-after-a-power-cut.md) | One cut link stopped a cluster after a power cut |
+| [CR4-one-slow-clock-hid-an-outage](CR4-one-slow-clock-hid-an-outage.md) | One slow clock hid an outage |
+| [CR6-a-restart-before-a-vouch](CR6-a-restart-before-a-vouch.md) | A restart made a vouch do nothing |
+| [CT1-an-earlier-runs-result](CT1-an-earlier-runs-result.md) | The console showed an earlier run's result for the run that replaced it |
+| [CT5-a-discard-was-called-safe-to-repeat](CT5-a-discard-was-called-safe-to-repeat.md) | The console called a repeat of "Discard all" safe |
+| [DV1-a-new-limit-fails-runs-that-pop](DV1-a-new-limit-fails-runs-that-pop.md) | Setting a limit on a queue with a backlog fails every run that pops from it in a step |
+| [DV2-a-flow-that-nobody-pops](DV2-a-flow-that-nobody-pops.md) | A flow of jobs that nobody popped starved another route |
+| [DV3-a-pause-gave-the-room-to-low-priorities](DV3-a-pause-gave-the-room-to-low-priorities.md) | A pause of the consumers gave a limit's room to the lowest priority |
+| [DV4-a-long-pop-shut-out-its-client](DV4-a-long-pop-shut-out-its-client.md) | A pop that passed a limited backlog shut out its client's other commands |
+| [DV5-a-power-cut-ends-the-members-of-a-large-group](DV5-a-power-cut-ends-the-members-of-a-large-group.md) | After a power cut, most members of a consumer group of over 128 end for good with `too_large` |
+| [FW1-FW2-FW3-FW4-FW5-gaps-in-adoption](FW1-FW2-FW3-FW4-FW5-gaps-in-adoption.md) | Gaps in the adoption of forks |
+| [FW6-FW8-a-release-hid-new-keys](FW6-FW8-a-release-hid-new-keys.md) | After a release, what a run started was not paused over new keys |
+| [GO10-a-run-gets-the-old-path-far-from-where-its-worker-was-lost](GO10-a-run-gets-the-old-path-far-from-where-its-worker-was-lost.md) | After a deploy, `VersionAtLeast` is false at a point that no older worker can have reached |
+| [GO11-a-job-and-a-start-with-the-same-text-differ](GO11-a-job-and-a-start-with-the-same-text-differ.md) | A job and a start with the same text as their input count as different if that text is a number |
+| [GO12-a-handler-outlives-its-lease-after-a-short-pause](GO12-a-handler-outlives-its-lease-after-a-short-pause.md) | A handler that was paused for less than its lease works on for seconds beside the job's next holder |
+| [GO14-an-applied-update-fails-with-no-outcome](GO14-an-applied-update-fails-with-no-outcome.md) | A request that cannot decode what it reads says neither "not applied" nor "outcome unknown", even if it has applied |
+| [GO15-a-call-begins-seconds-after-a-terminate](GO15-a-call-begins-seconds-after-a-terminate.md) | A worker that was briefly paused while idle begins a call seconds after a terminate has returned |
+| [GO17-a-partition-that-is-down-stops-the-calls-of-all-others](GO17-a-partition-that-is-down-stops-the-calls-of-all-others.md) | One partition that is down takes all of a worker's slots, and so stops the calls of every sound partition |
+| [GO18-a-wait-for-busy-keys-fails-a-call](GO18-a-wait-for-busy-keys-fails-a-call.md) | A call's wait for two busy keys counts toward its time-out, and fails its run |
+| [GO19-steps-that-read-a-dead-partition-hold-up-all-other-runs](GO19-steps-that-read-a-dead-partition-hold-up-all-other-runs.md) | Steps that read a partition which is down fill the worker, so every other workflow waits up to half a minute |
+| [GO20-a-history-fills-before-the-advice-to-continue](GO20-a-history-fills-before-the-advice-to-continue.md) | A loop that pops jobs fills its history and is blocked, before `ShouldContinueAsNew` ever turns true |
+| [GO21-replay-passes-code-that-does-not-match](GO21-replay-passes-code-that-does-not-match.md) | `Replay` sometimes passes code that cannot read a branch's last result, and that would block the run |
+| [GO22-a-time-out-of-net-http-loses-its-code](GO22-a-time-out-of-net-http-loses-its-code.md) | A time-out of `net/http` is a `context.DeadlineExceeded` inside its step, and is none after it |
+| [GO23-a-replay-changes-the-advice-to-continue](GO23-a-replay-changes-the-advice-to-continue.md) | `ShouldContinueAsNew` changes its answer at a replay, so unchanged code blocks its run for good in the middle of a refund |
+| [GO26-abandoned-code-killed-without-end](GO26-abandoned-code-killed-without-end.md) | A call that killed its worker after its time-out was never caught |
+| [GO28-a-failing-run-goes-forward-after-canceling-its-children](GO28-a-failing-run-goes-forward-after-canceling-its-children.md) | A run that has failed and canceled its children goes forward again under unchanged code, and completes |
+| [GO3-a-first-call-is-made-for-a-lost-job](GO3-a-first-call-is-made-for-a-lost-job.md) | A run's first call is made for a popped job that another consumer has already acked |
+| [GO6-older-code-erases-a-field-of-a-first-input](GO6-older-code-erases-a-field-of-a-first-input.md) | After a rollback, older code erases a field of a run's first input when it continues as new |
+| [GO7-a-slow-codec-fails-a-call-that-has-succeeded](GO7-a-slow-codec-fails-a-call-that-has-succeeded.md) | A slow payload codec makes a call that has succeeded fail with a time-out |
+| [GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended](GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended.md) | A misuse of the SDK fails the run for good in a compensation, and cannot be mended in a `Parallel` |
+| [GO9-a-call-that-has-run-fails-as-refused](GO9-a-call-that-has-run-fails-as-refused.md) | A call whose code has run fails with `ErrRefused`, which says that it has not |
+| [IF2-large-reads-were-not-confirmed](IF2-large-reads-were-not-confirmed.md) | Reads of over 32 MiB were never confirmed |
+| [KN15-a-later-call-is-made-for-a-lost-job](KN15-a-later-call-is-made-for-a-lost-job.md) | A run charges for a job that another consumer has meanwhile popped and acked |
+| [KN17-a-change-without-a-version-goes-unnoticed](KN17-a-change-without-a-version-goes-unnoticed.md) | A change without a version can charge twice, or take a failed parent forward, and blocks neither run |
+| [KN22-a-key-was-read-after-a-sleep](KN22-a-key-was-read-after-a-sleep.md) | A key was read after its TTL if its leader's machine had slept |
+| [KN41-two-copies-of-the-sdk](KN41-two-copies-of-the-sdk.md) | Two copies of the TypeScript SDK did not cover each other's blocks |
+| [KN5-older-code-erases-a-zero-field](KN5-older-code-erases-a-zero-field.md) | Older code erased a zero field in a list of a continued input |
+| [KN9-a-slow-call-is-made-twice](KN9-a-slow-call-is-made-twice.md) | With default options, a call of over five minutes is begun again beside itself, and its success is dropped |
+| [KN91-an-early-await-found-a-later-run](KN91-an-early-await-found-a-later-run.md) | An await that began before any run could give a later run's end |
+| [LD10-a-failure-with-many-codes-loses-them-all](LD10-a-failure-with-many-codes-loses-them-all.md) | A run whose branches fail with over 64 different codes ends with none of its codes or messages |
+| [LD18-code-that-does-not-match-still-commits](LD18-code-that-does-not-match-still-commits.md) | Code that cannot read one branch's recorded result still commits new steps in another branch |
+| [LD3-a-missing-key-gives-go-a-failure-as-ciphertext](LD3-a-missing-key-gives-go-a-failure-as-ciphertext.md) | A client that lacks a codec's key gets a run's failure as ciphertext, and no `ErrCodec` |
+| [LD4-a-first-copy-after-its-refused-repeat](LD4-a-first-copy-after-its-refused-repeat.md) | A signal applied after its repeat had been answered "not applied" |
+| [OT3-another-node-confirmed-a-revocation](OT3-another-node-confirmed-a-revocation.md) | Another node confirmed a revocation |
+| [OT4-old-disks-served-despite-a-later-leader](OT4-old-disks-served-despite-a-later-leader.md) | Old disks served though another partition knew of a later leader |
+| [OT6-passing-read-errors-on-two-nodes](OT6-passing-read-errors-on-two-nodes.md) | Passing read errors on two nodes stopped a group for good |
+| [OT7-two-copies-claimed-one-incarnation](OT7-two-copies-claimed-one-incarnation.md) | Two copies of a folder voted as one member |
+| [OT8-a-woken-process-took-its-successors-seat](OT8-a-woken-process-took-its-successors-seat.md) | A woken process took its successor's seat |
+| [PT1-a-lambdas-coroutine-began-late](PT1-a-lambdas-coroutine-began-late.md) | A lambda's coroutine began without a lease |
+| [PT10-IF3-a-remote-workers-memory](PT10-IF3-a-remote-workers-memory.md) | A remote worker's memory was miscounted |
+| [PT14-RC4-pythons-consumers](PT14-RC4-pythons-consumers.md) | A Python consumer never stopped, and an empty pop failed |
+| [PT18-RC5-a-write-was-dated-by-an-old-frame](PT18-RC5-a-write-was-dated-by-an-old-frame.md) | Python dated a new write by an old frame |
+| [PT19-CB4-python-repeated-with-other-bytes](PT19-CB4-python-repeated-with-other-bytes.md) | Python's repeat of a write from Go was refused |
+| [PT23-patience-doubled-for-good](PT23-patience-doubled-for-good.md) | Each silence doubled Python's patience for good |
+| [PT24-PT29-an-outage-cost-a-worker-its-link](PT24-PT29-an-outage-cost-a-worker-its-link.md) | A dead partition cost a Python worker all its leases |
+| [PT25-a-backlog-was-handed-back-for-ever](PT25-a-backlog-was-handed-back-for-ever.md) | A Python worker handed its backlog back for ever |
+| [PT26-PT27-reads-filled-a-thin-link](PT26-PT27-reads-filled-a-thin-link.md) | Reads took all of a thin link's memory |
+| [PT28-PT30-LD17-CB5-CB6-pythons-values](PT28-PT30-LD17-CB5-CB6-pythons-values.md) | Python misread or refused sound values |
+| [PT4-PT13-who-blocks-the-loop](PT4-PT13-who-blocks-the-loop.md) | The wrong attempt was charged for a blocked event loop |
+| [PT6-a-cut-page-left-quiet-partitions-behind](PT6-a-cut-page-left-quiet-partitions-behind.md) | A busy Python watch failed as truncated |
+| [PT9-PT31-CB9-pythons-branches](PT9-PT31-CB9-pythons-branches.md) | A Python worker spun, blocked a canceled run, or kept its tasks |
+| [RC1-the-same-text-is-another-input](RC1-the-same-text-is-another-input.md) | The repeat of a start is refused as "another input" if that input is a text such as "10045" |
+| [RC3-a-paused-node-used-up-a-time-out](RC3-a-paused-node-used-up-a-time-out.md) | A paused node used up a Python step's time-out |
+| [SK1-SK5-two-python-guards-refused-sound-code](SK1-SK5-two-python-guards-refused-sound-code.md) | Two new guards in Python refused sound code |
+| [SK2-SK3-SK4-SK6-SK7-SK8-what-the-workers-fixes-broke](SK2-SK3-SK4-SK6-SK7-SK8-what-the-workers-fixes-broke.md) | What the fixes of the Go worker broke or left out |
+| [ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls](ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md) | A Go worker with a backlog of calls that compute loses its leases again and again, and records none of their results |
+| [TS1-dropped-compensation-error](TS1-dropped-compensation-error.md) | A failed refund in a race within a race was dropped |
+| [TS11-code-at-the-end-of-a-lease](TS11-code-at-the-end-of-a-lease.md) | A short block lost a lease that was nearly over |
+| [TS2-TS3-an-attempts-time](TS2-TS3-an-attempts-time.md) | TypeScript charged blocks of the event loop to the wrong party |
+| [TS5-member-never-reconnects](TS5-member-never-reconnects.md) | A member whose handler blocked never reconnected |
+| [TS7-swap-of-another-spelling](TS7-swap-of-another-spelling.md) | A swap of the value that a read had given conflicted for ever |
+| [TS8-finally-after-a-bug](TS8-finally-after-a-bug.md) | A step in `finally` applies after a typo (still open) |
+| [TS9-old-word-from-home](TS9-old-word-from-home.md) | A TypeScript worker began a call long after a terminate |
+| [TY2-private-members-without-data](TY2-private-members-without-data.md) | TypeScript refused objects whose data was all public |
+| [US3-US4-pythons-twins](US3-US4-pythons-twins.md) | Python acked jobs that had not run, and ignored an empty condition |
+| [US5-ids-of-jobs-meet](US5-ids-of-jobs-meet.md) | Jobs of different namespaces had the same ids, and payments were dropped |
+| [US7-goexit-in-a-handler-stalls-its-consumer](US7-goexit-in-a-handler-stalls-its-consumer.md) | A Go handler that ends its goroutine takes a place from its consumer for good, and 16 of them stall it silently |
+| [US8-a-nil-pointer-as-a-handlers-error-kills-the-consumer](US8-a-nil-pointer-as-a-handlers-error-kills-the-consumer.md) | A Go handler that returns a nil pointer as its error kills the consumer's process, and makes sound jobs dead letters |
+| [US9-US10-python-lost-what-a-message-was-for](US9-US10-python-lost-what-a-message-was-for.md) | Python lost what a message was for |
+| [WF16-failed-steps-use-up-the-reserve](WF16-failed-steps-use-up-the-reserve.md) | Steps that fail use up a full history's reserve, so a cancel can never compensate the run |
+| [leads-of-forks-and-put-off-steps](leads-of-forks-and-put-off-steps.md) | A fork took a copied signal again, and a step kept the reason for which it was put off |
+| [twins-in-typescript](twins-in-typescript.md) | TypeScript's twins of GO9, GO19, LD3, LD10 and CB2 |
