@@ -4,4 +4,4 @@ Found by an independent test of operations. When all replicas answered, other pa
 
 **Fix.** They are asked about every best log of a group without a leader, and a recovery accepts a group that is held for that. Left: only the homes of unconfirmed steps are waited for, and only 16 other nodes are asked. The cost: one more round of calls after a power cut, which a silent node delays by seconds.
 
-**Test.** `TestALogThatIsAllConfirmedIsHeldToo`.
+**Test.** `TestALogThatIsAllConfirmedIsHeldToo` and `TestAGroupThatWaitsSinceItWasOvertakenIsAskedAbout`. The first try held the group, but a recovery still refused it.

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelson.dev/keelson/api"
 )
@@ -56,7 +57,7 @@ func UnprovenEnds(layout *api.Layout, statuses Statuses, unseen bool) []LogEnd {
 		lacking := lacksVoter(newest, present)
 		mostlyOld := len(newest.Voters) > 1 && !isQuorum(sound, newest)
 		end := EndOf(layout, g.Id, best)
-		if !lacking && len(end.Homes) == 0 && (!mostlyOld || best.Unconfirmed == 0) && !g.isOvertaken(s) {
+		if !lacking && len(end.Homes) == 0 && (!mostlyOld || best.Unconfirmed == 0) && !g.isHeldAsOvertaken(s) {
 			continue
 		}
 		if unseen && !isQuorum(present, newest) {
@@ -80,4 +81,9 @@ func (statuses Statuses) MarkOvertaken(partition uint32) {
 
 func (g *group) isOvertaken(s *survey) bool {
 	return slices.ContainsFunc(g.Hosts(), func(id uint32) bool { return s.nodes[id].replica(g.Id).GetProblem() == Overtaken })
+}
+
+// isHeldAsOvertaken is true if a replica says so among its own reasons to wait.
+func (g *group) isHeldAsOvertaken(s *survey) bool {
+	return slices.ContainsFunc(g.Hosts(), func(id uint32) bool { return strings.Contains(s.nodes[id].replica(g.Id).GetProblem(), Overtaken) })
 }
