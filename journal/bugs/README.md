@@ -183,6 +183,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [T4](T4-a-typo-in-a-step-failed-the-run.md) | In TypeScript, a bug in a step failed the run for good. |
 | [T5](T5-new-group-skips-lost-records.md) | A group at position 0 skipped lost records without an error. |
 | [T8](T8-snapshot-floods-a-slow-link.md) | A snapshot flooded a slow link, and never arrived. |
+| [TY3](TY3-a-busy-parent-never-got-its-room-back.md) | A busy parent never got its room back from a child that waited for it. |
 | [U1, U3](U1-U3-recalled-jobs-stand-in-the-way.md) | After a pause of its consumers, a limited queue ignored priorities, and refused pops in transactions. |
 | [V1](V1-a-step-that-replaces-a-child.md) | A run waited for ever for a child that its own step had replaced. |
 | [V2](V2-one-origin-for-each-start.md) | Two runs had the same uid and the same idempotency keys. |

@@ -5324,6 +5324,15 @@ func (d *Decoder) workflowpbHeld(s string) *workflowpb.Held {
 		case 3<<3 | 0:
 			d.formats |= fieldFormats[597]
 			m.Hops = uint32(v)
+		case 4<<3 | 2:
+			d.formats |= fieldFormats[598]
+			m.RunId = body
+		case 5<<3 | 0:
+			d.formats |= fieldFormats[599]
+			if !d.knows(enumFormats[11], v) {
+				return nil
+			}
+			m.HandBack = workflowpb.Held_HandBack(v)
 		default:
 			return nil
 		}
@@ -5351,21 +5360,21 @@ func (d *Decoder) workflowpbJam(s string) *workflowpb.Jam {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[600]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Kept != nil {
 				return nil
 			}
 			m.Kept = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[601]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Awaited != nil {
 				return nil
 			}
 			m.Awaited = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[602]
 			m.ForMs = int64(v)
 		default:
 			return nil
@@ -5386,16 +5395,16 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[603]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[604]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[605]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[606]
 			m.Awaited = v != 0
 		default:
 			return nil
@@ -5424,36 +5433,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[607]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[608]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[609]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[610]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[611]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[612]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[613]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[614]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -5479,10 +5488,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[615]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[616]
 			m.Number = v
 		default:
 			return nil
@@ -5511,13 +5520,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[617]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[618]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[619]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -5546,22 +5555,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[620]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[621]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[622]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[623]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[624]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[625]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -5590,10 +5599,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[626]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[627]
 			m.Last = v != 0
 		default:
 			return nil
@@ -5622,20 +5631,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[628]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[629]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[630]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[631]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[632]
 			m.Provenance = body
 		default:
 			return nil
@@ -5656,10 +5665,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[633]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[634]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -5680,10 +5689,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[635]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[636]
 			m.UpTo = v
 		default:
 			return nil
@@ -5712,10 +5721,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[637]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[638]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5744,13 +5753,13 @@ func (d *Decoder) apiSource(s string) *api.Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[639]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[640]
 			m.ChildRunId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[641]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5779,29 +5788,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[642]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[643]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[644]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[645]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[646]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[647]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[648]
 			m.Uid = body
 		default:
 			return nil
@@ -5830,16 +5839,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[649]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[650]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[651]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[652]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5868,10 +5877,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[653]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[654]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5904,13 +5913,13 @@ func (d *Decoder) workflowpbWinner(s string) *workflowpb.Winner {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[655]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[654]
+			d.formats |= fieldFormats[656]
 			m.Compensating = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[655]
+			d.formats |= fieldFormats[657]
 			m.StoppedWaiting = v != 0
 		default:
 			return nil
@@ -5939,10 +5948,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[656]
+			d.formats |= fieldFormats[658]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[657]
+			d.formats |= fieldFormats[659]
 			m.Key = body
 		default:
 			return nil
@@ -5971,43 +5980,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[658]
+			d.formats |= fieldFormats[660]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[659]
+			d.formats |= fieldFormats[661]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[660]
+			d.formats |= fieldFormats[662]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[661]
+			d.formats |= fieldFormats[663]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[662]
+			d.formats |= fieldFormats[664]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[663]
+			d.formats |= fieldFormats[665]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[664]
+			d.formats |= fieldFormats[666]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[665]
+			d.formats |= fieldFormats[667]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[666]
+			d.formats |= fieldFormats[668]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[667]
+			d.formats |= fieldFormats[669]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[668]
+			d.formats |= fieldFormats[670]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[669]
+			d.formats |= fieldFormats[671]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[670]
+			d.formats |= fieldFormats[672]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -6040,28 +6049,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[671]
-			if !d.knows(enumFormats[11], v) {
+			d.formats |= fieldFormats[673]
+			if !d.knows(enumFormats[12], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[672]
+			d.formats |= fieldFormats[674]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[673]
+			d.formats |= fieldFormats[675]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[674]
+			d.formats |= fieldFormats[676]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[675]
+			d.formats |= fieldFormats[677]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[676]
+			d.formats |= fieldFormats[678]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[677]
+			d.formats |= fieldFormats[679]
 			m.Queue = body
 		default:
 			return nil
@@ -6915,6 +6924,8 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Held.room",
 	"keelson.view.workflow.Held.for_ms",
 	"keelson.view.workflow.Held.hops",
+	"keelson.view.workflow.Held.run_id",
+	"keelson.view.workflow.Held.hand_back",
 	"keelson.view.workflow.Jam.kept",
 	"keelson.view.workflow.Jam.awaited",
 	"keelson.view.workflow.Jam.for_ms",
@@ -7009,5 +7020,6 @@ var enumFormats = [...][]formatSet{
 	formatsOfValues(api.Bulk_Action(0)),
 	formatsOfValues(api.Failure_Kind(0)),
 	formatsOfValues(api.Code(0)),
+	formatsOfValues(workflowpb.Held_HandBack(0)),
 	formatsOfValues(api.Undelivered_Reason(0)),
 }

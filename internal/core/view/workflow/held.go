@@ -31,7 +31,8 @@ func (r *run) tellHeldInMs() int64 {
 }
 
 func (r *run) planTellingHeld() {
-	if !r.tx.Mended() || !limit.Asking(r.Permits) || !r.isFollowed() && r.Membership == nil {
+	if !r.tx.Mended() || !limit.Asking(r.Permits) || !r.isFollowed() && r.Membership == nil && len(r.LentTo) == 0 ||
+		r.AwaitsRoomBack && !r.wantsWorker() {
 		r.HeldSinceMs, r.TellHeldAtMs = 0, 0
 	} else if r.TellHeldAtMs == 0 {
 		r.HeldSinceMs = cmp.Or(r.HeldSinceMs, r.tx.Now)
@@ -46,13 +47,14 @@ func (r *run) tellHeld() {
 	}
 	r.TellHeldAtMs = 0
 	if gate := r.Permits[len(r.Permits)-1].Scope; limit.BoundsRuns(r.tx, gate.Workflow, gate.Key) {
-		held := &pb.Held{Room: &pb.Room{Workflow: gate.Workflow, Key: gate.Key}, ForMs: 2 * r.tellHeldInMs()}
+		held := &pb.Held{Room: &pb.Room{Workflow: gate.Workflow, Key: gate.Key}, ForMs: 2 * r.tellHeldInMs(), RunId: r.id}
 		r.outbox = append(append(r.outbox, r.heldMessages(held)...), askForJams(r.id, held))
+		r.outbox = append(r.outbox, r.handBackMessages(pb.Held_HAND_BACK_WANTED, held.Room, r.LentTo...)...)
 	}
 }
 
 func (r *run) heldMessages(held *pb.Held) (messages []*pb.Message) {
-	kind := &pb.Notice_Held{Held: &pb.Held{Room: held.Room, ForMs: held.ForMs, Hops: held.Hops + 1}}
+	kind := &pb.Notice_Held{Held: &pb.Held{Room: held.Room, ForMs: held.ForMs, Hops: held.Hops + 1, RunId: held.RunId}}
 	for _, f := range r.Followers {
 		if !f.Gone {
 			messages = append(messages, noticeMessage(&pb.Notice{RunId: r.id, Follower: addressOf(f), Kind: kind}, nil))
@@ -74,6 +76,8 @@ func heldSlot(namespace string, notice *pb.Notice) uint32 {
 // takeHeld finds the run that a notice is for, and returns the messages that it leads to if that run does wait.
 func takeHeld(tx *state.Tx, notice *pb.Notice, held *pb.Held) []*pb.Message {
 	switch m := notice.Membership; {
+	case held.HandBack != pb.Held_HAND_BACK_UNSPECIFIED:
+		return load(tx, notice.RunId).takeHandBack(held)
 	case held.Hops > maxHeldHops:
 	case m != nil:
 		s, member := loadScope(tx, m.Slot, m.Scope), new(pb.Member)
@@ -102,8 +106,12 @@ func takeHeld(tx *state.Tx, notice *pb.Notice, held *pb.Held) []*pb.Message {
 
 // waitForHeld saves a run that waits for one which is held, and returns the messages for those who wait for it in turn.
 func (r *run) waitForHeld(held *pb.Held) (further []*pb.Message) {
+	isNewBorrower := len(r.LentTo) > 0 && r.noteBorrower(held)
 	r.PassedOn = slices.DeleteFunc(r.PassedOn, func(p *pb.PassedOn) bool { return p.AtMs+passOnEveryMs <= r.tx.Now })
 	if slices.ContainsFunc(r.PassedOn, func(p *pb.PassedOn) bool { return proto.Equal(p.Room, held.Room) }) {
+		if isNewBorrower {
+			r.save()
+		}
 		return nil
 	}
 	r.PassedOn = append(r.PassedOn[max(len(r.PassedOn)+1-maxPassedOn, 0):], &pb.PassedOn{Room: held.Room, AtMs: r.tx.Now})
@@ -112,6 +120,7 @@ func (r *run) waitForHeld(held *pb.Held) (further []*pb.Message) {
 		case r.StandsAside || p.Ask != 0 || own.Workflow == "" || !limit.BoundsRuns(r.tx, own.Workflow, own.Key):
 		case proto.Equal(own, held.Room):
 			r.OwesRoom = true
+			r.noteBorrower(held)
 		default:
 			further = append(further, reportJam(own, held))
 		}

@@ -86,3 +86,33 @@ func TestTwoLimitsDoNotJamEachOther(t *testing.T) {
 	c.letHeldRunsTell()
 	want(t, "a child has room", c.describe(ofA).Status == ready || c.describe(ofB).Status == ready, true)
 }
+
+func TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
+	c, kid, other := newCluster(t), in(site, "kid"), in(third, "other")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.startAndAwait(0, childWithKey(kid, "a"))
+	c.letHeldRunsTell()
+	c.do(&api.Start{RunId: other, Workflow: flow, FairnessKey: "a"})
+	wantRoomFor := func(id string) {
+		t.Helper()
+		c.letHeldRunsTell()
+		for _, run := range []string{h.id(), kid, other} {
+			want(t, run+" is ready", c.describe(run).Status == ready, run == id)
+		}
+	}
+	want(t, "the parent is taken away", h.step("0.1/0", signalOr("tick", 200)).Yielded, true)
+	wantRoomFor(kid)
+	busy := c.takeAt(kid)
+	wantRoomFor("")
+	busy.step("0", yielding(signalOr("stop", 60*minute)))
+	wantRoomFor(h.id())
+
+	h = c.takeAt(h.id())
+	c.letHeldRunsTell()
+	want(t, "it is taken away for a child that only waits", h.step("0.1/0", signalOr("tick", 200)).Yielded, false)
+	c.signal(kid, "stop", "")
+	wantRoomFor("")
+	want(t, "it is taken away for one that can go on", h.step("0.1/1", signalOr("tick", 200)).Yielded, true)
+	wantRoomFor(kid)
+}

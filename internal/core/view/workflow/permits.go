@@ -28,17 +28,25 @@ func (r *run) settlePermits() {
 		r.OwesRoom, r.StandsAside, r.Permits = false, true, limit.Withdraw(r.tx, r.Permits)
 	}
 	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
+	r.AwaitsRoomBack = r.AwaitsRoomBack && !r.StandsAside && !r.ended()
 	switch {
 	case r.ended():
-		r.Permits = limit.Return(r.tx, r.Permits)
+		r.Permits, r.LentTo = limit.Return(r.tx, r.Permits), nil
 		vacate(r.tx, r.OrderPlace)
 		r.OrderPlace = nil
+	case r.AwaitsRoomBack:
+		r.askForPermit(borrowerPriority)
+		r.AwaitsRoomBack = limit.Asking(r.Permits)
 	case r.Begun && !r.StandsAside:
 	case r.needsWorker(), r.Blocks > 0 && r.wantsWorker(): // Other code may take a blocked run at any moment.
-		r.Permits = limit.Ask(r.tx, r.Permits, limit.Work{Workflow: r.Workflow, RunID: r.id, Key: r.FairnessKey, Slot: r.slot})
+		r.askForPermit(0)
 	default:
 		r.Permits = limit.Withdraw(r.tx, r.Permits)
 	}
+}
+
+func (r *run) askForPermit(priority uint32) {
+	r.Permits = limit.Ask(r.tx, r.Permits, limit.Work{Workflow: r.Workflow, RunID: r.id, Key: r.FairnessKey, Slot: r.slot, Priority: priority})
 }
 
 // waitsForRival tells whether the run waits for one that may need its room. Of a child from before a continue-as-new, it cannot know.

@@ -23,6 +23,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// HandBack is a stage in the return of a room to the run that had to give it up. See hand_back.go.
+type Held_HandBack int32
+
+const (
+	Held_HAND_BACK_UNSPECIFIED Held_HandBack = 0
+	// The lender could go on.
+	Held_HAND_BACK_WANTED Held_HandBack = 1
+	// The borrower has the room, and only waits.
+	Held_HAND_BACK_OFFERED Held_HandBack = 2
+	// The lender has gone to the front of the line.
+	Held_HAND_BACK_ACCEPTED Held_HandBack = 3
+	// The borrower need not be asked again.
+	Held_HAND_BACK_ENDED Held_HandBack = 4
+)
+
+// Enum value maps for Held_HandBack.
+var (
+	Held_HandBack_name = map[int32]string{
+		0: "HAND_BACK_UNSPECIFIED",
+		1: "HAND_BACK_WANTED",
+		2: "HAND_BACK_OFFERED",
+		3: "HAND_BACK_ACCEPTED",
+		4: "HAND_BACK_ENDED",
+	}
+	Held_HandBack_value = map[string]int32{
+		"HAND_BACK_UNSPECIFIED": 0,
+		"HAND_BACK_WANTED":      1,
+		"HAND_BACK_OFFERED":     2,
+		"HAND_BACK_ACCEPTED":    3,
+		"HAND_BACK_ENDED":       4,
+	}
+)
+
+func (x Held_HandBack) Enum() *Held_HandBack {
+	p := new(Held_HandBack)
+	*p = x
+	return p
+}
+
+func (x Held_HandBack) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Held_HandBack) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_view_workflow_workflowpb_messages_proto_enumTypes[0].Descriptor()
+}
+
+func (Held_HandBack) Type() protoreflect.EnumType {
+	return &file_internal_core_view_workflow_workflowpb_messages_proto_enumTypes[0]
+}
+
+func (x Held_HandBack) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Held_HandBack.Descriptor instead.
+func (Held_HandBack) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5, 0}
+}
+
 // Message is the body of a relayed message.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1000,8 +1060,11 @@ type Held struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  *Room                  `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
 	// If that stays so, it is told again within this time.
-	ForMs         int64  `protobuf:"varint,2,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
-	Hops          uint32 `protobuf:"varint,3,opt,name=hops,proto3" json:"hops,omitempty"`
+	ForMs int64  `protobuf:"varint,2,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	Hops  uint32 `protobuf:"varint,3,opt,name=hops,proto3" json:"hops,omitempty"`
+	// The run that is held, if that is known. With hand_back, the sender.
+	RunId         string        `protobuf:"bytes,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	HandBack      Held_HandBack `protobuf:"varint,5,opt,name=hand_back,json=handBack,proto3,enum=keelson.view.workflow.Held_HandBack" json:"hand_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1055,6 +1118,20 @@ func (x *Held) GetHops() uint32 {
 		return x.Hops
 	}
 	return 0
+}
+
+func (x *Held) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *Held) GetHandBack() Held_HandBack {
+	if x != nil {
+		return x.HandBack
+	}
+	return Held_HAND_BACK_UNSPECIFIED
 }
 
 // Jam says that a run keeps one room while it waits for another. Without the second, the notice's run asks for all such.
@@ -1560,11 +1637,19 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetitionB\x06\n" +
-	"\x04kind\"b\n" +
+	"\x04kind\"\xbd\x02\n" +
 	"\x04Held\x12/\n" +
 	"\x04room\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04room\x12\x15\n" +
 	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\x12\x12\n" +
-	"\x04hops\x18\x03 \x01(\rR\x04hops\"\x84\x01\n" +
+	"\x04hops\x18\x03 \x01(\rR\x04hops\x12\x15\n" +
+	"\x06run_id\x18\x04 \x01(\tR\x05runId\x12A\n" +
+	"\thand_back\x18\x05 \x01(\x0e2$.keelson.view.workflow.Held.HandBackR\bhandBack\"\x7f\n" +
+	"\bHandBack\x12\x19\n" +
+	"\x15HAND_BACK_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10HAND_BACK_WANTED\x10\x01\x12\x15\n" +
+	"\x11HAND_BACK_OFFERED\x10\x02\x12\x16\n" +
+	"\x12HAND_BACK_ACCEPTED\x10\x03\x12\x13\n" +
+	"\x0fHAND_BACK_ENDED\x10\x04\"\x84\x01\n" +
 	"\x03Jam\x12/\n" +
 	"\x04kept\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04kept\x125\n" +
 	"\aawaited\x18\x02 \x01(\v2\x1b.keelson.view.workflow.RoomR\aawaited\x12\x15\n" +
@@ -1611,92 +1696,95 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_rawDescGZIP() []
 	return file_internal_core_view_workflow_workflowpb_messages_proto_rawDescData
 }
 
+var file_internal_core_view_workflow_workflowpb_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_core_view_workflow_workflowpb_messages_proto_goTypes = []any{
-	(*Message)(nil),           // 0: keelson.view.workflow.Message
-	(*Request)(nil),           // 1: keelson.view.workflow.Request
-	(*Outcome)(nil),           // 2: keelson.view.workflow.Outcome
-	(*Visit)(nil),             // 3: keelson.view.workflow.Visit
-	(*Notice)(nil),            // 4: keelson.view.workflow.Notice
-	(*Held)(nil),              // 5: keelson.view.workflow.Held
-	(*Jam)(nil),               // 6: keelson.view.workflow.Jam
-	(*Adoption)(nil),          // 7: keelson.view.workflow.Adoption
-	(*MoreOrders)(nil),        // 8: keelson.view.workflow.MoreOrders
-	(*CycleSearch)(nil),       // 9: keelson.view.workflow.CycleSearch
-	(*Link)(nil),              // 10: keelson.view.workflow.Link
-	(*Probe)(nil),             // 11: keelson.view.workflow.Probe
-	(*api.Effect)(nil),        // 12: keelson.v1.Effect
-	(*viewpb.OrderPlace)(nil), // 13: keelson.view.OrderPlace
-	(*BulkOrder)(nil),         // 14: keelson.view.workflow.BulkOrder
-	(*api.Trace)(nil),         // 15: keelson.v1.Trace
-	(*viewpb.Repetition)(nil), // 16: keelson.view.Repetition
-	(*api.Step)(nil),          // 17: keelson.v1.Step
-	(*api.Condition)(nil),     // 18: keelson.v1.Condition
-	(*api.Event)(nil),         // 19: keelson.v1.Event
-	(*api.Error)(nil),         // 20: keelson.v1.Error
-	(*viewpb.Vouch)(nil),      // 21: keelson.view.Vouch
-	(*Follower)(nil),          // 22: keelson.view.workflow.Follower
-	(*api.Start)(nil),         // 23: keelson.v1.Start
-	(*api.Failure)(nil),       // 24: keelson.v1.Failure
-	(*Arrival)(nil),           // 25: keelson.view.workflow.Arrival
-	(*Rooms)(nil),             // 26: keelson.view.workflow.Rooms
-	(*Membership)(nil),        // 27: keelson.view.workflow.Membership
-	(*viewpb.Permit)(nil),     // 28: keelson.view.Permit
-	(*Room)(nil),              // 29: keelson.view.workflow.Room
-	(api.Failure_Kind)(0),     // 30: keelson.v1.Failure.Kind
-	(*Winner)(nil),            // 31: keelson.view.workflow.Winner
+	(Held_HandBack)(0),        // 0: keelson.view.workflow.Held.HandBack
+	(*Message)(nil),           // 1: keelson.view.workflow.Message
+	(*Request)(nil),           // 2: keelson.view.workflow.Request
+	(*Outcome)(nil),           // 3: keelson.view.workflow.Outcome
+	(*Visit)(nil),             // 4: keelson.view.workflow.Visit
+	(*Notice)(nil),            // 5: keelson.view.workflow.Notice
+	(*Held)(nil),              // 6: keelson.view.workflow.Held
+	(*Jam)(nil),               // 7: keelson.view.workflow.Jam
+	(*Adoption)(nil),          // 8: keelson.view.workflow.Adoption
+	(*MoreOrders)(nil),        // 9: keelson.view.workflow.MoreOrders
+	(*CycleSearch)(nil),       // 10: keelson.view.workflow.CycleSearch
+	(*Link)(nil),              // 11: keelson.view.workflow.Link
+	(*Probe)(nil),             // 12: keelson.view.workflow.Probe
+	(*api.Effect)(nil),        // 13: keelson.v1.Effect
+	(*viewpb.OrderPlace)(nil), // 14: keelson.view.OrderPlace
+	(*BulkOrder)(nil),         // 15: keelson.view.workflow.BulkOrder
+	(*api.Trace)(nil),         // 16: keelson.v1.Trace
+	(*viewpb.Repetition)(nil), // 17: keelson.view.Repetition
+	(*api.Step)(nil),          // 18: keelson.v1.Step
+	(*api.Condition)(nil),     // 19: keelson.v1.Condition
+	(*api.Event)(nil),         // 20: keelson.v1.Event
+	(*api.Error)(nil),         // 21: keelson.v1.Error
+	(*viewpb.Vouch)(nil),      // 22: keelson.view.Vouch
+	(*Follower)(nil),          // 23: keelson.view.workflow.Follower
+	(*api.Start)(nil),         // 24: keelson.v1.Start
+	(*api.Failure)(nil),       // 25: keelson.v1.Failure
+	(*Arrival)(nil),           // 26: keelson.view.workflow.Arrival
+	(*Rooms)(nil),             // 27: keelson.view.workflow.Rooms
+	(*Membership)(nil),        // 28: keelson.view.workflow.Membership
+	(*viewpb.Permit)(nil),     // 29: keelson.view.Permit
+	(*Room)(nil),              // 30: keelson.view.workflow.Room
+	(api.Failure_Kind)(0),     // 31: keelson.v1.Failure.Kind
+	(*Winner)(nil),            // 32: keelson.view.workflow.Winner
 }
 var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
-	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
-	2,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
-	12, // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
-	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
-	11, // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
-	13, // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
-	14, // 6: keelson.view.workflow.Message.bulk:type_name -> keelson.view.workflow.BulkOrder
-	15, // 7: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	16, // 8: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
-	17, // 9: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	18, // 10: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	12, // 11: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	17, // 12: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	19, // 13: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	20, // 14: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	21, // 15: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
-	17, // 16: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	16, // 17: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
-	22, // 18: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	23, // 19: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	24, // 20: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	25, // 21: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	9,  // 22: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	24, // 23: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
-	8,  // 24: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
-	26, // 25: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
-	7,  // 26: keelson.view.workflow.Notice.adoption:type_name -> keelson.view.workflow.Adoption
-	5,  // 27: keelson.view.workflow.Notice.held:type_name -> keelson.view.workflow.Held
-	6,  // 28: keelson.view.workflow.Notice.jam:type_name -> keelson.view.workflow.Jam
-	27, // 29: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
-	28, // 30: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	13, // 31: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	16, // 32: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	29, // 33: keelson.view.workflow.Held.room:type_name -> keelson.view.workflow.Room
-	29, // 34: keelson.view.workflow.Jam.kept:type_name -> keelson.view.workflow.Room
-	29, // 35: keelson.view.workflow.Jam.awaited:type_name -> keelson.view.workflow.Room
-	27, // 36: keelson.view.workflow.Adoption.membership:type_name -> keelson.view.workflow.Membership
-	30, // 37: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
-	31, // 38: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
-	10, // 39: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	10, // 40: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	22, // 41: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	17, // 42: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 43: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	21, // 44: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	2,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
+	3,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
+	13, // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
+	5,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
+	12, // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
+	14, // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
+	15, // 6: keelson.view.workflow.Message.bulk:type_name -> keelson.view.workflow.BulkOrder
+	16, // 7: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	17, // 8: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
+	18, // 9: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	19, // 10: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	13, // 11: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	18, // 12: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	20, // 13: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	21, // 14: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	22, // 15: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
+	18, // 16: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	17, // 17: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
+	23, // 18: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	24, // 19: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	25, // 20: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	26, // 21: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	10, // 22: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	25, // 23: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
+	9,  // 24: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
+	27, // 25: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
+	8,  // 26: keelson.view.workflow.Notice.adoption:type_name -> keelson.view.workflow.Adoption
+	6,  // 27: keelson.view.workflow.Notice.held:type_name -> keelson.view.workflow.Held
+	7,  // 28: keelson.view.workflow.Notice.jam:type_name -> keelson.view.workflow.Jam
+	28, // 29: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
+	29, // 30: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	14, // 31: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	17, // 32: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	30, // 33: keelson.view.workflow.Held.room:type_name -> keelson.view.workflow.Room
+	0,  // 34: keelson.view.workflow.Held.hand_back:type_name -> keelson.view.workflow.Held.HandBack
+	30, // 35: keelson.view.workflow.Jam.kept:type_name -> keelson.view.workflow.Room
+	30, // 36: keelson.view.workflow.Jam.awaited:type_name -> keelson.view.workflow.Room
+	28, // 37: keelson.view.workflow.Adoption.membership:type_name -> keelson.view.workflow.Membership
+	31, // 38: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
+	32, // 39: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
+	11, // 40: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	11, // 41: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	23, // 42: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	18, // 43: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	4,  // 44: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	22, // 45: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_messages_proto_init() }
@@ -1739,13 +1827,14 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_core_view_workflow_workflowpb_messages_proto_goTypes,
 		DependencyIndexes: file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs,
+		EnumInfos:         file_internal_core_view_workflow_workflowpb_messages_proto_enumTypes,
 		MessageInfos:      file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes,
 	}.Build()
 	File_internal_core_view_workflow_workflowpb_messages_proto = out.File

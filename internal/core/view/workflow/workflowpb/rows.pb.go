@@ -282,9 +282,13 @@ type Run struct {
 	TellHeldAtMs int64       `protobuf:"varint,427,opt,name=tell_held_at_ms,json=tellHeldAtMs,proto3" json:"tell_held_at_ms,omitempty"`
 	PassedOn     []*PassedOn `protobuf:"bytes,428,rep,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	// A run that it waits for is held for its room, which it gives up when its worker lets go.
-	OwesRoom      bool `protobuf:"varint,429,opt,name=owes_room,json=owesRoom,proto3" json:"owes_room,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwesRoom bool `protobuf:"varint,429,opt,name=owes_room,json=owesRoom,proto3" json:"owes_room,omitempty"`
+	// The held runs for which it has had to make room. See hand_back.go.
+	LentTo []string `protobuf:"bytes,470,rep,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`
+	// It has handed its room back for as long as it only waits, and is next in line for it.
+	AwaitsRoomBack bool `protobuf:"varint,471,opt,name=awaits_room_back,json=awaitsRoomBack,proto3" json:"awaits_room_back,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1076,6 +1080,20 @@ func (x *Run) GetPassedOn() []*PassedOn {
 func (x *Run) GetOwesRoom() bool {
 	if x != nil {
 		return x.OwesRoom
+	}
+	return false
+}
+
+func (x *Run) GetLentTo() []string {
+	if x != nil {
+		return x.LentTo
+	}
+	return nil
+}
+
+func (x *Run) GetAwaitsRoomBack() bool {
+	if x != nil {
+		return x.AwaitsRoomBack
 	}
 	return false
 }
@@ -3879,7 +3897,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xc0#\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x85$\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4002,7 +4020,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\rheld_since_ms\x18\xaa\x03 \x01(\x03R\vheldSinceMs\x12&\n" +
 	"\x0ftell_held_at_ms\x18\xab\x03 \x01(\x03R\ftellHeldAtMs\x12=\n" +
 	"\tpassed_on\x18\xac\x03 \x03(\v2\x1f.keelson.view.workflow.PassedOnR\bpassedOn\x12\x1c\n" +
-	"\towes_room\x18\xad\x03 \x01(\bR\bowesRoomB\x10\n" +
+	"\towes_room\x18\xad\x03 \x01(\bR\bowesRoom\x12\x18\n" +
+	"\alent_to\x18\xd6\x03 \x03(\tR\x06lentTo\x12)\n" +
+	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBackB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"\xf7\x01\n" +
 	"\x05Pause\x125\n" +
