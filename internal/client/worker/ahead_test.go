@@ -58,8 +58,17 @@ func TestCallIsRecordedBeforeTheNextStepStarts(t *testing.T) {
 
 type unreadable struct{}
 
-func (*unreadable) EncodeKeelson() ([]byte, error) { return nil, nil }
-func (*unreadable) DecodeKeelson([]byte) error     { return errors.New("it cannot be read") }
+func (*unreadable) EncodeKeelson() ([]byte, error) { justEncoded.Store(true); return nil, nil }
+
+// justEncoded lets only the decoding pass that checks an encoding.
+var justEncoded atomic.Bool
+
+func (*unreadable) DecodeKeelson([]byte) error {
+	if justEncoded.Swap(false) {
+		return nil
+	}
+	return errors.New("it cannot be read")
+}
 
 func TestCallIsRecordedThoughTheCodeAfterItBreaks(t *testing.T) {
 	t.Parallel()
