@@ -56,6 +56,12 @@ export function mayBeRounded(written: Uint8Array): boolean {
   return reading.hasRounded || /[\d.]{15}/.test(Buffer.from(written).toString());
 }
 
+/** @internal Whether some JSON has a number with more digits than JavaScript holds, which other JSON lacks. */
+export function hasFinerNumber(stored: Uint8Array, other: Uint8Array): boolean {
+  const others = new Set(numbersIn(Buffer.from(other).toString()));
+  return numbersIn(Buffer.from(stored).toString()).some((number) => !isExact(number) && !others.has(number));
+}
+
 /** @internal Names a number in some JSON that has more digits than JavaScript holds, and that the JSON which replaces it has rounded. */
 export function roundedNumber(stored: Uint8Array, written: Uint8Array): string | undefined {
   const before = Buffer.from(stored).toString();

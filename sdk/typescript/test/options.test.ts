@@ -177,3 +177,9 @@ test("private members that hold no data do not keep an object from being stored"
   }
   assert.equal(Buffer.from(json.encode(new Bill())).toString(), '{"lines":[1,2]}');
 });
+
+test("a swap by value sees a change beyond the digits that JavaScript holds", async (t) => {
+  const client = await open(t);
+  await keys("", text).put(client, "k", "5000000.0000000001");
+  await assert.rejects(keys<number>("").put(client, "k", 7, { ifValue: 5000000 }), { code: "conflict" });
+});
