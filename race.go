@@ -15,7 +15,7 @@ import (
 // children that they have started are canceled. Race returns once each has returned and done its own compensations. Their
 // errors are dropped, except for those of compensations. If the branches cannot begin, the index is -1.
 //
-// A loser keeps a signal or an update that it has already read. To read only the first of several, use [Select].
+// A loser gives back only signals that it has not acted on. To read only the first of several, use [Select].
 func Race(run *Run, name string, branches ...func(run *Run) error) (winner int, err error) {
 	if len(branches) == 0 {
 		panic(fmt.Sprintf("the race %q has no branches", name))

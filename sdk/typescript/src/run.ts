@@ -361,7 +361,7 @@ export class Run<In = never> {
    * that they have started are canceled. The race ends once each has ended and done its own compensations. Their errors are dropped,
    * except for those of compensations.
    *
-   * A loser keeps a signal or an update that it has already read. To read only the first of several, use `select`.
+   * A loser gives back only signals that it has not acted on. To read only the first of several, use `select`.
    */
   race<const Results extends readonly unknown[]>(
     name: string,

@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +12,11 @@ import (
 // giveBackSignals is for a branch that has just learned that it has lost its race. The signals that it has read and not acted on
 // go to the run's other waits, ahead of any that came later. One for which it may have begun a call is listed as in doubt.
 func (r *run) giveBackSignals(loser string) {
-	unused, doubtful := unusedSignals(r.eventsWithin(loser), loser)
+	events := r.eventsWithin(loser)
+	if !slices.ContainsFunc(events, isSignal) {
+		return
+	}
+	unused, doubtful := unusedSignals(events, loser, r.beatenAtMs(loser))
 	for _, wait := range doubtful {
 		r.listLosersSignal(wait, api.Undelivered_REASON_IN_DOUBT)
 	}
@@ -38,6 +43,23 @@ func (r *run) giveBackSignals(loser string) {
 			r.listLosersSignal(wait, api.Undelivered_REASON_UNREAD)
 		}
 	}
+}
+
+// beatenAtMs tells when a winner had nothing left to do but return. That is long before its WIN if no worker was running.
+func (r *run) beatenAtMs(loser string) int64 {
+	at := r.tx.Now
+	for _, w := range r.Winners {
+		if !hasBeaten(w, loser) {
+			continue
+		}
+		for _, e := range r.eventsWithin(w.Branch) {
+			at = min(at, e.TimeMs)
+			if e.Kind != api.StepKind_STEP_KIND_WIN && e.Kind != api.StepKind_STEP_KIND_JOIN && e.Kind != api.StepKind_STEP_KIND_VALUE {
+				break
+			}
+		}
+	}
+	return at
 }
 
 func (r *run) signalIn(wait *api.Event) *api.Signal {
@@ -67,7 +89,8 @@ func (r *run) eventsWithin(branch string) (events []*api.Event) {
 }
 
 // unusedSignals is given a loser's events, the newest first. Its answers have the oldest first.
-func unusedSignals(events []*api.Event, loser string) (unused, doubtful []*api.Event) {
+// A branch that went on to wait or sleep before it was beaten has used its signals, as a watchdog uses heartbeats.
+func unusedSignals(events []*api.Event, loser string, beatenAtMs int64) (unused, doubtful []*api.Event) {
 	var acted, called, innerLosers []string
 	note := func(branches []string, branch string) []string {
 		if slices.Contains(branches, branch) {
@@ -91,6 +114,9 @@ func unusedSignals(events []*api.Event, loser string) (unused, doubtful []*api.E
 			doubtful = append(doubtful, e)
 		default:
 			unused = append(unused, e)
+		}
+		if e.Kind == api.StepKind_STEP_KIND_WAIT && cmp.Or(e.BeganMs, e.TimeMs) < beatenAtMs {
+			acted = note(acted, branch)
 		}
 	}
 	slices.Reverse(unused)

@@ -29,6 +29,30 @@ func TestALoserGivesBackOnlyTheSignalsThatItHasNotActedOn(t *testing.T) {
 	want(t, "the one in doubt", string(c.lettersAtHome()[0].Payload), "doubtful")
 }
 
+func TestALoserKeepsTheSignalsAfterWhichItWaitedAgainInTime(t *testing.T) {
+	for late, next := range map[bool]string{false: "1:beat=new", true: "1:beat=second"} {
+		c, _, h := anotherStory(t)
+		c.signal(h.id(), "beat", "first")
+		c.signal(h.id(), "beat", "second")
+		h.step("0.0/0", signalOr("done", minute))
+		h.step("0.1/0", signalOr("beat", minute))
+		h.step("0.1/1", signalOr("beat", minute))
+		if c.pass(second); late { // The worker comes only once both waits have ended.
+			c.signal(h.id(), "done", "")
+			c.pass(second)
+		}
+		h.step("0.1/2", signalOr("beat", minute))
+		if c.pass(second); !late {
+			c.signal(h.id(), "done", "")
+		}
+		h.step("0.0/1", win())
+		h.step("0.1/3", win())
+		h.step("0", join())
+		c.signal(h.id(), "beat", "new")
+		want(t, "the next wait", show(h.step("1", signalOr("beat", minute)).Event), next)
+	}
+}
+
 func TestASignalsKeyIsRefusedForAnotherPayload(t *testing.T) {
 	c, _, h := story(t)
 	send := func(key, payload, digest string) *api.Reply {

@@ -29,7 +29,7 @@ func (r *run) wait(step *api.Step) *api.Event {
 	if o.Relative {
 		o.BeganInTerm = r.tx.Term()
 	}
-	if r.Trace != nil {
+	if r.Trace != nil || r.tx.Mended() && o.Step.Place.Branch != "" { // unusedSignals needs it in a race.
 		o.BeganMs = r.tx.Now
 	}
 

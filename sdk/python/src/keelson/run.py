@@ -371,8 +371,8 @@ class Run:
     async def race(self, name: str, *branches: Callable[["Run"], Awaitable[T]]) -> tuple[int, T]:
         """Is a `parallel` that the first branch to end wins. It gives that one's index and result, or raises its failure.
 
-        The others are canceled, with their calls and children, and it waits until each has done its own compensations. A loser keeps
-        a signal that it has already read. To read only the first of several, use `select`.
+        The others are canceled, with their calls and children, and it waits until each has done its own compensations. A loser gives
+        back only signals that it has not acted on. To read only the first of several, use `select`.
         """
         won: list[tuple[int, T]] = []
         losses: dict[int, BaseException] = {}
