@@ -186,3 +186,4 @@ In about the order of the work.
 | [review-of-leases-and-crowds](review-of-leases-and-crowds.md) | A second reading of dozing leases, parked claims and shared reads |
 | [cold-at-full-size](cold-at-full-size.md) | Why `cold.json` collapsed at full size |
 | [review-of-fault-tests-for-format-8](review-of-fault-tests-for-format-8.md) | A review of the fault tests that no other review covers |
+| [review-of-tests-for-format-10](review-of-tests-for-format-10.md) | A review of the old tests that changed for format 10 |

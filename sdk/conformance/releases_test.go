@@ -171,8 +171,20 @@ func upgradeUnderOldAndNewSDKs(t *testing.T, release process.Release) {
 	for sdk := range fullSDKs {
 		users = append(users, userOf(t, startSubject(t, sdk), c), userOf(t, startReleasedSubject(t, process.LastRelease, sdk), c))
 	}
+	lasting := len(users)
+	if release != process.LastRelease {
+		for sdk := range fullSDKs {
+			users = append(users, userOf(t, startReleasedSubject(t, release, sdk), c))
+		}
+	}
 	for _, user := range users {
 		workers = append(workers, user.begin("work"))
+	}
+	retireOldestSDKs := func() { // The raise would refuse them.
+		for _, worker := range workers[lasting:] {
+			worker.stop()
+		}
+		users = users[:lasting]
 	}
 	restart := func(i int) func() {
 		return func() {
@@ -184,7 +196,7 @@ func upgradeUnderOldAndNewSDKs(t *testing.T, release process.Release) {
 	const swap = `{"op": "commit", "name": "swap", "steps": [{"op": "swap", "key": "busy"}]}`
 	const child = `{"op": "child", "name": "child", "run": "SELF/child", "steps": [{"op": "call", "name": "pay"}, ` + swap + `]}`
 	runs := 0
-	for _, change := range []func(){restart(0), restart(1), restart(2), func() { raise(t, c) }, func() {}} {
+	for _, change := range []func(){restart(0), restart(1), restart(2), retireOldestSDKs, func() { raise(t, c) }, func() {}} {
 		var calls []call
 		for i := range 40 {
 			runs++

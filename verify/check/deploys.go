@@ -145,8 +145,12 @@ const retryWindow = 10 * time.Minute
 const longestRequest = 10 * time.Second
 
 func isHeld(found *record.Op) bool        { return strings.Contains(found.Value, record.KeyInDoubt) }
-func mayHaveNewKey(found *record.Op) bool { return strings.Contains(found.Value, record.KeyMayBeNew) }
 func isHeldAsAFork(found *record.Op) bool { return strings.Contains(found.Value, record.CallInDoubt) }
+
+// mayHaveNewKey tells the one further hold that a loss may cause. In this load, only continuing as new gives a run new keys.
+func mayHaveNewKey(found *record.Op) bool {
+	return strings.Contains(found.Value, record.KeyMayBeNew) && found.Generation > 0
+}
 
 // meddlings has what clients may have done to each run. It leaves out the operator's resumes.
 func meddlings(h *history) map[string][]*record.Op {

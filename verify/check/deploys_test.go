@@ -29,8 +29,10 @@ func (s *story) stopAndFork(action, fork string) {
 }
 
 // found has an operator find a run paused, and resume it.
-func (s *story) found(reason string, resumed record.Outcome) {
-	s.then(record.Op{Kind: record.Paused, Name: "r", Value: reason})
+func (s *story) found(reason string, resumed record.Outcome) { s.foundIn(0, reason, resumed) }
+
+func (s *story) foundIn(generation int, reason string, resumed record.Outcome) {
+	s.then(record.Op{Kind: record.Paused, Name: "r", Value: reason, Generation: generation})
 	s.then(record.Op{Kind: record.Control, Client: record.Auditor, Name: "r", Value: "resume", Outcome: resumed})
 }
 
@@ -153,8 +155,14 @@ var deployForgeries = []forgery{
 	{"one vouch holds a run twice over a new key", noRunNeedsAnOperator, func(s *story) {
 		s.then(record.Op{Kind: record.Start, Name: "r"})
 		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
-		s.found(either(s, record.KeyInDoubt, record.KeyMayBeNew), record.OK)
-		s.found(record.KeyMayBeNew, record.OK)
+		s.foundIn(1, either(s, record.KeyInDoubt, record.KeyMayBeNew), record.OK)
+		s.foundIn(1, record.KeyMayBeNew, record.OK)
+	}},
+	{"one vouch holds a run again that has not continued as new", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.found(record.KeyInDoubt, record.OK)
+		s.foundIn(either(s, 1, 0), record.KeyMayBeNew, record.OK)
 	}},
 	{"a restored cluster holds the fork of a run that ended by itself", noRunNeedsAnOperator, func(s *story) {
 		s.stopAndFork(either(s, "terminate", "cancel"), "r")

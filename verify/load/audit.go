@@ -101,7 +101,7 @@ func (l *Load) runsGoOn(ctx context.Context) (live error) {
 }
 
 func (a *actor) resume(run keelson.RunInfo) {
-	a.log.Note(record.Op{Kind: record.Paused, Name: run.ID, Value: fmt.Sprint(run.Err), Number: run.CreatedAt.UnixNano()})
+	a.log.Note(record.Op{Kind: record.Paused, Name: run.ID, Value: fmt.Sprint(run.Err), Number: run.CreatedAt.UnixNano(), Generation: run.Generation})
 	a.control(run.ID, "resume")
 }
 

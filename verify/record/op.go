@@ -117,6 +117,8 @@ type Op struct {
 	Items  []Item        `json:",omitempty"`
 
 	Workflow, IfRunning, IfEnded, UID, Result string `json:",omitempty"`
+	// Generation is how often a paused run had continued as new.
+	Generation int `json:",omitempty"`
 }
 
 // Item is a key with its version, a record with its offset, or a step with its result.

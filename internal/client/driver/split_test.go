@@ -15,9 +15,11 @@ import (
 func TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf(t *testing.T) {
 	t.Parallel()
 	var moved int
+	var askedLeader bool
 	p := &tap{onAnswer: func(r *request, a *api.Answer) bool {
 		var reply api.Reply
 		_ = reply.UnmarshalVT(a.Reply)
+		askedLeader = askedLeader || r.query.GetGet() != nil && r.query.Consistency == linearizable
 		switch {
 		case r.query.GetDescribeRun() != nil:
 			event := &api.Event{Effects: []*api.EffectRecord{{Kind: "put", Name: "a"}}}
@@ -44,6 +46,11 @@ func TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf(t *testing.T) {
 	if value := must(c.Ask(c.ctx, q))(t).GetKey().GetValue(); string(value) != "1" {
 		t.Fatalf("the key is %q", value)
 	}
+	p.locked(func() {
+		if !askedLeader {
+			t.Error("the read never went to a leader")
+		}
+	})
 }
 
 // The client hears of the split only when it is told that its slots have moved.

@@ -65,7 +65,7 @@ func TestARunAllocatesLittle(t *testing.T) {
 		}
 	})
 
-	checkAllocations(t, allocations.Amount{Objects: 185, Bytes: 15_000}, func(i int) error {
+	checkAllocations(t, allocations.Amount{Objects: 175, Bytes: 14_000}, func(i int) error {
 		id := "{truck}/" + strconv.Itoa(i)
 		if _, err := orders.Push(t.Context(), client, order{"{truck}", "{truck}"}, keelson.PushOptions{RunID: id}); err != nil {
 			return err

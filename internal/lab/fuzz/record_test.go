@@ -23,6 +23,7 @@ type record struct {
 	// accepted has the signals that must arrive, and readAt the step that read each.
 	accepted map[string]bool
 	readAt   map[string]string
+	readMs   map[string]int64
 	// outcomes has the last final one of each update, by the key of its row.
 	outcomes map[string]*pb.Update
 	// acked has jobs' ids, and begun runs' incarnations.
@@ -43,7 +44,7 @@ func newRecord() record {
 	return record{
 		answered: map[uint64][]byte{}, commits: map[string]commit{}, recorded: map[string]bool{}, accepted: map[string]bool{},
 		readAt: map[string]string{}, acked: map[string]bool{}, begun: map[string]bool{}, outcomes: map[string]*pb.Update{},
-		overruled: map[string]bool{},
+		overruled: map[string]bool{}, readMs: map[string]int64{},
 	}
 }
 
@@ -129,13 +130,15 @@ func (w *trial) observe(p *partition) {
 			case strings.HasPrefix(token, "sig") && losesLater(e, events[i:]): // It may have been given back.
 				if at, ok := w.readAt[token]; !ok || at == fmt.Sprint(place, "@", e.TimeMs) {
 					w.readAt[token] = ""
+				} else if at != "" && w.readMs[token] < e.TimeMs {
+					w.fail("signal", "%s was read for good, and then by a loser", token)
 				}
 			case strings.HasPrefix(token, "sig"):
 				at := fmt.Sprint(place, "@", e.TimeMs)
 				if old, ok := w.readAt[token]; ok && old != at && old != "" {
 					w.fail("signal", "%s was read twice", token)
 				}
-				w.readAt[token] = at
+				w.readAt[token], w.readMs[token] = at, e.TimeMs
 			}
 		}
 	}
