@@ -523,3 +523,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [WF16-failed-steps-use-up-the-reserve](WF16-failed-steps-use-up-the-reserve.md) | Steps that fail use up a full history's reserve, so a cancel can never compensate the run |
 | [leads-of-forks-and-put-off-steps](leads-of-forks-and-put-off-steps.md) | A fork took a copied signal again, and a step kept the reason for which it was put off |
 | [twins-in-typescript](twins-in-typescript.md) | TypeScript's twins of GO9, GO19, LD3, LD10 and CB2 |
+| [ND1-a-note-among-the-backups](ND1-a-note-among-the-backups.md) | A stray file made the backup unit delete each new backup |
+| [TY1-races-in-a-loop-read-old-signals](TY1-races-in-a-loop-read-old-signals.md) | Races in a loop read the same signals in every round |
+| [TY8-a-swap-over-a-finer-decimal](TY8-a-swap-over-a-finer-decimal.md) | A TypeScript swap succeeded over a change beyond the 17th digit |
