@@ -51,27 +51,32 @@ func isReplaced(before, after members) (replaced bool) {
 	return replaced
 }
 
-// A changedObject is one that the code has changed, as it was before or after that.
-type changedObject struct {
-	t reflect.Type
-	members
+// without gives the members that other lacks, or has with another value.
+func (m members) without(other members) members {
+	rest := members{}
+	for name, value := range m {
+		if other[name] != value {
+			rest[name] = value
+		}
+	}
+	return rest
 }
 
 // changes has the objects of a value that the code has changed.
 type changes struct {
-	// left has them as they were, by each name and value that they have lost. arrived has them as they are, by each that they have gained.
-	left, arrived map[[2]string][]changedObject
+	// left has them as they were, and arrived as they are.
+	left, arrived *rivals
 	// fresh has the types of those that are new or replaced.
 	fresh map[reflect.Type]bool
 }
 
-func changesOf(t reflect.Type, read, written []byte) *changes {
-	c := &changes{map[[2]string][]changedObject{}, map[[2]string][]changedObject{}, map[reflect.Type]bool{}}
-	c.find(t, read, written)
+func changesOf(t reflect.Type, stored, read, written []byte) *changes {
+	c := &changes{newRivals(), newRivals(), map[reflect.Type]bool{}}
+	c.find(t, stored, read, written)
 	return c
 }
 
-func (c *changes) find(t reflect.Type, read, written []byte) {
+func (c *changes) find(t reflect.Type, stored, read, written []byte) {
 	if bytes.Equal(read, written) || !hasParts(read) && !hasParts(written) {
 		return
 	}
@@ -79,7 +84,7 @@ func (c *changes) find(t reflect.Type, read, written []byte) {
 	if !plain {
 		t = reflect.TypeFor[any]()
 	}
-	within := func(name string, read, written []byte) {
+	within := func(name string, stored, read, written []byte) {
 		inner := t
 		if t.Kind() == reflect.Struct {
 			inner, _ = memberOf(t, name)
@@ -87,55 +92,42 @@ func (c *changes) find(t reflect.Type, read, written []byte) {
 			inner = t.Elem()
 		}
 		if inner != nil {
-			c.find(inner, read, written)
+			c.find(inner, stored, read, written)
 		}
 	}
 	old, now := splitJSON(read, '['), splitJSON(written, '[')
 	padding := make([]rawPart, max(len(old), len(now)))
 	old, now = append(old, padding...), append(now, padding...)
 	for i := range padding {
-		within("", old[i].value, now[i].value)
+		within("", nil, old[i].value, now[i].value)
 	}
 	before, after := membersIn(read), membersIn(written)
 	if after != nil && (before == nil || isReplaced(before, after)) {
 		c.fresh[t] = true
 	}
+	whole := membersIn(stored)
+	class := classOf(t, whole, before, after)
+	c.left.add(class, before, after)
+	c.arrived.add(class, after, before)
 	for name, value := range before {
-		if after[name] != value {
-			c.left[[2]string{name, value}] = append(c.left[[2]string{name, value}], changedObject{t, before})
-		}
 		if after[name] == "" {
-			within(name, []byte(value), nil)
+			within(name, nil, []byte(value), nil)
 		}
 	}
-	for name, value := range after {
-		if before[name] != value {
-			c.arrived[[2]string{name, value}] = append(c.arrived[[2]string{name, value}], changedObject{t, after})
-			within(name, []byte(before[name]), []byte(value))
-		}
+	for name, value := range after.without(before) {
+		within(name, []byte(whole[name]), []byte(before[name]), []byte(value))
 	}
 }
 
 // mayHaveMoved tells whether a struct may have gone to another place, or another may have come to its place. after is nil if it is gone.
-func (c *changes) mayHaveMoved(t reflect.Type, before, after members) bool {
+func (c *changes) mayHaveMoved(t reflect.Type, stored, before, after members) bool {
 	for other := range c.fresh {
 		if after == nil && mayBecome(t, other) {
 			return true
 		}
 	}
-	return hasRival(c.arrived, t, before, after) || hasRival(c.left, t, after, before)
-}
-
-// hasRival tells whether another object has a member of one that its counterpart lacks, and is at least as much like it.
-func hasRival(others map[[2]string][]changedObject, t reflect.Type, one, counterpart members) bool {
-	for name, value := range one {
-		if counterpart[name] != value && slices.ContainsFunc(others[[2]string{name, value}], func(other changedObject) bool {
-			return one.likeness(other.members) >= one.likeness(counterpart) && mayBecome(t, other.t)
-		}) {
-			return true
-		}
-	}
-	return false
+	class := classOf(t, stored, before, after)
+	return c.arrived.has(class, before, after) || c.left.has(class, after, before)
 }
 
 // mayBecome tells whether a struct can turn into another type or come from it: by assignment, conversion or embedding.

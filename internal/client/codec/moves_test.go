@@ -2,8 +2,10 @@ package codec
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAStructThatMovesIntoAnotherTypeIsRefused(t *testing.T) {
@@ -93,5 +95,54 @@ func TestTheZerosOfAnInputArePassedOnOrReported(t *testing.T) {
 		if err != nil || lost != want && string(kept)+lost != want {
 			t.Errorf("%s became %s, and lost %q: %v", next, kept, lost, err)
 		}
+	}
+}
+
+func TestAnEditIsRefusedOnlyIfItMayLoseSomething(t *testing.T) {
+	type value struct {
+		L []any                         `json:",omitempty"`
+		C map[string]struct{ N int }    `json:",omitempty"`
+		O map[string]struct{ S string } `json:",omitempty"`
+	}
+	for _, c := range [][3]string{
+		{`{"L":[2,0.10000000000000001]}`, `{"L":[0.1]}`, `{"L":[0.1]}`},
+		{`{"L":[0.10000000000000000001,2]}`, `{"L":[2]}`, `{"L":[2]}`},
+		{`{"L":[2,0.10000000000000000001]}`, `{"L":[0.1]}`, "value.L[]"},
+		{`{"C":{"a":{"N":5,"X":1},"b":{"N":4,"X":1}}}`, `{"C":{"a":{"N":4},"b":{"N":3}}}`, `{"C":{"a":{"N":4,"X":1},"b":{"N":3,"X":1}}}`},
+		{`{"C":{"a":{"N":5,"X":1},"b":{"N":4,"X":2}}}`, `{"C":{"a":{"N":4},"b":{"N":5}}}`, "value.C.a.X"},
+		{`{"O":{"a":{"S":"open","X":1}}}`, `{"O":{"a":{"S":"paid"}}}`, `{"O":{"a":{"S":"paid","X":1}}}`},
+		{`{"O":{"a":{"S":"acid","X":1},"b":{"S":"milk"}}}`, `{"O":{"a":{"S":"milk"},"b":{"S":"acid"}}}`, "value.O.a.X"},
+	} {
+		kept, lost, err := KeepUnknown[value]([]byte(c[0]), []byte(c[1]), FieldSet{})
+		if err != nil || lost != c[2] && string(kept)+lost != c[2] {
+			t.Errorf("%s became %s, and lost %q: %v", c[0], kept, lost, err)
+		}
+	}
+}
+
+// The yardstick is an edit of the same map in which no entry gains the count that another loses.
+func TestTheEntriesOfALargeMapAreNotAllComparedWithEachOther(t *testing.T) {
+	type seat struct {
+		ID string
+		N  int
+	}
+	seats := make([]string, 8000)
+	for i := range seats {
+		seats[i] = fmt.Sprintf(`"%d":{"ID":"%d","N":%d,"X":%d}`, i, i, i%2, i)
+	}
+	add := func(n int) time.Duration {
+		began := time.Now()
+		kept, lost := rewrite(t, []byte("{"+strings.Join(seats, ",")+"}"), func(m *map[string]*seat) {
+			for _, s := range *m {
+				s.N += n
+			}
+		})
+		if count := strings.Count(string(kept), `"X"`); lost != "" || count != len(seats) {
+			t.Fatalf("kept %d fields, and lost %q", count, lost)
+		}
+		return time.Since(began)
+	}
+	if apart, alike := add(2), add(1); alike > 20*apart+5*time.Second {
+		t.Errorf("it took %v, against %v", alike, apart)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // JSON decodes a number into an interface as a float64, which cannot hold every whole number beyond 2^53.
@@ -108,4 +109,23 @@ func isInexact(number string) bool {
 	}
 	back, ok := new(big.Rat).SetString(strconv.FormatFloat(f, 'f', digits, 64))
 	return !ok || exact.Cmp(back) != 0
+}
+
+// isLongFloat tells whether a number is a float64 with 17 digits, as some languages write each.
+func isLongFloat(number string) bool {
+	f, _ := strconv.ParseFloat(number, 64) // JSON has accepted it
+	exact, ok := new(big.Rat).SetString(number)
+	long, isFinite := new(big.Rat).SetString(strconv.FormatFloat(f, 'g', 17, 64))
+	return ok && isFinite && exact.Cmp(long) == 0
+}
+
+// numbersIn gives the numbers of some JSON, as they are spelled.
+func numbersIn(data []byte) map[string]bool {
+	numbers, decoder := map[string]bool{}, jsontext.NewDecoder(bytes.NewReader(data), jsonOptions)
+	for token, err := decoder.ReadToken(); err == nil; token, err = decoder.ReadToken() {
+		if token.Kind() == '0' {
+			numbers[token.String()] = true
+		}
+	}
+	return numbers
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"go/token"
 	"io"
+	"time"
 )
 
 // Bytes or a text of a type's own making show no fields. This file compares such a form with what comes of reading and writing it
@@ -24,7 +25,7 @@ const (
 // isCut tells whether again is stored with something cut out. respell reads and writes stored once more.
 func isCut(stored, again []byte, respell func() []byte) bool {
 	stored, again = inflated(stored), inflated(again)
-	if len(again) >= len(stored) || json.Valid(stored) && !json.Valid(again) {
+	if len(again) >= len(stored) || json.Valid(stored) && !json.Valid(again) || isSameDuration(stored, again) {
 		return false
 	}
 	if fields, kept := gobFields(stored), gobFields(again); len(fields) > 0 {
@@ -45,6 +46,13 @@ func isCut(stored, again []byte, respell func() []byte) bool {
 		}
 	}
 	return true
+}
+
+// isSameDuration tells whether two texts are nothing but spellings of one duration.
+func isSameDuration(a, b []byte) bool {
+	x, errX := time.ParseDuration(string(bytes.Trim(a, `"`)))
+	y, errY := time.ParseDuration(string(bytes.Trim(b, `"`)))
+	return errX == nil && errY == nil && x == y
 }
 
 // inflated undoes gzip or zlib, and leaves other data as it is.

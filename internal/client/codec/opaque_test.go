@@ -41,6 +41,8 @@ func TestOnlyAFormWithAPieceCutOutHasLostAField(t *testing.T) {
 		"a short field":     {debt, balance, true},
 		"a counted field":   {[]byte{0x92, 100, 5}, []byte{0x91, 100}, true},
 		"a renamed type":    {gobOf(legWithALongerName{"milk"}), older, false},
+		"a duration":        {[]byte(`"120000ms"`), []byte(`"2m0s"`), false},
+		"after a duration":  {[]byte(`"2m0s,1s"`), []byte(`"2m0s"`), true},
 		"now in gzip":       {long, zipped(long, true), false},
 		"now deflated":      {long, zipped(long, false), false},
 		"now not padded":    {[]byte{0, 0, 0, 100}, []byte{100}, false},

@@ -53,7 +53,8 @@ func carryValue[T any](c *carrier, stored, written []byte) ([]byte, error) {
 	if err != nil || namesTell && sameShape(stored, read) {
 		return written, err
 	}
-	c.changes = sync.OnceValue(func() *changes { return changesOf(t, read, written) })
+	c.changes = sync.OnceValue(func() *changes { return changesOf(t, stored, read, written) })
+	c.numbers = sync.OnceValue(func() map[string]bool { return numbersIn(written) })
 	return c.carry(t, valueRoot, stored, read, written), nil
 }
 
@@ -107,10 +108,14 @@ type carrier struct {
 	dropping FieldSet
 	parts    *census
 	changes  func() *changes
+	// numbers has those of the whole written value.
+	numbers func() map[string]bool
 	// carried and lost are the paths of the first such field that has found a place, and of the first that has none.
 	carried, lost string
 	// inRemoved is set within a part that is no longer where it was.
 	inRemoved bool
+	// isTrial is set if the carrier only looks for a reason to refuse.
+	isTrial bool
 }
 
 // carry adds to written what stored has and t lacks. read is what t alone has kept of stored, so it differs from written by the
@@ -137,14 +142,14 @@ func (c *carrier) carry(t reflect.Type, path string, stored, read, written []byt
 
 // trial is a carrier that has found nothing yet.
 func (c *carrier) trial() *carrier {
-	return &carrier{dropping: c.dropping, parts: c.parts, changes: c.changes}
+	return &carrier{dropping: c.dropping, parts: c.parts, changes: c.changes, numbers: c.numbers, isTrial: true}
 }
 
 // refuseIfMoved is for a part that is gone. It takes its unknown fields along, unless it may have gone to another place.
 func (c *carrier) refuseIfMoved(t reflect.Type, path string, stored, read []byte) {
 	trial := c.trial()
 	trial.inRemoved = true
-	trial.carryPart(t, path, stored, read, read)
+	trial.carryPart(t, path, stored, read, read, false)
 	c.lost = cmp.Or(c.lost, trial.lost)
 }
 
@@ -156,7 +161,8 @@ func (c *carrier) firstUnknown(t reflect.Type, path string, stored, read []byte)
 }
 
 // carryPart is carry for what lies in the same place, but may be another struct.
-func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written []byte) []byte {
+// A map's entry is named by its key, so the change of a single field does not make it another.
+func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written []byte, isEntry bool) []byte {
 	inner, plain := plainType(t)
 	if !plain || inner.Kind() != reflect.Struct || !c.inRemoved && bytes.Equal(read, written) {
 		return c.carry(t, path, stored, read, written)
@@ -166,7 +172,9 @@ func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written [
 		if c.inRemoved {
 			after = nil
 		}
-		if after != nil && c.parts.replaceable[inner] && isReplaced(before, after) || c.changes().mayHaveMoved(inner, before, after) {
+		isEdited := isEntry && len(before.without(after)) == 1 && len(after.without(before)) == 1
+		replaced := after != nil && !isEdited && c.parts.replaceable[inner] && isReplaced(before, after)
+		if replaced || c.changes().mayHaveMoved(inner, membersIn(stored), before, after) {
 			c.lost = unknown
 		}
 	}
@@ -182,6 +190,9 @@ func (c *carrier) carryDigits(path string, stored, read, written []byte) []byte 
 	case kind == '[':
 		return c.carry(reflect.TypeFor[[]any](), path, stored, read, written)
 	case kind == '0' && bytes.Equal(read, written) && isInexact(string(stored)):
+		if c.isTrial && (isLongFloat(string(stored)) || !c.numbers()[string(read)]) { // It is only respelled, or the code has removed it.
+			break
+		}
 		c.carried = cmp.Or(c.carried, path)
 		return stored
 	}
@@ -220,9 +231,9 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 				}
 			}
 		case found:
-			after[i].value = c.carryPart(inner, at, member.value, kept, after[i].value)
+			after[i].value = c.carryPart(inner, at, member.value, kept, after[i].value, t.Kind() == reflect.Map)
 		case t.Kind() == reflect.Struct: // It may only have been left out for being zero.
-			if member.value = c.carryPart(inner, at, member.value, kept, nil); member.value != nil {
+			if member.value = c.carryPart(inner, at, member.value, kept, nil, false); member.value != nil {
 				after = append(after, member)
 			}
 		case kept == nil: // The map spells this key in another way.
@@ -243,7 +254,7 @@ func (c *carrier) carryElements(element reflect.Type, path string, stored, read,
 	isAppended := slices.EqualFunc(before, after[:min(len(before), len(after))], func(a, b rawPart) bool { return bytes.Equal(a.value, b.value) })
 	for i := range min(len(old), len(before)) {
 		if isAppended {
-			after[i].value = c.carryPart(element, path, old[i].value, before[i].value, before[i].value)
+			after[i].value = c.carryPart(element, path, old[i].value, before[i].value, before[i].value, false)
 		} else {
 			c.lost = cmp.Or(c.lost, c.firstUnknown(element, path, old[i].value, before[i].value))
 		}

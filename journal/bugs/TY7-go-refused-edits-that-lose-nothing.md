@@ -1,0 +1,18 @@
+# Go refused edits that lose nothing
+
+**Found by** an independent test of the fixes to the SDKs.
+
+**How it showed.** Four kinds of put that the last release wrote correctly failed with "would erase".
+
+**Causes and fixes.**
+
+- A changed `[]any` was refused for any long decimal. Now the number must still be in the value, and not be a float64 in 17 digits.
+- A duration in a longer spelling looked like a text with a lost field. Two texts that parse as one duration are now equal.
+- Counts that went from 5 and 4 to 4 and 3 looked like a move. A move between places with the same unknown fields now passes.
+- A map's entry whose only text changed looked replaced. Its key names it, so a change of one field is now an edit.
+  The cost is that a new entry under that key, which differs in just that field, gets the unknown fields, as in the last release.
+
+**What is left.** The counts are still refused if their unknown fields differ, since a real move writes the same bytes.
+Longer spellings of a struct's own text, other than a duration, can still be refused.
+
+**Tests.** `TestAnEditIsRefusedOnlyIfItMayLoseSomething` and `TestOnlyAFormWithAPieceCutOutHasLostAField`.
