@@ -526,3 +526,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [ND1-a-note-among-the-backups](ND1-a-note-among-the-backups.md) | A stray file made the backup unit delete each new backup |
 | [TY1-races-in-a-loop-read-old-signals](TY1-races-in-a-loop-read-old-signals.md) | Races in a loop read the same signals in every round |
 | [TY8-a-swap-over-a-finer-decimal](TY8-a-swap-over-a-finer-decimal.md) | A TypeScript swap succeeded over a change beyond the 17th digit |
+| [TY6-a-put-of-a-large-map-took-quadratic-time](TY6-a-put-of-a-large-map-took-quadratic-time.md) | A put of a large map with unknown fields took quadratic time |
+| [TY7-go-refused-edits-that-lose-nothing](TY7-go-refused-edits-that-lose-nothing.md) | Go refused edits that lose nothing |
