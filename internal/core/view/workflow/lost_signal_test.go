@@ -72,6 +72,21 @@ func TestASignalsKeyIsRefusedForAnotherPayload(t *testing.T) {
 	}
 }
 
+func TestARepeatOfASignalMayOrderItsFieldsOtherwise(t *testing.T) {
+	c, _, h := story(t)
+	send := func(payload string) *api.Reply {
+		return c.tryEffect(&api.Signal{RunId: h.id(), Name: "s", Key: "k", Payload: []byte(payload)})
+	}
+	c.ok(send(`{"a":[1,2],"b":{"x":"\", }","y":{}}}`))
+	want(t, "the repeat is accepted", c.ok(send(`{"b": {"y": { }, "x": "\", }"}, "a": [1, 2]}`)).Results[0].GetSignal().Accepted, false)
+	for _, other := range []string{
+		`{"a":[2,1],"b":{"x":"\", }","y":{}}}`, `{"a":[12],"b":{"x":"\", }","y":{}}}`, `{"a":[1,2],"b":{"x":"\",}","y":{}}}`,
+		`{"a":[1,2],"b":{"y":"\", }","x":{}}}`, `{"a":[1,2],"b":{"x":"\", }"},"y":{}}`, `{"a":[1,2]}}`,
+	} {
+		c.refused(send(other), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+	}
+}
+
 func TestAFailedCompensationOutlastsItsRun(t *testing.T) {
 	for _, inStep := range []bool{true, false} {
 		c, _, h := anotherStory(t)
