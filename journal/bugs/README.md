@@ -529,3 +529,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TY8-a-swap-over-a-finer-decimal](TY8-a-swap-over-a-finer-decimal.md) | A TypeScript swap succeeded over a change beyond the 17th digit |
 | [TY6-a-put-of-a-large-map-took-quadratic-time](TY6-a-put-of-a-large-map-took-quadratic-time.md) | A put of a large map with unknown fields took quadratic time |
 | [TY7-go-refused-edits-that-lose-nothing](TY7-go-refused-edits-that-lose-nothing.md) | Go refused edits that lose nothing |
+| [PT22-a-wait-held-a-workers-room](PT22-a-wait-held-a-workers-room.md) | Runs with nested branches hang in a healthy Python worker, show no failure, and cannot be canceled |
