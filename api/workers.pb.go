@@ -1147,7 +1147,7 @@ type Event struct {
 	Effects []*EffectRecord `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	// The step is a compensation, which a fork never copies.
 	Compensating bool `protobuf:"varint,8,opt,name=compensating,proto3" json:"compensating,omitempty"`
-	// Only for a wait: the trace of the signal that ended it, and, in a run with a trace, when it began.
+	// Only for a wait: the trace of the signal that ended it, and, in a branch or a run with a trace, when it began.
 	Trace   *Trace `protobuf:"bytes,9,opt,name=trace,proto3" json:"trace,omitempty"`
 	BeganMs int64  `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	// The Activation.version under which the step began.

@@ -21,13 +21,13 @@ func TestTheBackupUnitGoesByNumbersAndNotByTheClock(t *testing.T) {
 			night += expand.Replace(command)
 		}
 	}
-	nights := exec.CommandContext(t.Context(), "sh", "-c", "touch notes.txt; mkdir 20991231T000000Z 20991231T000001Z.unfinished-1\n"+strings.Repeat(night, 15))
+	nights := exec.CommandContext(t.Context(), "sh", "-c", "touch notes.txt; mkdir own-20260101T000000Z 20991231T000000Z 20991231T000001Z.unfinished-1\n"+strings.Repeat(night, 15))
 	nights.Dir = backups
 	if out, err := nights.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	kept, _ := filepath.Glob(filepath.Join(backups, "*Z*"))
-	if len(kept) != 14 || !strings.Contains(kept[0], "no000002-") || !strings.Contains(kept[13], "no000015-") {
+	if len(kept) != 15 || !strings.Contains(kept[0], "no000002-") || !strings.Contains(kept[13], "no000015-") {
 		t.Errorf("it has kept %q", kept)
 	}
 }

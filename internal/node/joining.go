@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -115,10 +116,21 @@ func (n *Node) join(addr string) error {
 // and some of the others too. So each must be that of a node which it has or has had.
 func (n *Node) maySeek(layout *api.Layout) bool {
 	strangers := slices.DeleteFunc(slices.Clone(n.cfg.Join), func(addr string) bool {
-		return addr == n.Addr() || layout.NodeAt(addr) != nil || slices.Contains(layout.FormerAddrs, addr)
+		return addr == n.Addr() || hasHad(n.ctx, layout, addr)
 	})
 	forgotten := max(layout.Removals()-len(layout.FormerAddrs), 0) // Earlier releases kept no addresses.
 	return len(strangers) <= forgotten
+}
+
+// hasHad tells whether a cluster has had a node at an address, or at one for which that is a name.
+func hasHad(ctx context.Context, layout *api.Layout, addr string) bool {
+	isKnown := func(addr string) bool { return layout.NodeAt(addr) != nil || slices.Contains(layout.FormerAddrs, addr) }
+	if isKnown(addr) {
+		return true
+	}
+	host, port, _ := net.SplitHostPort(addr)
+	ips, _ := net.DefaultResolver.LookupHost(ctx, host) // After a failure, the next call is judged anew.
+	return slices.ContainsFunc(ips, func(ip string) bool { return isKnown(net.JoinHostPort(ip, port)) })
 }
 
 // checkNotRemoved asks around before the node takes up a place on the word of one peer, whose layout may be old.

@@ -20,6 +20,9 @@
 - RC1: The repeat of a start is refused as "another input" if that input is a text such as "10045"
 - ST2: While other clients follow many streams, a run with a large history never reaches its worker
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run
+- ND3: A replaced process with lone replicas that wakes while its successor is down acknowledges writes that are lost
+- TY4: A fork calls a signal that was given back a duplicate, and never gets it
+- TY5: A compensation that succeeds through a fallback is listed as failed, which is new in format 10
 - FW7: A refund overtakes the outbox of a detached child that its parent has waited for
 
 `make open-bugs` shows these.
@@ -38,6 +41,7 @@ The case that first showed each now holds. What is left has no test yet.
 - GO2: A replaced struct that shares a value with the old one inherits its unknown fields
 - GO26: The fix lacks TypeScript and errors under a codec
 - IF2: A read-only transaction in Python may span routes
+- KN1: A race's loser that has read one signal and waits for another keeps the first, unlisted
 - KN6: A damaged manifest or last write of a node's log costs all its busy replicas
 - KN7: A job that nobody has seen can still become a dead letter
 - KN11: After a loss, some keys can be new with no pause
@@ -45,12 +49,16 @@ The case that first showed each now holds. What is left has no test yet.
 - KN26: A parent that waits for a signal of its held child hangs
 - KN41: A starved TypeScript worker can lose leases
 - LD4: A refused repeat of `TransactOnce` can be followed by its first copy
+- ND2: A wiped node waits if its `--join` has a removed node under a name that leads to no address of the layout, which is new in format 10
 - OT4: Old disks ask at most 16 further nodes about a later leader, and wait for no silent one
 - PT10: A Python run that can never fit a node's memory is handed back for ever
 - PT15: A Python step in a `with` block is taken during a bug
 - PT19: Go's repeat of Python's bytes or empty input is refused
 - RC3: A Python attempt is charged short stalls of its link
 - SK2: A Go worker begins no new code while its scheduling lags by over 375 ms
+- TY3: Under a limit, a child that stays busy does not hand its parent's room back, which is new in format 10
+- TY7: Go refuses some edits of older code that lose nothing, which is new in format 10
+- TY9: A keyed signal is refused if it is repeated in another spelling, which is new in format 10
 
 ## Without a test
 

@@ -19,3 +19,5 @@
 | [workloads-at-format-8](workloads-at-format-8.md) | The long workloads at format 8 |
 | [bookings-at-format-9](bookings-at-format-9.md) | Bookings at format 9 |
 | [verification-of-format-9](verification-of-format-9.md) | The last check of format 9 |
+| [checks-of-format-10](checks-of-format-10.md) | The known bugs' checks, and the first tests of their fixes |
+| [costs-of-format-10](costs-of-format-10.md) | What the fixes of format 10 cost |

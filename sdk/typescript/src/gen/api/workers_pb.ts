@@ -771,7 +771,7 @@ export type Event = Message<"keelson.v1.Event"> & {
   compensating: boolean;
 
   /**
-   * Only for a wait: the trace of the signal that ended it, and, in a run with a trace, when it began.
+   * Only for a wait: the trace of the signal that ended it, and, in a branch or a run with a trace, when it began.
    *
    * @generated from field: keelson.v1.Trace trace = 9;
    */

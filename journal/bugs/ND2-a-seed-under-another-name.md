@@ -1,0 +1,9 @@
+# ND2: a wiped node never returned if --join had a removed node under a name
+
+Found by an independent test of the fixes of CO5 and CR2, which had caused it.
+
+**Cause.** The seeds were compared with the layout's addresses as texts.
+
+**Fix.** A seed also counts if its name leads to such an address. A name that no longer does still makes the node wait.
+
+**Test.** `TestARemovedSeedIsKnownByANameForItsAddress`.

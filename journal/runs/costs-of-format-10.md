@@ -1,0 +1,16 @@
+# What the fixes of format 10 cost
+
+`tidewell bench workloads/sprint.json` ran three times in turn at `aa901a6e` and at `11981c96`, each with its own harness, on 32 AMD
+EPYC cores. All six passed their audits. Only the second pair lost under 3% of the machine to its host, and the others were not repeated.
+
+| run | build | stolen | steps a second | p99 of the step `reserve`, ms | CPU for a step: nodes, µs | workers, µs | healthy |
+|---|---|---|---|---|---|---|---|
+| 1 | old | 9.8% | 79,792 | 26 | 115 | 99 | no |
+| 1 | new | 7.0% | 79,829 | 27 | 116 | 107 | no |
+| 2 | old | 0.5% | 79,829 | 15 | 106 | 96 | yes |
+| 2 | new | 0.7% | 79,815 | 18 | 112 | 105 | no |
+| 3 | old | 8.2% | 79,756 | 21 | 113 | 101 | no |
+| 3 | new | 21.8% | 78,756 | 713 | 126 | 108 | no |
+
+In the quiet pair, nodes took 6% more CPU and workers 9%, and the new build missed *healthy*. We did not find out by which line.
+Opening every call is the likely cost, but it was not timed by itself.
