@@ -532,3 +532,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [PT22-a-wait-held-a-workers-room](PT22-a-wait-held-a-workers-room.md) | Runs with nested branches hang in a healthy Python worker, show no failure, and cannot be canceled |
 | [ND2-a-seed-under-another-name](ND2-a-seed-under-another-name.md) | A wiped node never returned if --join had a removed node under a name |
 | [TY9-a-repeat-with-reordered-fields-was-refused](TY9-a-repeat-with-reordered-fields-was-refused.md) | A signal's repeat was refused for the order of its fields |
+| [a-salt-that-no-seed-chose](a-salt-that-no-seed-chose.md) | One seed of the simulator gave two different runs |

@@ -2,9 +2,10 @@ package raftlog
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +36,10 @@ func openDisk(f folder, segmentBytes int64) (*disk, error) {
 }
 
 func (d *disk) create() error {
-	d.layout.Salt = rand.Uint32()
+	// The simulator seeds only this source, and the salt decides how many bytes a note's checksum takes.
+	var salt [4]byte
+	_, _ = rand.Read(salt[:]) // It never fails.
+	d.layout.Salt = binary.BigEndian.Uint32(salt[:])
 	if err := durable.SyncDir(d.fs, d.fs.PathDir(d.dir)); err != nil {
 		return err
 	}
