@@ -2832,38 +2832,46 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			}
 			choice := d.pools.workflowpb_Notice_Jam.Take(d.round)
 			choice.Jam, m.Kind = inner, choice
-		case 14<<3 | 2:
+		case 82<<3 | 2:
 			d.formats |= fieldFormats[315]
+			inner := d.workflowpbAftermath(body)
+			if inner == nil || m.Kind != nil {
+				return nil
+			}
+			choice := d.pools.workflowpb_Notice_Aftermath.Take(d.round)
+			choice.Aftermath, m.Kind = inner, choice
+		case 14<<3 | 2:
+			d.formats |= fieldFormats[316]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[316]
+			d.formats |= fieldFormats[317]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[317]
+			d.formats |= fieldFormats[318]
 			inner := d.viewpbPermit(body)
 			if inner == nil {
 				return nil
 			}
 			m.Permits = d.pools.to_viewpb_Permit.Append(d.round, m.Permits, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[318]
+			d.formats |= fieldFormats[319]
 			m.Queue = body
 		case 130<<3 | 2:
-			d.formats |= fieldFormats[319]
+			d.formats |= fieldFormats[320]
 			inner := d.viewpbOrderPlace(body)
 			if inner == nil || m.OrderPlace != nil {
 				return nil
 			}
 			m.OrderPlace = inner
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[320]
+			d.formats |= fieldFormats[321]
 			m.Predecessors = d.pools.bytes.Append(d.round, m.Predecessors, raw(body))
 		case 70<<3 | 2:
-			d.formats |= fieldFormats[321]
+			d.formats |= fieldFormats[322]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
@@ -2896,30 +2904,30 @@ func (d *Decoder) workflowpbProbe(s string) *workflowpb.Probe {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[322]
+			d.formats |= fieldFormats[323]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[323]
+			d.formats |= fieldFormats[324]
 			m.Number = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[324]
+			d.formats |= fieldFormats[325]
 			m.Site = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[325]
+			d.formats |= fieldFormats[326]
 			m.Returning = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[326]
+			d.formats |= fieldFormats[327]
 			inner := d.workflowpbVisit(body)
 			if inner == nil || m.Ended != nil {
 				return nil
 			}
 			m.Ended = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[327]
+			d.formats |= fieldFormats[328]
 			inner := d.viewpbVouch(body)
 			if inner == nil || m.Vouch != nil {
 				return nil
@@ -2944,13 +2952,13 @@ func (d *Decoder) viewpbOrderPlace(s string) *viewpb.OrderPlace {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[328]
+			d.formats |= fieldFormats[329]
 			m.Job = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[329]
+			d.formats |= fieldFormats[330]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[330]
+			d.formats |= fieldFormats[331]
 			m.Failures = uint32(v)
 		default:
 			return nil
@@ -2979,23 +2987,23 @@ func (d *Decoder) workflowpbBulkOrder(s string) *workflowpb.BulkOrder {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[331]
+			d.formats |= fieldFormats[332]
 			inner := d.apiBulk(body)
 			if inner == nil || m.Bulk != nil {
 				return nil
 			}
 			m.Bulk = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[332]
+			d.formats |= fieldFormats[333]
 			m.CreatedAtMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[333]
+			d.formats |= fieldFormats[334]
 			m.Stopped = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[334]
+			d.formats |= fieldFormats[335]
 			m.OverBelow = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[335]
+			d.formats |= fieldFormats[336]
 			m.Again = v != 0
 		default:
 			return nil
@@ -3024,20 +3032,20 @@ func (d *Decoder) viewpbRepetition(s string) *viewpb.Repetition {
 		}
 		switch tag {
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[336]
+			d.formats |= fieldFormats[337]
 			inner := d.viewpbLoss(body)
 			if inner == nil {
 				return nil
 			}
 			m.Losses = d.pools.to_viewpb_Loss.Append(d.round, m.Losses, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[337]
+			d.formats |= fieldFormats[338]
 			m.MayDiffer = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[338]
+			d.formats |= fieldFormats[339]
 			m.MayHaveMoved = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[339]
+			d.formats |= fieldFormats[340]
 			m.StartsSinceRelease = uint32(v)
 		default:
 			return nil
@@ -3066,21 +3074,21 @@ func (d *Decoder) apiKeyCondition(s string) *api.KeyCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[340]
+			d.formats |= fieldFormats[341]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[341]
+			d.formats |= fieldFormats[342]
 			m.Version = d.pools.uint64.Take(d.round)
 			*m.Version = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[342]
+			d.formats |= fieldFormats[343]
 			m.Value = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[343]
+			d.formats |= fieldFormats[344]
 			m.AtLeast = d.pools.int64.Take(d.round)
 			*m.AtLeast = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[344]
+			d.formats |= fieldFormats[345]
 			m.AtMost = d.pools.int64.Take(d.round)
 			*m.AtMost = int64(v)
 		default:
@@ -3110,10 +3118,10 @@ func (d *Decoder) apiStreamCondition(s string) *api.StreamCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[345]
+			d.formats |= fieldFormats[346]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[346]
+			d.formats |= fieldFormats[347]
 			m.End = v
 		default:
 			return nil
@@ -3142,7 +3150,7 @@ func (d *Decoder) apiLeaseCondition(s string) *api.LeaseCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[347]
+			d.formats |= fieldFormats[348]
 			m.Lease = body
 		default:
 			return nil
@@ -3171,20 +3179,20 @@ func (d *Decoder) apiPut(s string) *api.Put {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[348]
+			d.formats |= fieldFormats[349]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[349]
+			d.formats |= fieldFormats[350]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[350]
+			d.formats |= fieldFormats[351]
 			m.TtlMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[351]
+			d.formats |= fieldFormats[352]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[352]
+			d.formats |= fieldFormats[353]
 			m.IfValue = raw(body)
 		default:
 			return nil
@@ -3213,10 +3221,10 @@ func (d *Decoder) apiDelete(s string) *api.Delete {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[353]
+			d.formats |= fieldFormats[354]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[354]
+			d.formats |= fieldFormats[355]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		default:
@@ -3246,21 +3254,21 @@ func (d *Decoder) apiAdd(s string) *api.Add {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[355]
+			d.formats |= fieldFormats[356]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[356]
+			d.formats |= fieldFormats[357]
 			m.Delta = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[357]
+			d.formats |= fieldFormats[358]
 			m.Min = d.pools.int64.Take(d.round)
 			*m.Min = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[358]
+			d.formats |= fieldFormats[359]
 			m.Max = d.pools.int64.Take(d.round)
 			*m.Max = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[359]
+			d.formats |= fieldFormats[360]
 			m.TtlMs = int64(v)
 		default:
 			return nil
@@ -3289,13 +3297,13 @@ func (d *Decoder) apiAppend(s string) *api.Append {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[360]
+			d.formats |= fieldFormats[361]
 			m.Stream = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[361]
+			d.formats |= fieldFormats[362]
 			m.Records = d.pools.bytes.Append(d.round, m.Records, raw(body))
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[362]
+			d.formats |= fieldFormats[363]
 			m.IfEnd = d.pools.uint64.Take(d.round)
 			*m.IfEnd = v
 		default:
@@ -3325,34 +3333,34 @@ func (d *Decoder) apiPush(s string) *api.Push {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[363]
+			d.formats |= fieldFormats[364]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[364]
+			d.formats |= fieldFormats[365]
 			m.Payload = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[365]
+			d.formats |= fieldFormats[366]
 			m.Route = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[366]
+			d.formats |= fieldFormats[367]
 			m.DelayMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[367]
+			d.formats |= fieldFormats[368]
 			m.Priority = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[368]
+			d.formats |= fieldFormats[369]
 			m.OrderKey = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[369]
+			d.formats |= fieldFormats[370]
 			m.FairnessKey = body
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[370]
+			d.formats |= fieldFormats[371]
 			m.MaxAttempts = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[371]
+			d.formats |= fieldFormats[372]
 			m.RunId = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[372]
+			d.formats |= fieldFormats[373]
 			m.InputDigest = raw(body)
 		default:
 			return nil
@@ -3381,16 +3389,16 @@ func (d *Decoder) apiPop(s string) *api.Pop {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[373]
+			d.formats |= fieldFormats[374]
 			m.Queue = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[374]
+			d.formats |= fieldFormats[375]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[375]
+			d.formats |= fieldFormats[376]
 			m.LeaseMs = int64(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[376]
+			d.formats |= fieldFormats[377]
 			m.Route = body
 		default:
 			return nil
@@ -3419,7 +3427,7 @@ func (d *Decoder) apiAck(s string) *api.Ack {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[377]
+			d.formats |= fieldFormats[378]
 			m.Lease = body
 		default:
 			return nil
@@ -3448,10 +3456,10 @@ func (d *Decoder) apiExtend(s string) *api.Extend {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[378]
+			d.formats |= fieldFormats[379]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[379]
+			d.formats |= fieldFormats[380]
 			m.LeaseMs = int64(v)
 		default:
 			return nil
@@ -3480,17 +3488,17 @@ func (d *Decoder) apiRelease(s string) *api.Release {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[380]
+			d.formats |= fieldFormats[381]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[381]
+			d.formats |= fieldFormats[382]
 			m.DelayMs = d.pools.int64.Take(d.round)
 			*m.DelayMs = int64(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[382]
+			d.formats |= fieldFormats[383]
 			m.Error = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[383]
+			d.formats |= fieldFormats[384]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -3519,40 +3527,40 @@ func (d *Decoder) apiStart(s string) *api.Start {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[384]
+			d.formats |= fieldFormats[385]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[385]
+			d.formats |= fieldFormats[386]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[386]
+			d.formats |= fieldFormats[387]
 			m.Input = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[387]
+			d.formats |= fieldFormats[388]
 			m.DelayMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[388]
+			d.formats |= fieldFormats[389]
 			m.FairnessKey = body
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[389]
+			d.formats |= fieldFormats[390]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfRunning = api.IdPolicy(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[390]
+			d.formats |= fieldFormats[391]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfEnded = api.IdPolicy(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[391]
+			d.formats |= fieldFormats[392]
 			m.InputDigest = raw(body)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[392]
+			d.formats |= fieldFormats[393]
 			m.Detached = v != 0
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[393]
+			d.formats |= fieldFormats[394]
 			inner := d.apiTag(body)
 			if inner == nil {
 				return nil
@@ -3585,35 +3593,35 @@ func (d *Decoder) apiSignal(s string) *api.Signal {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[394]
+			d.formats |= fieldFormats[395]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[395]
+			d.formats |= fieldFormats[396]
 			m.Name = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[396]
+			d.formats |= fieldFormats[397]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[397]
+			d.formats |= fieldFormats[398]
 			m.Key = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[398]
+			d.formats |= fieldFormats[399]
 			m.BeforeStart = v != 0
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[399]
+			d.formats |= fieldFormats[400]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[400]
+			d.formats |= fieldFormats[401]
 			inner := d.apiStart(body)
 			if inner == nil || m.Start != nil {
 				return nil
 			}
 			m.Start = inner
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[401]
+			d.formats |= fieldFormats[402]
 			m.UpdateId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[402]
+			d.formats |= fieldFormats[403]
 			m.PayloadDigest = raw(body)
 		default:
 			return nil
@@ -3642,10 +3650,10 @@ func (d *Decoder) apiTag(s string) *api.Tag {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[403]
+			d.formats |= fieldFormats[404]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[404]
+			d.formats |= fieldFormats[405]
 			m.Value = body
 		default:
 			return nil
@@ -3674,16 +3682,16 @@ func (d *Decoder) apiAnswerUpdate(s string) *api.AnswerUpdate {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[405]
+			d.formats |= fieldFormats[406]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[406]
+			d.formats |= fieldFormats[407]
 			m.UpdateId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[407]
+			d.formats |= fieldFormats[408]
 			m.Result = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[408]
+			d.formats |= fieldFormats[409]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
@@ -3716,30 +3724,30 @@ func (d *Decoder) apiClaim(s string) *api.Claim {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[409]
+			d.formats |= fieldFormats[410]
 			m.Lease = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[410]
+			d.formats |= fieldFormats[411]
 			inner := d.apiClaim_Source(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sources = d.pools.to_api_Claim_Source.Append(d.round, m.Sources, inner)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[411]
+			d.formats |= fieldFormats[412]
 			m.Limit = uint32(v)
 		case 20<<3 | 0:
-			d.formats |= fieldFormats[412]
+			d.formats |= fieldFormats[413]
 			m.Busy = v != 0
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[413]
+			d.formats |= fieldFormats[414]
 			inner := d.apiPrefetch(body)
 			if inner == nil {
 				return nil
 			}
 			m.Prefetch = d.pools.to_api_Prefetch.Append(d.round, m.Prefetch, inner)
 		case 12<<3 | 0:
-			d.formats |= fieldFormats[414]
+			d.formats |= fieldFormats[415]
 			m.OpensCalls = v != 0
 		default:
 			return nil
@@ -3768,37 +3776,37 @@ func (d *Decoder) apiRenew(s string) *api.Renew {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[415]
+			d.formats |= fieldFormats[416]
 			m.Lease = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[416]
+			d.formats |= fieldFormats[417]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[417]
+			d.formats |= fieldFormats[418]
 			m.GiveUp = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[418]
+			d.formats |= fieldFormats[419]
 			m.Worker = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[419]
+			d.formats |= fieldFormats[420]
 			m.Workflows = d.pools.string.Append(d.round, m.Workflows, body)
 		case 6<<3 | 1:
-			d.formats |= fieldFormats[420]
+			d.formats |= fieldFormats[421]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Crew = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[421]
+			d.formats |= fieldFormats[422]
 			m.Spare = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[422]
+			d.formats |= fieldFormats[423]
 			m.DozeMs = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[423]
+			d.formats |= fieldFormats[424]
 			m.RouseMs = int64(v)
 		case 70<<3 | 1:
-			d.formats |= fieldFormats[424]
+			d.formats |= fieldFormats[425]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -3830,22 +3838,22 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[425]
+			d.formats |= fieldFormats[426]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[426]
+			d.formats |= fieldFormats[427]
 			choice := d.pools.api_Yield_Waiting.Take(d.round)
 			choice.Waiting, m.Reason = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[427]
+			d.formats |= fieldFormats[428]
 			choice := d.pools.api_Yield_HandBack.Take(d.round)
 			choice.HandBack, m.Reason = v != 0, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[428]
+			d.formats |= fieldFormats[429]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Reason != nil {
 				return nil
@@ -3853,7 +3861,7 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 			choice := d.pools.api_Yield_Blocked.Take(d.round)
 			choice.Blocked, m.Reason = inner, choice
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[429]
+			d.formats |= fieldFormats[430]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -3882,18 +3890,18 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[430]
+			d.formats |= fieldFormats[431]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[431]
+			d.formats |= fieldFormats[432]
 			choice := d.pools.api_Finish_Result.Take(d.round)
 			choice.Result, m.Outcome = raw(body), choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[432]
+			d.formats |= fieldFormats[433]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Outcome != nil {
 				return nil
@@ -3901,14 +3909,14 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 			choice := d.pools.api_Finish_Failure.Take(d.round)
 			choice.Failure, m.Outcome = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[433]
+			d.formats |= fieldFormats[434]
 			choice := d.pools.api_Finish_ContinueAsNew.Take(d.round)
 			choice.ContinueAsNew, m.Outcome = raw(body), choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[434]
+			d.formats |= fieldFormats[435]
 			m.HasCompensations = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[435]
+			d.formats |= fieldFormats[436]
 			m.PassesOnFields = v != 0
 		default:
 			return nil
@@ -3937,18 +3945,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[436]
+			d.formats |= fieldFormats[437]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[437]
+			d.formats |= fieldFormats[438]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[438]
+			d.formats |= fieldFormats[439]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -3956,11 +3964,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[439]
+			d.formats |= fieldFormats[440]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[441]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -3989,19 +3997,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[442]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[443]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[444]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[445]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[446]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -4030,36 +4038,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[447]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[448]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[449]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[450]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[451]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[452]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[453]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[454]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -4088,26 +4096,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[455]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[456]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[457]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[458]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[459]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[460]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -4136,13 +4144,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[461]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[462]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[463]
 			m.FencingToken = v
 		default:
 			return nil
@@ -4171,19 +4179,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[464]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[465]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[466]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[467]
 			m.Uid = body
 		default:
 			return nil
@@ -4212,10 +4220,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[468]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[469]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -4248,13 +4256,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[470]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[471]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[472]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -4283,16 +4291,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[473]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[474]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[475]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[476]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -4321,32 +4329,32 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[477]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[478]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[479]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[480]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[481]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[482]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[483]
 			m.KeepBurst = v != 0
 		default:
 			return nil
@@ -4375,35 +4383,35 @@ func (d *Decoder) apiBulk(s string) *api.Bulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[484]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[485]
 			inner := d.apiListRuns(body)
 			if inner == nil || m.Filter != nil {
 				return nil
 			}
 			m.Filter = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[486]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Action = api.Bulk_Action(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[487]
 			m.Reason = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[488]
 			m.Signal = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[489]
 			m.Payload = raw(body)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[490]
 			m.PayloadDigest = raw(body)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[491]
 			m.Rate = uint32(v)
 		default:
 			return nil
@@ -4432,7 +4440,7 @@ func (d *Decoder) apiStopBulk(s string) *api.StopBulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[492]
 			m.Id = body
 		default:
 			return nil
@@ -4461,10 +4469,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[493]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[494]
 			m.Epoch = v
 		default:
 			return nil
@@ -4493,10 +4501,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[495]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[496]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -4525,19 +4533,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[497]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[498]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[499]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[500]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -4570,24 +4578,24 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[501]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[502]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[503]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[504]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[505]
 			m.ChildUid = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[506]
 			inner := d.apiSource(body)
 			if inner == nil {
 				return nil
@@ -4620,16 +4628,16 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[507]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[508]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[509]
 			m.Postponed = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[510]
 			m.NotBegun = v != 0
 		default:
 			return nil
@@ -4658,16 +4666,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[511]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[512]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[513]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[514]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -4696,34 +4704,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[515]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[516]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[517]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[518]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[519]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[520]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[521]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[522]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[523]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[524]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -4752,13 +4760,13 @@ func (d *Decoder) viewpbRecount(s string) *viewpb.Recount {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[525]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[526]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[527]
 			m.From = raw(body)
 		default:
 			return nil
@@ -4787,10 +4795,10 @@ func (d *Decoder) viewpbDeduction(s string) *viewpb.Deduction {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[528]
 			m.Key = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[529]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -4824,84 +4832,84 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[530]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[531]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[532]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[533]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[534]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[535]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[536]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[537]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[538]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[539]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[540]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[541]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[542]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[543]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[544]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[545]
 			m.ResultApart = uint32(v)
 		case 55<<3 | 2:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[546]
 			inner := d.apiSource(body)
 			if inner == nil || m.Source != nil {
 				return nil
 			}
 			m.Source = inner
 		case 56<<3 | 2:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[547]
 			m.UpdateId = body
 		case 65<<3 | 0:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[548]
 			m.NoSource = v != 0
 		default:
 			return nil
@@ -4930,47 +4938,47 @@ func (d *Decoder) apiError(s string) *api.Error {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[549]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Code = api.Code(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[550]
 			m.Message = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[551]
 			m.OutcomeUnknown = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[552]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Current != nil {
 				return nil
 			}
 			m.Current = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[553]
 			m.Offset = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[554]
 			m.TimeMs = int64(v)
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[555]
 			m.Epoch = v
 		case 41<<3 | 0:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[556]
 			m.ValueOmitted = v != 0
 		case 50<<3 | 0:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[557]
 			m.ClocksDisagree = v != 0
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[558]
 			m.NeedsFormat = uint32(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[559]
 			m.ConditionsHeld = v != 0
 		case 81<<3 | 0:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[560]
 			m.LeaderCommits = v != 0
 		default:
 			return nil
@@ -4991,13 +4999,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[561]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[562]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[563]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -5029,34 +5037,34 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[564]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[565]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[566]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[567]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[568]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[569]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[570]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[571]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[572]
 			m.KnownUid = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[573]
 			m.SharedUid = body
 		default:
 			return nil
@@ -5085,40 +5093,47 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[574]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[575]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[576]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[577]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[578]
 			m.Key = body
 		case 51<<3 | 2:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[579]
 			m.UpdateId = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[580]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[581]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[582]
 			m.NearLogTime = v != 0
+		case 63<<3 | 2:
+			d.formats |= fieldFormats[583]
+			inner := d.workflowpbAftermath(body)
+			if inner == nil || m.Aftermath != nil {
+				return nil
+			}
+			m.Aftermath = inner
 		default:
 			return nil
 		}
@@ -5146,20 +5161,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[584]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[585]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[586]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[587]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -5192,26 +5207,26 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[588]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[589]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[590]
 			m.End = v
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[591]
 			inner := d.workflowpbWinner(body)
 			if inner == nil || m.Winner != nil {
 				return nil
 			}
 			m.Winner = inner
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[592]
 			m.Incarnation = raw(body)
 		default:
 			return nil
@@ -5240,14 +5255,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[593]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[594]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -5276,14 +5291,14 @@ func (d *Decoder) workflowpbAdoption(s string) *workflowpb.Adoption {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[593]
+			d.formats |= fieldFormats[595]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[596]
 			m.TooLate = v != 0
 		default:
 			return nil
@@ -5312,23 +5327,23 @@ func (d *Decoder) workflowpbHeld(s string) *workflowpb.Held {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[597]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Room != nil {
 				return nil
 			}
 			m.Room = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[598]
 			m.ForMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[599]
 			m.Hops = uint32(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[600]
 			m.RunId = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[601]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
@@ -5360,22 +5375,52 @@ func (d *Decoder) workflowpbJam(s string) *workflowpb.Jam {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[602]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Kept != nil {
 				return nil
 			}
 			m.Kept = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[603]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Awaited != nil {
 				return nil
 			}
 			m.Awaited = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[604]
 			m.ForMs = int64(v)
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) workflowpbAftermath(s string) *workflowpb.Aftermath {
+	m, i := d.pools.workflowpb_Aftermath.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		switch tag {
+		case 1<<3 | 0:
+			d.formats |= fieldFormats[605]
+			m.Slot = uint32(v)
+		case 2<<3 | 0:
+			d.formats |= fieldFormats[606]
+			m.Scope = v
+		case 3<<3 | 0:
+			d.formats |= fieldFormats[607]
+			m.FirstMessage = v
+		case 4<<3 | 0:
+			d.formats |= fieldFormats[608]
+			m.LastMessage = v
 		default:
 			return nil
 		}
@@ -5395,16 +5440,16 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[609]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[610]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[611]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[612]
 			m.Awaited = v != 0
 		default:
 			return nil
@@ -5433,36 +5478,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[613]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[614]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[615]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[616]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[617]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[618]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[619]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[620]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -5488,10 +5533,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[621]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[622]
 			m.Number = v
 		default:
 			return nil
@@ -5520,13 +5565,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[623]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[624]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[625]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -5555,22 +5600,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[626]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[627]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[628]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[629]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[630]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[631]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -5599,10 +5644,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[632]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[633]
 			m.Last = v != 0
 		default:
 			return nil
@@ -5631,20 +5676,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[634]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[635]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[636]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[637]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[638]
 			m.Provenance = body
 		default:
 			return nil
@@ -5665,10 +5710,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[639]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[640]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -5689,10 +5734,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[641]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[642]
 			m.UpTo = v
 		default:
 			return nil
@@ -5721,10 +5766,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[643]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[644]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5753,13 +5798,13 @@ func (d *Decoder) apiSource(s string) *api.Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[645]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[646]
 			m.ChildRunId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[647]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5788,29 +5833,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[648]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[649]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[650]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[651]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[652]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[653]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[654]
 			m.Uid = body
 		default:
 			return nil
@@ -5839,16 +5884,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[655]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[656]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[657]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[658]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5877,10 +5922,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[659]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[654]
+			d.formats |= fieldFormats[660]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5913,13 +5958,13 @@ func (d *Decoder) workflowpbWinner(s string) *workflowpb.Winner {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[655]
+			d.formats |= fieldFormats[661]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[656]
+			d.formats |= fieldFormats[662]
 			m.Compensating = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[657]
+			d.formats |= fieldFormats[663]
 			m.StoppedWaiting = v != 0
 		default:
 			return nil
@@ -5948,10 +5993,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[658]
+			d.formats |= fieldFormats[664]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[659]
+			d.formats |= fieldFormats[665]
 			m.Key = body
 		default:
 			return nil
@@ -5980,43 +6025,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[660]
+			d.formats |= fieldFormats[666]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[661]
+			d.formats |= fieldFormats[667]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[662]
+			d.formats |= fieldFormats[668]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[663]
+			d.formats |= fieldFormats[669]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[664]
+			d.formats |= fieldFormats[670]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[665]
+			d.formats |= fieldFormats[671]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[666]
+			d.formats |= fieldFormats[672]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[667]
+			d.formats |= fieldFormats[673]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[668]
+			d.formats |= fieldFormats[674]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[669]
+			d.formats |= fieldFormats[675]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[670]
+			d.formats |= fieldFormats[676]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[671]
+			d.formats |= fieldFormats[677]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[672]
+			d.formats |= fieldFormats[678]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -6049,28 +6094,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[673]
+			d.formats |= fieldFormats[679]
 			if !d.knows(enumFormats[12], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[674]
+			d.formats |= fieldFormats[680]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[675]
+			d.formats |= fieldFormats[681]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[676]
+			d.formats |= fieldFormats[682]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[677]
+			d.formats |= fieldFormats[683]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[678]
+			d.formats |= fieldFormats[684]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[679]
+			d.formats |= fieldFormats[685]
 			m.Queue = body
 		default:
 			return nil
@@ -6227,6 +6272,7 @@ type pools struct {
 	workflowpb_Notice_Adoption   Pool[workflowpb.Notice_Adoption]
 	workflowpb_Notice_Held       Pool[workflowpb.Notice_Held]
 	workflowpb_Notice_Jam        Pool[workflowpb.Notice_Jam]
+	workflowpb_Notice_Aftermath  Pool[workflowpb.Notice_Aftermath]
 	to_viewpb_Permit             Pool[*viewpb.Permit]
 	workflowpb_Probe             Pool[workflowpb.Probe]
 	viewpb_OrderPlace            Pool[viewpb.OrderPlace]
@@ -6304,6 +6350,7 @@ type pools struct {
 	workflowpb_Adoption          Pool[workflowpb.Adoption]
 	workflowpb_Held              Pool[workflowpb.Held]
 	workflowpb_Jam               Pool[workflowpb.Jam]
+	workflowpb_Aftermath         Pool[workflowpb.Aftermath]
 	workflowpb_Membership        Pool[workflowpb.Membership]
 	workflowpb_Visit             Pool[workflowpb.Visit]
 	viewpb_Loss                  Pool[viewpb.Loss]
@@ -6641,6 +6688,7 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Notice.adoption",
 	"keelson.view.workflow.Notice.held",
 	"keelson.view.workflow.Notice.jam",
+	"keelson.view.workflow.Notice.aftermath",
 	"keelson.view.workflow.Notice.membership",
 	"keelson.view.workflow.Notice.uid",
 	"keelson.view.workflow.Notice.permits",
@@ -6908,6 +6956,7 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Arrival.uncertain_up_to_ms",
 	"keelson.view.workflow.Arrival.aging_ms",
 	"keelson.view.workflow.Arrival.near_log_time",
+	"keelson.view.workflow.Arrival.aftermath",
 	"keelson.view.workflow.CycleSearch.height",
 	"keelson.view.workflow.CycleSearch.hops",
 	"keelson.view.workflow.CycleSearch.first",
@@ -6929,6 +6978,10 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Jam.kept",
 	"keelson.view.workflow.Jam.awaited",
 	"keelson.view.workflow.Jam.for_ms",
+	"keelson.view.workflow.Aftermath.slot",
+	"keelson.view.workflow.Aftermath.scope",
+	"keelson.view.workflow.Aftermath.first_message",
+	"keelson.view.workflow.Aftermath.last_message",
 	"keelson.view.workflow.Membership.slot",
 	"keelson.view.workflow.Membership.scope",
 	"keelson.view.workflow.Membership.number",

@@ -680,6 +680,7 @@ type Notice struct {
 	//	*Notice_Adoption
 	//	*Notice_Held
 	//	*Notice_Jam
+	//	*Notice_Aftermath
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
 	// With those three, and with the start of a child that is not detached.
 	Membership *Membership `protobuf:"bytes,14,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -894,6 +895,15 @@ func (x *Notice) GetJam() *Jam {
 	return nil
 }
 
+func (x *Notice) GetAftermath() *Aftermath {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Aftermath); ok {
+			return x.Aftermath
+		}
+	}
+	return nil
+}
+
 func (x *Notice) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
@@ -1023,6 +1033,11 @@ type Notice_Jam struct {
 	Jam *Jam `protobuf:"bytes,81,opt,name=jam,proto3,oneof"`
 }
 
+type Notice_Aftermath struct {
+	// This goes to that one's slot, which says that the member has left if it is over.
+	Aftermath *Aftermath `protobuf:"bytes,82,opt,name=aftermath,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -1054,6 +1069,8 @@ func (*Notice_Adoption) isNotice_Kind() {}
 func (*Notice_Held) isNotice_Kind() {}
 
 func (*Notice_Jam) isNotice_Kind() {}
+
+func (*Notice_Aftermath) isNotice_Kind() {}
 
 // Held says that the run cannot end before some run gets this room.
 type Held struct {
@@ -1603,7 +1620,7 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12%\n" +
-	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xd5\b\n" +
+	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\x97\t\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1623,7 +1640,8 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05adopt\x18\x12 \x01(\x04H\x00R\x05adopt\x12=\n" +
 	"\badoption\x18\x13 \x01(\v2\x1f.keelson.view.workflow.AdoptionH\x00R\badoption\x121\n" +
 	"\x04held\x18P \x01(\v2\x1b.keelson.view.workflow.HeldH\x00R\x04held\x12.\n" +
-	"\x03jam\x18Q \x01(\v2\x1a.keelson.view.workflow.JamH\x00R\x03jam\x12A\n" +
+	"\x03jam\x18Q \x01(\v2\x1a.keelson.view.workflow.JamH\x00R\x03jam\x12@\n" +
+	"\taftermath\x18R \x01(\v2 .keelson.view.workflow.AftermathH\x00R\taftermath\x12A\n" +
 	"\n" +
 	"membership\x18\x0e \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12\x10\n" +
@@ -1727,11 +1745,12 @@ var file_internal_core_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*api.Failure)(nil),       // 25: keelson.v1.Failure
 	(*Arrival)(nil),           // 26: keelson.view.workflow.Arrival
 	(*Rooms)(nil),             // 27: keelson.view.workflow.Rooms
-	(*Membership)(nil),        // 28: keelson.view.workflow.Membership
-	(*viewpb.Permit)(nil),     // 29: keelson.view.Permit
-	(*Room)(nil),              // 30: keelson.view.workflow.Room
-	(api.Failure_Kind)(0),     // 31: keelson.v1.Failure.Kind
-	(*Winner)(nil),            // 32: keelson.view.workflow.Winner
+	(*Aftermath)(nil),         // 28: keelson.view.workflow.Aftermath
+	(*Membership)(nil),        // 29: keelson.view.workflow.Membership
+	(*viewpb.Permit)(nil),     // 30: keelson.view.Permit
+	(*Room)(nil),              // 31: keelson.view.workflow.Room
+	(api.Failure_Kind)(0),     // 32: keelson.v1.Failure.Kind
+	(*Winner)(nil),            // 33: keelson.view.workflow.Winner
 }
 var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	2,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -1763,28 +1782,29 @@ var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32
 	8,  // 26: keelson.view.workflow.Notice.adoption:type_name -> keelson.view.workflow.Adoption
 	6,  // 27: keelson.view.workflow.Notice.held:type_name -> keelson.view.workflow.Held
 	7,  // 28: keelson.view.workflow.Notice.jam:type_name -> keelson.view.workflow.Jam
-	28, // 29: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
-	29, // 30: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	14, // 31: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	17, // 32: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	30, // 33: keelson.view.workflow.Held.room:type_name -> keelson.view.workflow.Room
-	0,  // 34: keelson.view.workflow.Held.hand_back:type_name -> keelson.view.workflow.Held.HandBack
-	30, // 35: keelson.view.workflow.Jam.kept:type_name -> keelson.view.workflow.Room
-	30, // 36: keelson.view.workflow.Jam.awaited:type_name -> keelson.view.workflow.Room
-	28, // 37: keelson.view.workflow.Adoption.membership:type_name -> keelson.view.workflow.Membership
-	31, // 38: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
-	32, // 39: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
-	11, // 40: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	11, // 41: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	23, // 42: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	18, // 43: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	4,  // 44: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	22, // 45: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	28, // 29: keelson.view.workflow.Notice.aftermath:type_name -> keelson.view.workflow.Aftermath
+	29, // 30: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
+	30, // 31: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	14, // 32: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	17, // 33: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	31, // 34: keelson.view.workflow.Held.room:type_name -> keelson.view.workflow.Room
+	0,  // 35: keelson.view.workflow.Held.hand_back:type_name -> keelson.view.workflow.Held.HandBack
+	31, // 36: keelson.view.workflow.Jam.kept:type_name -> keelson.view.workflow.Room
+	31, // 37: keelson.view.workflow.Jam.awaited:type_name -> keelson.view.workflow.Room
+	29, // 38: keelson.view.workflow.Adoption.membership:type_name -> keelson.view.workflow.Membership
+	32, // 39: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
+	33, // 40: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
+	11, // 41: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	11, // 42: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	23, // 43: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	18, // 44: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	4,  // 45: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	22, // 46: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_messages_proto_init() }
@@ -1821,6 +1841,7 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Adoption)(nil),
 		(*Notice_Held)(nil),
 		(*Notice_Jam)(nil),
+		(*Notice_Aftermath)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

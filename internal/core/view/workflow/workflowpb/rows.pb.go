@@ -287,8 +287,17 @@ type Run struct {
 	LentTo []string `protobuf:"bytes,470,rep,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`
 	// It has handed its room back for as long as it only waits, and is next in line for it.
 	AwaitsRoomBack bool `protobuf:"varint,471,opt,name=awaits_room_back,json=awaitsRoomBack,proto3" json:"awaits_room_back,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It was busy when it agreed to hand this room back, and had so many steps then.
+	OwedBack       *Room  `protobuf:"bytes,472,opt,name=owed_back,json=owedBack,proto3" json:"owed_back,omitempty"`
+	StepsWhenAsked uint32 `protobuf:"varint,473,opt,name=steps_when_asked,json=stepsWhenAsked,proto3" json:"steps_when_asked,omitempty"`
+	// The waits whose signals no step had followed when it was canceled. See give_back.go.
+	SignalsAtCancel []*api.Place `protobuf:"bytes,474,rep,name=signals_at_cancel,json=signalsAtCancel,proto3" json:"signals_at_cancel,omitempty"`
+	// A compensating step in its history has failed. See failed_compensation.go.
+	HasFailedCompensation bool `protobuf:"varint,475,opt,name=has_failed_compensation,json=hasFailedCompensation,proto3" json:"has_failed_compensation,omitempty"`
+	// How many of its generations have continued as new with compensations.
+	DroppedCompensations uint32 `protobuf:"varint,476,opt,name=dropped_compensations,json=droppedCompensations,proto3" json:"dropped_compensations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1096,6 +1105,41 @@ func (x *Run) GetAwaitsRoomBack() bool {
 		return x.AwaitsRoomBack
 	}
 	return false
+}
+
+func (x *Run) GetOwedBack() *Room {
+	if x != nil {
+		return x.OwedBack
+	}
+	return nil
+}
+
+func (x *Run) GetStepsWhenAsked() uint32 {
+	if x != nil {
+		return x.StepsWhenAsked
+	}
+	return 0
+}
+
+func (x *Run) GetSignalsAtCancel() []*api.Place {
+	if x != nil {
+		return x.SignalsAtCancel
+	}
+	return nil
+}
+
+func (x *Run) GetHasFailedCompensation() bool {
+	if x != nil {
+		return x.HasFailedCompensation
+	}
+	return false
+}
+
+func (x *Run) GetDroppedCompensations() uint32 {
+	if x != nil {
+		return x.DroppedCompensations
+	}
+	return 0
 }
 
 // Pause is one reason for which a run is paused.
@@ -2328,7 +2372,9 @@ type Arrival struct {
 	UncertainUpToMs int64 `protobuf:"varint,60,opt,name=uncertain_up_to_ms,json=uncertainUpToMs,proto3" json:"uncertain_up_to_ms,omitempty"`
 	AgingMs         int64 `protobuf:"varint,61,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
 	// With those: unless the latest clock was right, time_ms was the true time.
-	NearLogTime   bool `protobuf:"varint,62,opt,name=near_log_time,json=nearLogTime,proto3" json:"near_log_time,omitempty"`
+	NearLogTime bool `protobuf:"varint,62,opt,name=near_log_time,json=nearLogTime,proto3" json:"near_log_time,omitempty"`
+	// With a run's end.
+	Aftermath     *Aftermath `protobuf:"bytes,63,opt,name=aftermath,proto3" json:"aftermath,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2426,6 +2472,84 @@ func (x *Arrival) GetNearLogTime() bool {
 	return false
 }
 
+func (x *Arrival) GetAftermath() *Aftermath {
+	if x != nil {
+		return x.Aftermath
+	}
+	return nil
+}
+
+// Aftermath is the work of an ended run that may still take effect. See remnant.go.
+type Aftermath struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Its scope, if that has members which linger.
+	Scope uint64 `protobuf:"varint,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	// All that it has sent lies between these.
+	FirstMessage  uint64 `protobuf:"varint,3,opt,name=first_message,json=firstMessage,proto3" json:"first_message,omitempty"`
+	LastMessage   uint64 `protobuf:"varint,4,opt,name=last_message,json=lastMessage,proto3" json:"last_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aftermath) Reset() {
+	*x = Aftermath{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aftermath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aftermath) ProtoMessage() {}
+
+func (x *Aftermath) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aftermath.ProtoReflect.Descriptor instead.
+func (*Aftermath) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Aftermath) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Aftermath) GetScope() uint64 {
+	if x != nil {
+		return x.Scope
+	}
+	return 0
+}
+
+func (x *Aftermath) GetFirstMessage() uint64 {
+	if x != nil {
+		return x.FirstMessage
+	}
+	return 0
+}
+
+func (x *Aftermath) GetLastMessage() uint64 {
+	if x != nil {
+		return x.LastMessage
+	}
+	return 0
+}
+
 // Child is what a run knows of another whose end it may wait for.
 type Child struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2450,7 +2574,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2586,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2599,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -2546,7 +2670,7 @@ type Rooms struct {
 
 func (x *Rooms) Reset() {
 	*x = Rooms{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2682,7 @@ func (x *Rooms) String() string {
 func (*Rooms) ProtoMessage() {}
 
 func (x *Rooms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2695,7 @@ func (x *Rooms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rooms.ProtoReflect.Descriptor instead.
 func (*Rooms) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rooms) GetRooms() []*Room {
@@ -2599,7 +2723,7 @@ type PassedOn struct {
 
 func (x *PassedOn) Reset() {
 	*x = PassedOn{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2735,7 @@ func (x *PassedOn) String() string {
 func (*PassedOn) ProtoMessage() {}
 
 func (x *PassedOn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2748,7 @@ func (x *PassedOn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedOn.ProtoReflect.Descriptor instead.
 func (*PassedOn) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PassedOn) GetRoom() *Room {
@@ -2652,7 +2776,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2788,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2801,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Room) GetWorkflow() string {
@@ -2724,7 +2848,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2860,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2873,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Scope) GetRunId() string {
@@ -2840,7 +2964,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2976,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2989,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Race) GetWinner() string {
@@ -2901,17 +3025,19 @@ type Member struct {
 	// It counts in Scope.lingering.
 	Lingers bool `protobuf:"varint,9,opt,name=lingers,proto3" json:"lingers,omitempty"`
 	// Of a remnant: the numbers of a step's first and last message, or else how long a call may go on.
-	FirstMessage  uint64 `protobuf:"varint,10,opt,name=first_message,json=firstMessage,proto3" json:"first_message,omitempty"`
-	LastMessage   uint64 `protobuf:"varint,11,opt,name=last_message,json=lastMessage,proto3" json:"last_message,omitempty"`
-	Call          *Grace `protobuf:"bytes,12,opt,name=call,proto3" json:"call,omitempty"`
-	SinceMs       int64  `protobuf:"varint,13,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	FirstMessage uint64 `protobuf:"varint,10,opt,name=first_message,json=firstMessage,proto3" json:"first_message,omitempty"`
+	LastMessage  uint64 `protobuf:"varint,11,opt,name=last_message,json=lastMessage,proto3" json:"last_message,omitempty"`
+	Call         *Grace `protobuf:"bytes,12,opt,name=call,proto3" json:"call,omitempty"`
+	SinceMs      int64  `protobuf:"varint,13,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// Of a remnant that stands for another run's. Its message is then the last question about that.
+	Aftermath     *Aftermath `protobuf:"bytes,14,opt,name=aftermath,proto3" json:"aftermath,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3049,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3062,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetRunId() string {
@@ -3030,6 +3156,13 @@ func (x *Member) GetSinceMs() int64 {
 	return 0
 }
 
+func (x *Member) GetAftermath() *Aftermath {
+	if x != nil {
+		return x.Aftermath
+	}
+	return nil
+}
+
 // Membership names a Member row.
 type Membership struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3044,7 +3177,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3189,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3202,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Membership) GetSlot() uint32 {
@@ -3126,7 +3259,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3271,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3284,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Follower) GetRunId() string {
@@ -3250,7 +3383,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3395,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3408,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Lease) GetWorker() string {
@@ -3373,7 +3506,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3518,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3531,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -3441,7 +3574,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3586,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3599,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -3556,7 +3689,7 @@ type BulkOrder struct {
 
 func (x *BulkOrder) Reset() {
 	*x = BulkOrder{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3701,7 @@ func (x *BulkOrder) String() string {
 func (*BulkOrder) ProtoMessage() {}
 
 func (x *BulkOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3714,7 @@ func (x *BulkOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkOrder.ProtoReflect.Descriptor instead.
 func (*BulkOrder) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BulkOrder) GetBulk() *api.Bulk {
@@ -3648,7 +3781,7 @@ type Bulk struct {
 
 func (x *Bulk) Reset() {
 	*x = Bulk{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3793,7 @@ func (x *Bulk) String() string {
 func (*Bulk) ProtoMessage() {}
 
 func (x *Bulk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3806,7 @@ func (x *Bulk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulk.ProtoReflect.Descriptor instead.
 func (*Bulk) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Bulk) GetOrder() *BulkOrder {
@@ -3781,7 +3914,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3926,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3939,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -3844,7 +3977,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3989,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +4002,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -3897,7 +4030,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x85$\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x9a&\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4022,7 +4155,12 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tpassed_on\x18\xac\x03 \x03(\v2\x1f.keelson.view.workflow.PassedOnR\bpassedOn\x12\x1c\n" +
 	"\towes_room\x18\xad\x03 \x01(\bR\bowesRoom\x12\x18\n" +
 	"\alent_to\x18\xd6\x03 \x03(\tR\x06lentTo\x12)\n" +
-	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBackB\x10\n" +
+	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBack\x129\n" +
+	"\towed_back\x18\xd8\x03 \x01(\v2\x1b.keelson.view.workflow.RoomR\bowedBack\x12)\n" +
+	"\x10steps_when_asked\x18\xd9\x03 \x01(\rR\x0estepsWhenAsked\x12>\n" +
+	"\x11signals_at_cancel\x18\xda\x03 \x03(\v2\x11.keelson.v1.PlaceR\x0fsignalsAtCancel\x127\n" +
+	"\x17has_failed_compensation\x18\xdb\x03 \x01(\bR\x15hasFailedCompensation\x124\n" +
+	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensationsB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"\xf7\x01\n" +
 	"\x05Pause\x125\n" +
@@ -4132,7 +4270,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12+\n" +
-	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\xad\x02\n" +
+	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\xed\x02\n" +
 	"\aArrival\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
@@ -4142,7 +4280,13 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tupdate_id\x183 \x01(\tR\bupdateId\x12+\n" +
 	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
 	"\baging_ms\x18= \x01(\x03R\aagingMs\x12\"\n" +
-	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\x8d\x02\n" +
+	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\x12>\n" +
+	"\taftermath\x18? \x01(\v2 .keelson.view.workflow.AftermathR\taftermath\"}\n" +
+	"\tAftermath\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
+	"\x05scope\x18\x02 \x01(\x04R\x05scope\x12#\n" +
+	"\rfirst_message\x18\x03 \x01(\x04R\ffirstMessage\x12!\n" +
+	"\flast_message\x18\x04 \x01(\x04R\vlastMessage\"\x8d\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
@@ -4179,7 +4323,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tcompleted\x18\v \x01(\bR\tcompleted\"6\n" +
 	"\x04Race\x12\x16\n" +
 	"\x06winner\x18\x01 \x01(\tR\x06winner\x12\x16\n" +
-	"\x06losers\x18\x02 \x01(\rR\x06losers\"\x9b\x03\n" +
+	"\x06losers\x18\x02 \x01(\rR\x06losers\"\xdb\x03\n" +
 	"\x06Member\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\x12\"\n" +
@@ -4194,7 +4338,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	" \x01(\x04R\ffirstMessage\x12!\n" +
 	"\flast_message\x18\v \x01(\x04R\vlastMessage\x120\n" +
 	"\x04call\x18\f \x01(\v2\x1c.keelson.view.workflow.GraceR\x04call\x12\x19\n" +
-	"\bsince_ms\x18\r \x01(\x03R\asinceMs\"h\n" +
+	"\bsince_ms\x18\r \x01(\x03R\asinceMs\x12>\n" +
+	"\taftermath\x18\x0e \x01(\v2 .keelson.view.workflow.AftermathR\taftermath\"h\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
@@ -4291,7 +4436,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte
 }
 
 var file_internal_core_view_workflow_workflowpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(Pause_Kind)(0),               // 0: keelson.view.workflow.Pause.Kind
 	(*Run)(nil),                   // 1: keelson.view.workflow.Run
@@ -4311,39 +4456,40 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Open)(nil),                  // 15: keelson.view.workflow.Open
 	(*Ending)(nil),                // 16: keelson.view.workflow.Ending
 	(*Arrival)(nil),               // 17: keelson.view.workflow.Arrival
-	(*Child)(nil),                 // 18: keelson.view.workflow.Child
-	(*Rooms)(nil),                 // 19: keelson.view.workflow.Rooms
-	(*PassedOn)(nil),              // 20: keelson.view.workflow.PassedOn
-	(*Room)(nil),                  // 21: keelson.view.workflow.Room
-	(*Scope)(nil),                 // 22: keelson.view.workflow.Scope
-	(*Race)(nil),                  // 23: keelson.view.workflow.Race
-	(*Member)(nil),                // 24: keelson.view.workflow.Member
-	(*Membership)(nil),            // 25: keelson.view.workflow.Membership
-	(*Follower)(nil),              // 26: keelson.view.workflow.Follower
-	(*Lease)(nil),                 // 27: keelson.view.workflow.Lease
-	(*Cursor)(nil),                // 28: keelson.view.workflow.Cursor
-	(*Schedule)(nil),              // 29: keelson.view.workflow.Schedule
-	(*BulkOrder)(nil),             // 30: keelson.view.workflow.BulkOrder
-	(*Bulk)(nil),                  // 31: keelson.view.workflow.Bulk
-	(*Recheck)(nil),               // 32: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 33: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 34: keelson.view.Doubt
-	(*api.Failure)(nil),           // 35: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 36: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 37: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 38: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 39: keelson.view.Loss
-	(*api.UpdateOutcome)(nil),     // 40: keelson.v1.UpdateOutcome
+	(*Aftermath)(nil),             // 18: keelson.view.workflow.Aftermath
+	(*Child)(nil),                 // 19: keelson.view.workflow.Child
+	(*Rooms)(nil),                 // 20: keelson.view.workflow.Rooms
+	(*PassedOn)(nil),              // 21: keelson.view.workflow.PassedOn
+	(*Room)(nil),                  // 22: keelson.view.workflow.Room
+	(*Scope)(nil),                 // 23: keelson.view.workflow.Scope
+	(*Race)(nil),                  // 24: keelson.view.workflow.Race
+	(*Member)(nil),                // 25: keelson.view.workflow.Member
+	(*Membership)(nil),            // 26: keelson.view.workflow.Membership
+	(*Follower)(nil),              // 27: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 28: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 29: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 30: keelson.view.workflow.Schedule
+	(*BulkOrder)(nil),             // 31: keelson.view.workflow.BulkOrder
+	(*Bulk)(nil),                  // 32: keelson.view.workflow.Bulk
+	(*Recheck)(nil),               // 33: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 34: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 35: keelson.view.Doubt
+	(*api.Failure)(nil),           // 36: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 37: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 38: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 39: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 40: keelson.view.Loss
 	(*api.Place)(nil),             // 41: keelson.v1.Place
-	(api.RunStatus)(0),            // 42: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 43: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 44: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 45: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 46: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 47: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 48: keelson.v1.Schedule
-	(*api.Bulk)(nil),              // 49: keelson.v1.Bulk
-	(*api.ReleaseRunsResult)(nil), // 50: keelson.v1.ReleaseRunsResult
+	(*api.UpdateOutcome)(nil),     // 42: keelson.v1.UpdateOutcome
+	(api.RunStatus)(0),            // 43: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 44: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 45: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 46: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 47: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 48: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 49: keelson.v1.Schedule
+	(*api.Bulk)(nil),              // 50: keelson.v1.Bulk
+	(*api.ReleaseRunsResult)(nil), // 51: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	13, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -4353,70 +4499,74 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	9,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
 	9,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
 	14, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	26, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	34, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	27, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	35, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
 	7,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
 	2,  // 10: keelson.view.workflow.Run.pauses:type_name -> keelson.view.workflow.Pause
-	35, // 11: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	35, // 12: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	36, // 11: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	36, // 12: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	16, // 13: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	36, // 14: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	37, // 15: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	38, // 16: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	37, // 14: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	38, // 15: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	39, // 16: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	12, // 17: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	8,  // 18: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	39, // 19: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	40, // 19: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
 	13, // 20: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
 	6,  // 21: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	25, // 22: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
+	26, // 22: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
 	13, // 23: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
 	9,  // 24: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
 	3,  // 25: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
-	24, // 26: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
+	25, // 26: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
 	4,  // 27: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
-	26, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
-	20, // 29: keelson.view.workflow.Run.passed_on:type_name -> keelson.view.workflow.PassedOn
-	0,  // 30: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
-	35, // 31: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
-	34, // 32: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
-	40, // 33: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	41, // 34: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	34, // 35: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	41, // 36: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	13, // 37: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	42, // 38: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	43, // 39: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	38, // 40: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	26, // 41: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	44, // 42: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	1,  // 43: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	25, // 44: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	45, // 45: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	46, // 46: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	34, // 47: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	42, // 48: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	35, // 49: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	35, // 50: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	38, // 51: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	13, // 52: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	19, // 53: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	21, // 54: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	21, // 55: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
-	25, // 56: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	23, // 57: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
-	47, // 58: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	4,  // 59: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
-	28, // 60: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	48, // 61: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	29, // 62: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
-	49, // 63: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	30, // 64: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	50, // 65: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	27, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
+	21, // 29: keelson.view.workflow.Run.passed_on:type_name -> keelson.view.workflow.PassedOn
+	22, // 30: keelson.view.workflow.Run.owed_back:type_name -> keelson.view.workflow.Room
+	41, // 31: keelson.view.workflow.Run.signals_at_cancel:type_name -> keelson.v1.Place
+	0,  // 32: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
+	36, // 33: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
+	35, // 34: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	42, // 35: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	41, // 36: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	35, // 37: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	41, // 38: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	13, // 39: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	43, // 40: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	44, // 41: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	39, // 42: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	27, // 43: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	45, // 44: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	1,  // 45: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	26, // 46: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	46, // 47: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	47, // 48: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	35, // 49: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	43, // 50: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	36, // 51: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	36, // 52: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	39, // 53: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	18, // 54: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
+	13, // 55: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	20, // 56: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	22, // 57: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	22, // 58: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
+	26, // 59: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	24, // 60: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	48, // 61: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	4,  // 62: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	18, // 63: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
+	29, // 64: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	49, // 65: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	30, // 66: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
+	50, // 67: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	31, // 68: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	51, // 69: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
@@ -4431,7 +4581,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
