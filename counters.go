@@ -43,6 +43,7 @@ func (n Counters) AddWithinTx(tx *Tx, key string, delta, least, most int64) (Pen
 }
 
 func (n Counters) add(key string, delta int64, least, most *int64) write {
-	add := &api.Add{Key: n.prefix + key, Delta: delta, Min: least, Max: most, TtlMs: api.Millis(n.ttl)}
-	return write{effect: &api.Effect{Kind: &api.Effect_Add{Add: add}}, plain: true}
+	ttlMs, err := n.ttlMs()
+	add := &api.Add{Key: n.prefix + key, Delta: delta, Min: least, Max: most, TtlMs: ttlMs}
+	return write{effect: &api.Effect{Kind: &api.Effect_Add{Add: add}}, plain: true, err: err}
 }

@@ -19,6 +19,7 @@ import (
 type Keys[T any] struct {
 	prefix string
 	ttl    time.Duration
+	hasTTL bool
 	plain  bool // is set for Counters
 	// dropping has the fields that writes may remove.
 	dropping codec.FieldSet
@@ -28,10 +29,18 @@ type Keys[T any] struct {
 // A key's route is its full name, or the part of that in braces.
 func NewKeys[T any](prefix string) Keys[T] { return Keys[T]{prefix: prefix} }
 
-// WithTTL returns a handle whose puts and swaps make the key expire after ttl. With 0, they do not expire.
+// WithTTL returns a handle whose puts and swaps make the key expire after ttl. Unless that is positive, they fail with
+// [ErrInvalid], so delete a key whose time is up. Those of a handle without a TTL make the key permanent.
 func (k Keys[T]) WithTTL(ttl time.Duration) Keys[T] {
-	k.ttl = ttl
+	k.ttl, k.hasTTL = ttl, true
 	return k
+}
+
+func (k Keys[T]) ttlMs() (int64, error) {
+	if k.hasTTL && k.ttl == 0 { // The cluster would take it for no TTL.
+		return 0, invalidf("the TTL is 0: delete a key whose time is up, and leave WithTTL out for one that does not expire")
+	}
+	return api.Millis(k.ttl), nil
 }
 
 // Entry is a key with its value.
@@ -176,8 +185,10 @@ func (k Keys[T]) swapValue(key string, old, value T) write {
 }
 
 func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
-	put.Key, put.TtlMs = k.prefix+key, api.Millis(k.ttl)
-	put.Value, w.err = encode(value)
+	put.Key = k.prefix + key
+	if put.TtlMs, w.err = k.ttlMs(); w.err == nil {
+		put.Value, w.err = encode(value)
+	}
 	w.effect, w.plain = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain
 	return w
 }

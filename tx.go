@@ -156,13 +156,16 @@ func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn fun
 		return false, invalidf("the idempotency key is empty, so all such transactions would count as one: give a key, or use Transact")
 	}
 	// A command's own idempotency key would not do: it answers only the very same command, and keeps a conflict as its answer.
-	keep := time.Duration(c.driver.Layout().GetSettings().GetIdempotencyRetentionMs()) * time.Millisecond
+	marks := onceKeys
+	if keepMs := c.driver.Layout().GetSettings().GetIdempotencyRetentionMs(); keepMs != 0 {
+		marks = marks.WithTTL(time.Duration(keepMs) * time.Millisecond)
+	}
 	err = c.Transact(ctx, func(tx *Tx) error {
 		used, err := tx.readKey(onceKeys.prefix+idempotencyKey, false)
 		if applied = err == nil && used.Version == 0; !applied {
 			return err
 		}
-		if err := onceKeys.WithTTL(keep).PutTx(tx, idempotencyKey, nil); err != nil {
+		if err := marks.PutTx(tx, idempotencyKey, nil); err != nil {
 			return err
 		}
 		return fn(tx)

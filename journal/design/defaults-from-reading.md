@@ -45,7 +45,7 @@ Each has a verdict here: fixed, a stated limit, part of a planned feature, or op
 | Without `--certs`, every local user is an admin. | **Limit.** That is the mode for one's own machine. |
 | Disks and backups are not encrypted, and a codec leaves some things in the clear. | **Limit.** The folders have mode 0700, and volumes can be encrypted. The cluster must read names and counters. Accepting plain values is how a codec is introduced. |
 | The lease of a pop in a step can be read in the history. | **Limit.** Using it takes the right to write in that namespace, which can pop and ack its jobs anyway. |
-| `WithTTL(0)` makes a key permanent. | **Limit.** A refusal was built and taken back: `3eb67e4f` documents 0 as no expiry, and programs pass an unset TTL, our own recorder among them. A time that is worked out is 0 for only a nanosecond: less is refused, and more is rounded up. One counted in whole seconds can still meet this. `--ttl 0`, which no page described, is **refused**. Over HTTP and gRPC 0 is the field's absence. |
+| `WithTTL(0)` makes a key permanent. | **Refused**, as in the other SDKs and with `--ttl 0`, since a time that is counted in whole seconds can come to 0. Over HTTP and gRPC 0 is the field's absence. |
 | So does a put without a TTL. | **Limit.** A put replaces the whole key, as Redis's `SET` does. Keeping the expiry would delete data that was put to stay. |
 | Streams and undelivered messages are kept for ever, and no namespace has a quota. | Deleting is **the planned erasure**. Keeping is the default that loses nothing. A quota is a **limit**. |
 

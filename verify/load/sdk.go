@@ -34,6 +34,9 @@ func (d sdkDoor) send(ctx context.Context, op *record.Op) (err error) {
 		op.Value, op.Number = entry.Value, int64(entry.Version)
 		return err
 	case record.Put:
+		if op.Span == 0 {
+			return keys.Put(ctx, d.Client, op.Name, op.Value)
+		}
 		return keys.WithTTL(op.Span).Put(ctx, d.Client, op.Name, op.Value)
 	case record.Swap:
 		_, err := keys.SwapValue(ctx, d.Client, op.Name, op.Key, op.Value)

@@ -210,3 +210,17 @@ func TestARunIsBlockedAndDoesNotFailWhenItsWorkerLacksAKey(t *testing.T) {
 		}
 	}
 }
+
+func TestATTLThatComesToZeroIsRefusedAndTheKeyStillExpires(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	holds := keelson.NewCounters("holds/")
+	f.ok(holds.WithTTL(time.Hour).Put(f.ctx, f.client, "a", 1))
+	over := holds.WithTTL(0)
+	f.fails(over.Put(f.ctx, f.client, "a", 2), keelson.ErrInvalid, keelson.ErrNotApplied)
+	f.fails(errorOf(over.SwapValue(f.ctx, f.client, "a", 1, 2)), keelson.ErrInvalid)
+	f.fails(errorOf(over.Add(f.ctx, f.client, "b", 1)), keelson.ErrInvalid)
+	f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return over.PutTx(tx, "a", 2) }), keelson.ErrInvalid)
+	entry, err := over.Lookup(f.ctx, f.client, "a")
+	f.gives(true)(entry.Value == 1 && !entry.ExpiresAt.IsZero(), err)
+	f.ok(over.Delete(f.ctx, f.client, "a"))
+}

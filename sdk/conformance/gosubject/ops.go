@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"keelson.dev/keelson"
 )
@@ -163,7 +164,7 @@ func direct(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		} else if r.IfValue != nil {
 			return texts.SwapValue(ctx, c, r.Key, *r.IfValue, r.Value, once)
 		}
-		return nil, texts.WithTTL(r.Ms.duration()).Put(ctx, c, r.Key, r.Value, once)
+		return nil, expiring(texts, r.Ms).Put(ctx, c, r.Key, r.Value, once)
 	case "delete":
 		if r.IfVersion != nil {
 			return nil, texts.DeleteVersion(ctx, c, r.Key, *r.IfVersion, once)
@@ -176,10 +177,10 @@ func direct(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return !entry.ExpiresAt.IsZero(), err
 	case "add":
 		if r.Min == nil && r.Max == nil {
-			return numbers.WithTTL(r.Ms.duration()).Add(ctx, c, r.Key, r.By, once)
+			return expiring(numbers, r.Ms).Add(ctx, c, r.Key, r.By, once)
 		}
 		least, most := r.bounds()
-		return numbers.WithTTL(r.Ms.duration()).AddWithin(ctx, c, r.Key, r.By, least, most, once)
+		return expiring(numbers, r.Ms).AddWithin(ctx, c, r.Key, r.By, least, most, once)
 	case "append":
 		if r.IfEnd != nil {
 			return streams.AppendAt(ctx, c, r.Name, *r.IfEnd, r.Values, once)
@@ -300,11 +301,11 @@ func apply(tx *keelson.Tx, r request) (answer, error) {
 func send(w keelson.Writer, r request) (answer, error) {
 	switch r.Op {
 	case "put":
-		return now(nil, texts.WithTTL(r.Ms.duration()).PutTx(w, r.Key, strings.Repeat(r.Value, max(r.Count, 1))))
+		return now(nil, expiring(texts, r.Ms).PutTx(w, r.Key, strings.Repeat(r.Value, max(r.Count, 1))))
 	case "delete":
 		return now(nil, texts.DeleteTx(w, r.Key))
 	case "add":
-		return later(numbers.WithTTL(r.Ms.duration()).AddTx(w, r.Key, r.By))
+		return later(expiring(numbers, r.Ms).AddTx(w, r.Key, r.By))
 	case "append":
 		return later(streams.AppendTx(w, r.Name, r.Values...))
 	case "push":
@@ -328,7 +329,7 @@ func add(tx *keelson.Tx, r request) (keelson.Pending[int64], error) {
 		_ = tx.Tag(name, value) // The next write gives the error too.
 	}
 	least, most := r.bounds()
-	return numbers.WithTTL(r.Ms.duration()).AddWithinTx(tx, r.Key, r.By, least, most)
+	return expiring(numbers, r.Ms).AddWithinTx(tx, r.Key, r.By, least, most)
 }
 
 // transact answers with a list of its steps' answers, or with whether it applied if it has a key.
@@ -412,4 +413,12 @@ func showRecord(record keelson.Record[string]) any {
 
 func showJob(job keelson.Job[string]) any {
 	return object{"id": job.ID, "lease": job.Lease, "payload": job.Payload, "attempt": job.Attempt, "lastError": job.LastError}
+}
+
+// expiring gives a handle the TTL of a request, if that has one.
+func expiring[Handle interface{ WithTTL(time.Duration) Handle }](handle Handle, ttl millis) Handle {
+	if ttl == 0 {
+		return handle
+	}
+	return handle.WithTTL(ttl.duration())
 }
