@@ -47,6 +47,12 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 // terminate ends a run from outside. If a fork takes it over, copied counts the events that the fork has.
 func (r *run) terminate(why string, copied int) {
 	r.setAsideUnusedSignals(copied)
+	if r.tx.Mended() {
+		r.listLosersSignals()
+	}
+	if copied == int(r.Steps) { // The fork goes on from its signals.
+		r.SignalsAtCancel = nil
+	}
 	if r.Lease != 0 {
 		r.noteStrayCalls()
 	}
@@ -79,6 +85,9 @@ func (r *run) cancel(why *api.Failure) {
 	r.endPauses(byOperator, asPrecaution)
 	r.endPauseIfReleased()
 	r.fireTimers()
+	if r.tx.Mended() {
+		r.noteSignalsAtCancel()
+	}
 	r.Cancel, r.WakeAtMs = why, 0
 	r.stopChildren(api.Failure_KIND_CANCELED, why.Message)
 	r.endCanceledSteps()

@@ -3,6 +3,7 @@ package workflow
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -90,15 +91,31 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 }
 
 // inheritSignalKeys is for a sender that turns to the fork with its repeat.
+// It leaves out the signals that were set aside, and those that the loser of a race has not acted on.
 func (r *run) inheritSignalKeys(events []*api.Event) {
-	setAside := map[string]bool{}
-	for _, e := range events {
-		if e.Kind == api.StepKind_STEP_KIND_SET_ASIDE {
-			setAside[placeName(&api.Place{Branch: e.Place.Branch, Number: e.Place.Number - 1})] = true
+	unread, within := setAsideIn(events), map[string][]*api.Event{}
+	for _, e := range slices.Backward(events) {
+		if isLoss(e) {
+			within[e.Place.Branch] = nil
+		}
+		arm := ""
+		for level := range strings.SplitAfterSeq(e.Place.Branch, "/") {
+			arm += level
+			if later, lost := within[arm]; lost && level != "" {
+				within[arm] = append(later, e)
+			}
 		}
 	}
 	for _, e := range events {
-		if e.SignalKey != "" && !setAside[placeName(e.Place)] {
+		if isLoss(e) {
+			unused, _, _ := unusedSignals(within[e.Place.Branch], e.Place.Branch, 0)
+			for _, wait := range unused {
+				unread[placeName(wait.Place)] = true
+			}
+		}
+	}
+	for _, e := range events {
+		if e.SignalKey != "" && !unread[placeName(e.Place)] {
 			r.rememberKey(r.SignalKeys, signalOf(e), e.SignalKey, nil)
 		}
 	}

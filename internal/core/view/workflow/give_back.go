@@ -7,19 +7,19 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
-// giveBackSignals is for a branch that has just learned that it has lost its race. The signals that it has read and not acted on
-// go to the run's other waits, ahead of any that came later. One for which it may have begun a call is listed as in doubt.
+// giveBackSignals is for a branch that has just learned that it has lost its race. The signals and updates that it has read and not
+// acted on go to the run's other waits, ahead of any that came later. A signal on which it may have acted is listed as in doubt.
 func (r *run) giveBackSignals(loser string) {
 	events := r.eventsWithin(loser)
-	if !slices.ContainsFunc(events, isSignal) {
+	if !slices.ContainsFunc(events, isSignalOrUpdate) {
 		return
 	}
-	unused, doubtful := unusedSignals(events, loser, r.beatenAtMs(loser))
-	for _, wait := range doubtful {
-		r.listLosersSignal(wait, api.Undelivered_REASON_IN_DOUBT)
-	}
+	unused, waitedOn, doubtful := unusedSignals(events, loser, r.beatenAtMs(loser))
+	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
+	unused = slices.DeleteFunc(unused, func(wait *api.Event) bool { return wait.UpdateId != "" && !r.untakeUpdate(signalOf(wait), wait.UpdateId) })
 	if len(unused) == 0 {
 		return
 	}
@@ -39,8 +39,13 @@ func (r *run) giveBackSignals(loser string) {
 		case behind < below:
 			r.tx.Next()
 			r.putSignal(signal, below-behind, mark)
+			r.noteGivenBack(signal, below-behind)
+		case signal.UpdateId != "":
+			number := r.tx.Next()
+			r.putSignal(signal, number, mark)
+			r.noteGivenBack(signal, number)
 		default: // No number is left that would keep the order.
-			r.listLosersSignal(wait, api.Undelivered_REASON_UNREAD)
+			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_UNREAD, afterLostRace)
 		}
 	}
 }
@@ -63,13 +68,91 @@ func (r *run) beatenAtMs(loser string) int64 {
 }
 
 func (r *run) signalIn(wait *api.Event) *api.Signal {
-	return &api.Signal{RunId: r.id, Name: signalOf(wait), Key: wait.SignalKey, Payload: wait.Result}
+	return &api.Signal{RunId: r.id, Name: signalOf(wait), Key: wait.SignalKey, Payload: wait.Result, UpdateId: wait.UpdateId}
 }
 
-func (r *run) listLosersSignal(wait *api.Event, reason api.Undelivered_Reason) {
-	r.UndeliveredSignals++
-	undeliveredSignal(r.tx, r.signalIn(wait), reason,
-		fmt.Sprintf("a branch of run %q read the signal %q, and lost its race before a step had succeeded", r.id, signalOf(wait)))
+const afterLostRace, afterCancel = "its branch lost a race", "was canceled"
+
+// listReadSignals leaves out updates, whose callers hear of the run's end.
+func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason, then string) {
+	for _, wait := range waits {
+		if wait.UpdateId != "" {
+			continue
+		}
+		if reason == api.Undelivered_REASON_UNREAD {
+			r.forgetKey(signalOf(wait), wait.SignalKey)
+		}
+		r.UndeliveredSignals++
+		undeliveredSignal(r.tx, r.signalIn(wait), reason,
+			fmt.Sprintf("run %q read the signal %q, and %s before a call, a commit or a start had succeeded", r.id, signalOf(wait), then))
+	}
+}
+
+// listLosersSignals is for a run that is terminated before all of its losers have learned that they are.
+func (r *run) listLosersSignals() {
+	var done []string
+	for _, b := range r.Branches {
+		loser := r.outermostLoser(b.Name)
+		if loser == "" || slices.Contains(done, loser) {
+			continue
+		}
+		done = append(done, loser)
+		events := r.eventsWithin(loser)
+		r.tx.Spend(len(events) * eventWork)
+		unused, waitedOn, doubtful := unusedSignals(events, "", r.beatenAtMs(loser))
+		if r.Lease != 0 || r.Unsettled || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return strings.HasPrefix(o.Step.Place.Branch, loser) }) {
+			unused, doubtful = nil, append(doubtful, unused...)
+		}
+		r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
+		r.listReadSignals(unused, api.Undelivered_REASON_UNREAD, afterLostRace)
+		r.SignalsAtCancel = slices.DeleteFunc(r.SignalsAtCancel, func(p *api.Place) bool { return strings.HasPrefix(p.Branch, loser) })
+	}
+}
+
+// outermostLoser gives the widest arm of a race that has lost and has a branch within it, or nothing.
+func (r *run) outermostLoser(branch string) (arm string) {
+	for level := range strings.SplitAfterSeq(branch, "/") {
+		if arm += level; slices.ContainsFunc(r.Winners, func(w *pb.Winner) bool { return hasBeaten(w, arm) }) {
+			return arm
+		}
+	}
+	return ""
+}
+
+// noteSignalsAtCancel finds the signals that a cancel may keep the code from acting on. Only the run's end shows whether it has.
+func (r *run) noteSignalsAtCancel() {
+	idle := map[string]bool{}
+	for _, b := range r.Branches {
+		idle[b.Name] = true
+	}
+	for piece := range r.piecesBackward(r.History) {
+		for _, data := range slices.Backward(slices.Collect(encodedEvents(piece))) {
+			e := decodeEvent(data)
+			if r.tx.Spend(eventWork); (idle[e.Place.Branch] || e.Place.Branch == "") && !e.Compensating && r.isUnusedSignal(e) {
+				r.SignalsAtCancel = append(r.SignalsAtCancel, e.Place)
+			}
+			if delete(idle, e.Place.Branch); e.Place.Branch == "" || len(idle) == 0 {
+				return
+			}
+		}
+	}
+}
+
+// listSignalsAtCancel is for a run that ends. One that completes or continues as new may have put its signals in its result.
+func (r *run) listSignalsAtCancel() {
+	places := r.SignalsAtCancel
+	if r.SignalsAtCancel = nil; len(places) == 0 || r.Ending.Failure == nil {
+		return
+	}
+	events := r.events()
+	r.tx.Spend(len(events) * eventWork)
+	slices.Reverse(events)
+	isOther := func(e *api.Event) bool {
+		return !slices.ContainsFunc(places, func(p *api.Place) bool { return samePlace(p, e.Place) })
+	}
+	unused, _, doubtful := unusedSignals(events, "", 0)
+	r.listReadSignals(slices.DeleteFunc(doubtful, isOther), api.Undelivered_REASON_IN_DOUBT, afterCancel)
+	r.listReadSignals(slices.DeleteFunc(unused, isOther), api.Undelivered_REASON_UNREAD, afterCancel)
 }
 
 // eventsWithin gives the events of a live branch and of those within it, the newest first. It stops at the main line's last.
@@ -88,46 +171,73 @@ func (r *run) eventsWithin(branch string) (events []*api.Event) {
 	return events
 }
 
-// unusedSignals is given a loser's events, the newest first. Its answers have the oldest first.
-// A branch that went on to wait or sleep before it was beaten has used its signals, as a watchdog uses heartbeats.
-func unusedSignals(events []*api.Event, loser string, beatenAtMs int64) (unused, doubtful []*api.Event) {
-	var acted, called, innerLosers []string
+// unusedSignals is given a loser's events, the newest first. It gives the signals and updates that no call, commit or start has
+// followed with success, the oldest first, but for those of the losers within it that have had their turn:
+//
+//   - waitedOn are those after which it went on to wait or sleep before it was beaten. Its code may have kept them, or not.
+//   - doubtful are those of the rest that a failed call or a compensation follows.
+//
+// A loop of waits has used its signals, as a watchdog uses heartbeats, unless a key shows that each of them matters.
+func unusedSignals(events []*api.Event, loser string, beatenAtMs int64) (unused, waitedOn, doubtful []*api.Event) {
+	var acted, waited, called, undone, innerLosers []string
 	note := func(branches []string, branch string) []string {
 		if slices.Contains(branches, branch) {
 			return branches
 		}
 		return append(branches, branch)
 	}
+	waits, setAside := map[string]int{}, setAsideIn(events)
+	for _, e := range events {
+		if e.Kind == api.StepKind_STEP_KIND_WAIT && !setAside[placeName(e.Place)] {
+			waits[e.Name]++
+		}
+	}
 	for _, e := range events {
 		branch := e.Place.Branch
 		follows := func(later string) bool { return !areSideBySide(branch, later) }
-		switch {
-		case e.Kind == api.StepKind_STEP_KIND_WIN && e.Failure != nil && branch != loser:
+		switch acts := e.Failure == nil && (couldBeUndone(e) || e.Kind == api.StepKind_STEP_KIND_COMMIT); {
+		case isLoss(e) && branch != loser:
 			innerLosers = append(innerLosers, branch)
-		case e.Failure == nil && (couldBeUndone(e) || e.Kind == api.StepKind_STEP_KIND_COMMIT):
+		case acts && e.Compensating:
+			undone = note(undone, branch)
+		case acts:
 			acted = note(acted, branch)
 		case e.Kind == api.StepKind_STEP_KIND_CALL:
 			called = note(called, branch)
-		case !isSignal(e) || isSetAside(e, events) || slices.ContainsFunc(acted, follows):
+		case !isSignalOrUpdate(e) || setAside[placeName(e.Place)] || slices.ContainsFunc(acted, follows):
+		case e.Compensating && slices.ContainsFunc(undone, follows):
 		case slices.ContainsFunc(innerLosers, func(inner string) bool { return strings.HasPrefix(branch, inner) }):
-		case slices.ContainsFunc(called, follows):
+		case slices.ContainsFunc(waited, follows):
+			if waits[e.Name] == 1 || e.SignalKey != "" {
+				waitedOn = append(waitedOn, e)
+			}
+		case slices.ContainsFunc(called, follows) || slices.ContainsFunc(undone, follows):
 			doubtful = append(doubtful, e)
 		default:
 			unused = append(unused, e)
 		}
 		if e.Kind == api.StepKind_STEP_KIND_WAIT && cmp.Or(e.BeganMs, e.TimeMs) < beatenAtMs {
-			acted = note(acted, branch)
+			waited = note(waited, branch)
 		}
 	}
 	slices.Reverse(unused)
+	slices.Reverse(waitedOn)
 	slices.Reverse(doubtful)
-	return unused, doubtful
+	return unused, waitedOn, doubtful
 }
 
-func isSetAside(wait *api.Event, events []*api.Event) bool {
-	return slices.ContainsFunc(events, func(e *api.Event) bool {
-		return e.Kind == api.StepKind_STEP_KIND_SET_ASIDE && e.Place.Number == wait.Place.Number+1 && e.Place.Branch == wait.Place.Branch
-	})
+// isLoss tells whether an event is the one by which a branch learns that it has lost its race.
+func isLoss(e *api.Event) bool { return e.Kind == api.StepKind_STEP_KIND_WIN && e.Failure != nil }
+
+// setAsideIn has the places of the waits whose signals were set aside.
+func setAsideIn(events []*api.Event) map[string]bool {
+	places := map[string]bool{}
+	for _, e := range events {
+		if e.Kind == api.StepKind_STEP_KIND_SET_ASIDE {
+			places[placeName(&api.Place{Branch: e.Place.Branch, Number: e.Place.Number - 1})] = true
+		}
+	}
+	return places
 }
 
 // areSideBySide tells whether two branches lie in different arms of one parallel step.

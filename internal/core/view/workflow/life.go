@@ -105,6 +105,7 @@ func (r *run) end(ending *pb.Ending) {
 	r.unblock()
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !o.Step.Remote })
 	if r.endDecided() && r.Successor == nil { // Otherwise the mailbox is the successor's.
+		r.retakeUpdates()
 		r.closeMailbox(&r.Signals)
 	}
 }
@@ -117,6 +118,7 @@ func (r *run) conclude() {
 		r.Ending, r.Wanted = nil, true
 		return
 	}
+	r.listSignalsAtCancel()
 	r.Open, r.Branches, r.Winners, r.RefusedPlaces = nil, nil, nil, nil
 	r.closeMailbox(&r.TakenUpdates)
 	if !r.endDecided() {

@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -132,5 +133,105 @@ func TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused(t *testing.T) {
 		first.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
 		c.refused(c.try(first), api.Code_CODE_RUN_ENDED)
 		want(t, "a copy from after the refusal is accepted", c.ok(c.try(later)).Results[0].GetSignal().Accepted, true)
+	}
+}
+
+// letters shows the undelivered messages, as in "unread:100 in_doubt:250".
+func (c *cluster) letters() string {
+	var words []string
+	for _, job := range c.lettersAtHome() {
+		words = append(words, strings.ToLower(strings.TrimPrefix(job.Undelivered.Reason.String(), "REASON_"))+":"+string(job.Payload))
+	}
+	return strings.Join(words, " ")
+}
+
+func (c *cluster) pay(id, key string) (accepted bool) {
+	return c.do(&api.Signal{RunId: id, Name: "pay", Key: key, Payload: []byte("100")}).GetSignal().Accepted
+}
+
+func TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat(t *testing.T) {
+	for _, tc := range []struct{ key, next, letters string }{{"k", "pay", "in_doubt:100"}, {"", "approve", "in_doubt:100"}, {"", "pay", ""}} {
+		c, _, h := anotherStory(t)
+		c.pay(h.id(), tc.key)
+		h.step("0.0/0", signalOr("pay", minute))
+		h.step("0.0/1", signalOr(tc.next, minute))
+		c.pass(second)
+		h.step("0.1/0", win())
+		h.step("0.0/2", win())
+		want(t, "letters", c.letters(), tc.letters)
+		want(t, "a repeat is accepted", c.pay(h.id(), tc.key), tc.key == "")
+	}
+}
+
+func TestAForkTakesTheSignalThatALoserHasNotActedOn(t *testing.T) {
+	c, _, h := story(t)
+	fork := in(home, "fork")
+	c.pay(h.id(), "used")
+	c.pay(h.id(), "unused")
+	h.step("0.0/0", signalOr("pay", minute))
+	h.step("0.0/1", call("book", ""))
+	h.step("0.0/2", signalOr("pay", minute))
+	h.step("0.1/0", win())
+	h.step("0.0/3", win())
+	h.step("0", join())
+	c.control(h.id(), terminate)
+	c.do(&api.Fork{RunId: h.id(), NewRunId: fork, FromStep: 1})
+	want(t, "the used one is accepted", c.pay(fork, "used"), false)
+	want(t, "the other is", c.pay(fork, "unused"), true)
+}
+
+func TestATerminateListsALosersSignalOnce(t *testing.T) {
+	for learned, letters := range map[bool]string{false: "in_doubt:100", true: "unread:100"} {
+		c, _, h := anotherStory(t)
+		c.pay(h.id(), "k")
+		h.step("0.0/0", signalOr("pay", minute))
+		h.step("0.1/0", win())
+		if h.step("0.0/1", commit("book")); learned {
+			h.step("0.0/2", win())
+		}
+		c.control(h.id(), terminate)
+		c.pass(second)
+		want(t, "letters", c.letters(), letters)
+	}
+}
+
+func TestACancelListsTheSignalThatItKeptTheRunFromActingOn(t *testing.T) {
+	for letters, next := range map[string]*api.Command{"unread:100": commit("book"), "in_doubt:100": canceledCall(), "": call("book", "")} {
+		c, _, h := anotherStory(t)
+		c.signal(h.id(), "pay", "earlier")
+		h.step("0", signalOr("pay", minute))
+		h.step("1", signalOr("pay", minute))
+		c.pay(h.id(), "k")
+		c.control(h.id(), cancel)
+		h.step("2", next)
+		h.fail()
+		want(t, "letters", c.letters(), letters)
+	}
+}
+
+func TestALoserGivesBackItsUpdate(t *testing.T) {
+	for _, then := range []string{"waits", "answers", "answers elsewhere", "ends"} {
+		c, _, h := anotherStory(t)
+		c.do(&api.Signal{RunId: h.id(), Name: "bid", UpdateId: "u", Payload: []byte("7")})
+		h.step("0.0/0", signalOr("bid", minute))
+		h.step("0.1/0", win())
+		h.step("0.0/1", win())
+		h.step("0", join())
+		switch answer := (&api.AnswerUpdate{Name: "bid", UpdateId: "u"}); then {
+		case "waits":
+			want(t, "the next wait", show(h.step("1", signalOr("bid", minute)).Event), "1:bid=7")
+			h.step("2", sending(commit("award"), answer))
+		case "answers":
+			h.step("1", sending(commit("award"), answer))
+			want(t, "the next wait", show(h.step("2", signalOr("bid", minute)).Event), "nothing")
+		case "answers elsewhere":
+			h.step("1", sending(commit("award", add(in(site, "loads"))), answer))
+		}
+		h.finish("")
+		c.pass(second)
+		c.settle()
+		outcome := c.ok(c.ask(&api.AwaitUpdate{RunId: h.id(), Name: "bid", UpdateId: "u"})).GetUpdate()
+		want(t, then+": it is answered", outcome.Status == api.UpdateOutcome_STATUS_ANSWERED, then != "ends")
+		want(t, then+": its outcome is unknown", outcome.Error.GetOutcomeUnknown(), then == "ends")
 	}
 }

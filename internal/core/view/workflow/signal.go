@@ -215,8 +215,10 @@ func (r *run) setAsideUnusedSignals(copied int) {
 	}
 }
 
-func isSignal(e *api.Event) bool {
-	return e.Kind == api.StepKind_STEP_KIND_WAIT && e.Failure == nil && !e.FromChild && e.UpdateId == ""
+func isSignal(e *api.Event) bool { return isSignalOrUpdate(e) && e.UpdateId == "" }
+
+func isSignalOrUpdate(e *api.Event) bool {
+	return e.Kind == api.StepKind_STEP_KIND_WAIT && e.Failure == nil && !e.FromChild
 }
 
 // isUnusedSignal is true of a signal after which no step has begun, unless a fork has copied it from a source that answers for it.

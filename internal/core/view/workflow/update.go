@@ -92,13 +92,55 @@ func (r *run) answerUpdates(sent []*api.Effect) {
 }
 
 // settleUpdate does nothing unless the run has taken the update and not answered it. So a fork answers none that it has copied.
+// Code can still answer one that a race's loser has given back.
 func (r *run) settleUpdate(name, id string, outcome *api.UpdateOutcome) {
+	switch u := loadUpdate(r.tx, r.id, name, id); {
+	case u.liesIn(r.TakenUpdates):
+		r.removeSignal(unreadSignal{&pb.Arrival{UpdateId: id}, r.TakenUpdates, name, u.Number})
+		u.conclude(outcome)
+	case u.liesIn(r.Signals):
+		r.removeSignal(r.loadSignal(r.Signals, name, u.Number))
+		u.conclude(outcome)
+	}
+}
+
+func (u *update) liesIn(m *pb.Mailbox) bool { return m != nil && u.Mailbox == m.Number }
+
+// untakeUpdate undoes takeUpdate, unless the update has been answered. The caller gives it to a wait or a mailbox.
+func (r *run) untakeUpdate(name, id string) (undone bool) {
 	u := loadUpdate(r.tx, r.id, name, id)
-	if r.TakenUpdates == nil || u.Mailbox != r.TakenUpdates.Number {
-		return
+	if !u.liesIn(r.TakenUpdates) {
+		return false
 	}
 	r.removeSignal(unreadSignal{&pb.Arrival{UpdateId: id}, r.TakenUpdates, name, u.Number})
-	u.conclude(outcome)
+	u.Outcome.Status, u.Mailbox, u.Number = api.UpdateOutcome_STATUS_UNREAD, 0, 0
+	r.tx.Save(u.key, &u.Update)
+	return true
+}
+
+// noteGivenBack says where an update lies that has just gone back among the unread signals.
+func (r *run) noteGivenBack(s *api.Signal, number uint64) {
+	if s.UpdateId != "" {
+		u := loadUpdate(r.tx, r.id, s.Name, s.UpdateId)
+		u.Mailbox, u.Number = r.Signals.Number, number
+		r.tx.Save(u.key, &u.Update)
+	}
+}
+
+// retakeUpdates is for a mailbox that is about to be closed. A step that is still out may answer an update that was given back.
+func (r *run) retakeUpdates() {
+	if !r.tx.Mended() || r.Signals.GetUpdates() == 0 || !r.hasRemoteStep() {
+		return
+	}
+	for _, e := range r.events() {
+		if r.tx.Spend(eventWork); e.UpdateId == "" {
+			continue
+		}
+		if u := loadUpdate(r.tx, r.id, signalOf(e), e.UpdateId); u.liesIn(r.Signals) {
+			r.removeSignal(r.loadSignal(r.Signals, signalOf(e), u.Number))
+			r.takeUpdate(signalOf(e), e.UpdateId)
+		}
+	}
 }
 
 func unanswered(why *api.Error) *api.UpdateOutcome {
@@ -112,7 +154,7 @@ func abandonUpdate(tx *state.Tx, closed *pb.ClosedMailbox, name, id string) {
 		how = "ended as " + statusName(closed.Status)
 	}
 	why := api.Errorf(api.Code_CODE_RUN_ENDED, "run %q %s without reading the update %q", closed.RunId, how, name)
-	if u.Outcome.GetStatus() == api.UpdateOutcome_STATUS_TAKEN {
+	if u.Mailbox != 0 { // The code has seen it, even if a race's loser has given it back.
 		why.Message, why.OutcomeUnknown = fmt.Sprintf("run %q took the update %q, and %s without answering it", closed.RunId, name, how), true
 	}
 	u.conclude(unanswered(why))
