@@ -21,29 +21,64 @@ func isFailedCompensation(e *api.Event) bool {
 	return e.Kind == api.StepKind_STEP_KIND_CALL || e.Kind == api.StepKind_STEP_KIND_COMMIT || e.Kind == api.StepKind_STEP_KIND_CHILD
 }
 
-// listIfCompensationFails looks at an event that is about to be recorded.
-func (r *run) listIfCompensationFails(e *api.Event) {
-	if r.tx.Mended() && isFailedCompensation(e) {
-		r.listFailedCompensation(fmt.Sprintf("the compensating step %q", e.Name), e.Failure)
+// noteIfCompensationFails looks at an event that is about to be recorded. The code may yet handle the error, as with a fallback.
+func (r *run) noteIfCompensationFails(e *api.Event) {
+	r.HasFailedCompensation = r.HasFailedCompensation || r.tx.Mended() && isFailedCompensation(e)
+}
+
+// listUndoneWork is for the end of a run or of a generation.
+func (r *run) listUndoneWork() {
+	why := r.Ending.Failure
+	if strings.Contains(why.GetMessage(), api.CompensationFailedWords) || why.HasCause(api.CompensationFailedCode) {
+		r.listFailedCompensation("a compensation of the run, or of a child whose error it has passed on,", why)
+	} else if r.HasFailedCompensation {
+		r.listFailedStep()
+	}
+	r.HasFailedCompensation = false
+	switch status := r.Ending.Status; {
+	case r.Ending.HasCompensations:
+		r.DroppedCompensations++
+	case r.DroppedCompensations > 0 && (status == api.RunStatus_RUN_STATUS_FAILED || status == api.RunStatus_RUN_STATUS_CANCELED):
+		r.listCompensation(fmt.Sprintf("run %q ended as %s, and has not done the compensations that %d of its earlier generations "+
+			"dropped when they continued as new", r.id, statusName(status), r.DroppedCompensations))
+		r.DroppedCompensations = 0
 	}
 }
 
-// listIfCompensationHasFailed looks at a run's failure, for a compensation whose own code has failed.
-func (r *run) listIfCompensationHasFailed(why *api.Failure) {
-	if !r.tx.Mended() || !strings.Contains(why.GetMessage(), api.CompensationFailedWords) && !why.HasCause(api.CompensationFailedCode) {
-		return
+// listFailedStep lists the first failed compensating step of which nothing shows that the code has handled it.
+func (r *run) listFailedStep() {
+	events, why := r.events(), r.Ending.Failure
+	r.tx.Spend(len(events) * eventWork)
+	// An SDK from before format 10 adds no cause to a message that its codec hides.
+	hidden := strings.HasPrefix(why.GetMessage(), sealedTextPrefix) && !r.HolderOpensCalls
+	// A loser's errors go to the code around its race, and not into the run's failure.
+	told := len(events)
+	if why != nil && r.Ending.Status != api.RunStatus_RUN_STATUS_TERMINATED {
+		told = firstOwnCompensation(events)
 	}
-	events := r.events()
-	if r.tx.Spend(len(events) * eventWork); !slices.ContainsFunc(events, isFailedCompensation) {
-		r.listFailedCompensation("a compensation of the run, or of a child whose error it has passed on,", why)
+	lastSuccess := map[string]int{}
+	for i, e := range events {
+		if e.Failure == nil && couldBeUndone(e) {
+			lastSuccess[e.Place.Branch] = i
+		}
+	}
+	for i, e := range events {
+		if isFailedCompensation(e) && (hidden || i < told && lastSuccess[e.Place.Branch] <= i) {
+			r.listFailedCompensation(fmt.Sprintf("the compensating step %q", e.Name), e.Failure)
+			return
+		}
 	}
 }
 
 func (r *run) listFailedCompensation(which string, why *api.Failure) {
-	what := &api.Undelivered{Reason: api.Undelivered_REASON_COMPENSATION_FAILED, Kind: "compensation", Target: r.id, Workflow: r.Workflow}
 	text := why.Message
 	if !strings.HasPrefix(text, sealedTextPrefix) { // A client can open only a whole text.
 		text = which + " has failed for good: " + text
 	}
+	r.listCompensation(text)
+}
+
+func (r *run) listCompensation(text string) {
+	what := &api.Undelivered{Reason: api.Undelivered_REASON_COMPENSATION_FAILED, Kind: "compensation", Target: r.id, Workflow: r.Workflow}
 	queue.PushUndelivered(r.tx, api.Route(r.id), what, r.readTape(r.Input), text)
 }

@@ -35,6 +35,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	}
 	if tx.Mended() {
 		r.inheritSignalKeys(events)
+		r.DroppedCompensations = source.DroppedCompensations
 	}
 	r.inheritVersion(source, events)
 	r.CallInDoubt = source.CallInDoubt || source.mayHaveUnrecordedCall()

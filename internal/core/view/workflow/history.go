@@ -27,7 +27,7 @@ func (r *run) record(event *api.Event) {
 	event.NoSource = r.tx.Mended() && event.Source == nil && len(r.openAt(place).GetStep().GetSources()) > 0
 	r.noteOutcome(event)
 	r.judgeStrayCall(event)
-	r.listIfCompensationFails(event)
+	r.noteIfCompensationFails(event)
 	r.forgetRefusal(place)
 	r.extendHistory(event)
 	if place.Branch == "" && r.Lease != 0 {

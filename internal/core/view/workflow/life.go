@@ -93,7 +93,6 @@ func (r *run) finish(f *api.Finish) {
 	if ending.Failure.GetKind() == api.Failure_KIND_CANCELED {
 		ending.Status = api.RunStatus_RUN_STATUS_CANCELED
 	}
-	r.listIfCompensationHasFailed(ending.Failure)
 	r.end(ending)
 }
 
@@ -118,7 +117,10 @@ func (r *run) conclude() {
 		r.Ending, r.Wanted = nil, true
 		return
 	}
-	r.listSignalsAtCancel()
+	if r.tx.Mended() {
+		r.listSignalsAtCancel()
+		r.listUndoneWork()
+	}
 	r.Open, r.Branches, r.Winners, r.RefusedPlaces = nil, nil, nil, nil
 	r.closeMailbox(&r.TakenUpdates)
 	if !r.endDecided() {

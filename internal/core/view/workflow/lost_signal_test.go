@@ -235,3 +235,59 @@ func TestALoserGivesBackItsUpdate(t *testing.T) {
 		want(t, then+": its outcome is unknown", outcome.Error.GetOutcomeUnknown(), then == "ends")
 	}
 }
+
+func declinedRefund() *api.Command {
+	cmd := compensating(call("refund", ""))
+	cmd.Step.Failure = &api.Failure{Message: "declined"}
+	return cmd
+}
+
+func TestACompensationWhoseCodeHandlesAFailureIsNotListed(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0.0/0", win())
+	h.step("0.1/0", win())
+	h.step("0.1/1", declinedRefund())
+	h.step("0.1/2", compensating(call("transfer", "")))
+	h.step("0", join())
+	h.step("1", declinedRefund())
+	h.fail()
+	want(t, "letters", c.letters(), "")
+}
+
+func TestAFailedCompensationIsListedIfTheRunsEndCannotTellOfIt(t *testing.T) {
+	for name, tell := range map[string]func(*held){
+		"terminated": func(h *held) {
+			h.step("0", declinedRefund())
+			h.c.control(h.id(), terminate)
+		},
+		"a loser's": func(h *held) {
+			h.step("0.0/0", win())
+			h.step("0.1/0", win())
+			h.step("0.1/1", declinedRefund())
+			h.step("0", join())
+			h.continueAsNew("next")
+		},
+		"under a codec": func(h *held) {
+			h.step("0", declinedRefund())
+			h.c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Message: "keelson.encoded:AAAA"}}})
+		},
+	} {
+		c, _, h := anotherStory(t)
+		tell(h)
+		want(t, name, c.letters(), "compensation_failed:order")
+	}
+}
+
+func TestCompensationsThatAContinueDroppedAreListedIfTheRunFails(t *testing.T) {
+	for _, tc := range []struct{ dropped, fails bool }{{true, true}, {true, false}, {false, true}} {
+		c, w, h := anotherStory(t)
+		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("second")}, HasCompensations: tc.dropped})
+		w.take().continueAsNew("third")
+		if h = w.take(); tc.fails {
+			h.fail()
+		} else {
+			h.finish("")
+		}
+		want(t, "they are listed", c.letters() == "compensation_failed:third", tc.dropped && tc.fails)
+	}
+}

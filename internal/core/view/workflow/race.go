@@ -74,17 +74,20 @@ func undoesOnlyItself(winners []*pb.Winner, branch string) bool {
 }
 
 // undoesRun tells whether some events have a compensation that is not a loser's.
-func undoesRun(events []*api.Event) bool {
+func undoesRun(events []*api.Event) bool { return firstOwnCompensation(events) < len(events) }
+
+// firstOwnCompensation gives the index of the first of those, or else the number of events.
+func firstOwnCompensation(events []*api.Event) int {
 	var winners []*pb.Winner
-	for _, e := range events {
+	for i, e := range events {
 		switch winners = withoutJoined(winners, e.Place); {
 		case e.Compensating && !undoesOnlyItself(winners, e.Place.Branch):
-			return true
+			return i
 		case e.Kind == api.StepKind_STEP_KIND_WIN && e.Failure == nil:
 			winners = append(winners, &pb.Winner{Branch: e.Place.Branch, Compensating: e.Compensating})
 		}
 	}
-	return false
+	return len(events)
 }
 
 // endRaces is for an event that is being recorded. An operator who has ended a loser's wait for its children has not meant the run's own.
