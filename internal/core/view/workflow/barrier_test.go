@@ -231,3 +231,32 @@ func TestAParentAdoptsTheChildWhoseStartItHasLost(t *testing.T) {
 	c.control(h.id(), cancel)
 	c.wantFate(kid.id(), "cancel")
 }
+
+func TestACompensationWaitsForTheOutboxOfADetachedChildThatWasWaitedFor(t *testing.T) {
+	for _, waits := range []bool{true, false} {
+		c, w, h := anotherStory(t)
+		id := in(site, "payment")
+		start := child(id)
+		start.Step.Sent[0].GetStart().Detached = true
+		h.step("0", start)
+		c.settle()
+		kid := c.takeAt(id)
+		kid.step("0", deposit())
+		kid.finish("paid")
+		c.carry(site, home)
+		if !waits {
+			want(t, "the refund is recorded", h.step("1", refund()).Event != nil, true)
+			continue
+		}
+		want(t, "the result comes at once", show(h.step("1", awaitChild(id)).Event), "1:await=paid")
+		want(t, "the refund is put off", h.step("2", refund()).Yielded, true)
+		for range 3 {
+			c.pass(second)
+			c.carry(home, site)
+			c.carry(site, home)
+		}
+		w.findsNothing()
+		c.letHeldRunsTell()
+		want(t, "it follows the deposit", w.take().step("2", refund()).Event != nil, true)
+	}
+}

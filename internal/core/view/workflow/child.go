@@ -47,6 +47,8 @@ func noticeSlot(namespace string, notice *pb.Notice) uint32 {
 		return heldSlot(namespace, notice)
 	case *pb.Notice_Jam:
 		return jamSlot(namespace, notice.GetJam().Kept)
+	case *pb.Notice_Aftermath:
+		return notice.GetAftermath().Slot
 	case *pb.Notice_Left, *pb.Notice_MoreOrders, *pb.Notice_Lingers:
 		return notice.Membership.Slot
 	case *pb.Notice_Ended, *pb.Notice_Search, *pb.Notice_RollCall, *pb.Notice_Needs, *pb.Notice_Adopt:
@@ -62,8 +64,8 @@ func noticeMessage(notice *pb.Notice, origin []byte) *pb.Message {
 	return &pb.Message{Origin: origin, Kind: &pb.Message_Notice{Notice: notice}}
 }
 
-func endMessage(id string, follower *pb.Follower, result []byte, failure *api.Failure) *pb.Message {
-	ended := &pb.Notice_Ended{Ended: &pb.Arrival{Result: result, Failure: failure}}
+func endMessage(id string, follower *pb.Follower, end *pb.Ending, aftermath *pb.Aftermath) *pb.Message {
+	ended := &pb.Notice_Ended{Ended: &pb.Arrival{Result: end.Result, Failure: end.Failure, Aftermath: aftermath}}
 	return noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: ended}, nil)
 }
 
@@ -100,6 +102,10 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 		further = takeLeft(tx, notice.Membership)
 	case *pb.Notice_Lingers:
 		takeLingers(tx, notice.Membership)
+	case *pb.Notice_Aftermath:
+		if isOver(tx, kind.Aftermath) {
+			further = append(further, leftMessage(notice.Membership))
+		}
 	case *pb.Notice_Held:
 		further = takeHeld(tx, notice, kind.Held)
 	case *pb.Notice_Jam:
@@ -173,7 +179,7 @@ func takeFollow(tx *state.Tx, notice *pb.Notice) {
 
 func (r *run) addFollower(follower *pb.Follower) {
 	if r.ended() {
-		sendNotice(r.tx, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
+		sendNotice(r.tx, endMessage(r.id, follower, r.Ending, r.aftermath()))
 		return
 	}
 	follower.LossMark = lossMark(r.tx)
@@ -270,14 +276,21 @@ func (r *run) tellFollowers() {
 	if len(r.Followers) == 0 || r.StandInUid != "" {
 		return
 	}
+	var aftermath *pb.Aftermath
+	if r.Membership == nil || !r.IsChild || len(r.Followers) > 1 { // A member stays in its parent's scope for that.
+		aftermath = r.aftermath()
+	}
 	if len(r.Followers)*r.Ending.SizeVT() <= state.YieldWork {
 		for _, follower := range r.Followers {
-			r.outbox = append(r.outbox, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
+			r.outbox = append(r.outbox, endMessage(r.id, follower, r.Ending, aftermath))
 		}
 		return
 	}
-	number := r.tx.Next()
-	r.tx.Create(endingKey(r.tx, r.id, number).In(r.slot), &pb.Run{Followers: r.Followers, Ending: r.Ending})
+	number, ended := r.tx.Next(), &pb.Run{Followers: r.Followers, Ending: r.Ending}
+	if aftermath != nil {
+		ended.Sent = []*pb.Member{{Aftermath: aftermath}}
+	}
+	r.tx.Create(endingKey(r.tx, r.id, number).In(r.slot), ended)
 	r.tx.Reschedule(state.Deadlines, endingKey(r.tx, r.id, number).Uint(0).In(r.slot), 0, r.tx.Now)
 }
 
@@ -291,12 +304,16 @@ func endingDue(tx *state.Tx, due state.Key) (rows int) {
 	id, number, told := parts.Name(), parts.Uint(), parts.Uint()
 	key, ended := endingKey(tx, id, number).In(due.Slot()), new(pb.Run)
 	tx.Load(key, ended)
+	var aftermath *pb.Aftermath
+	if len(ended.Sent) > 0 {
+		aftermath = ended.Sent[0].Aftermath
+	}
 	for _, follower := range ended.Followers[told:] {
 		if rows > 0 && tx.ShouldYield() {
 			tx.Reschedule(state.Deadlines, endingKey(tx, id, number).Uint(told+uint64(rows)).In(due.Slot()), 0, tx.Now)
 			return rows
 		}
-		sendNotice(tx, endMessage(id, follower, ended.Ending.Result, ended.Ending.Failure))
+		sendNotice(tx, endMessage(id, follower, ended.Ending, aftermath))
 		rows++
 	}
 	tx.Delete(key)
@@ -315,7 +332,7 @@ func refusalMessage(id string, follower *pb.Follower, err *api.Error) *pb.Messag
 		follower = proto.CloneOf(follower)
 		follower.SharedUid = ""
 	}
-	return endMessage(id, follower, nil, refusal)
+	return endMessage(id, follower, &pb.Ending{Failure: refusal}, nil)
 }
 
 func (r *run) childKey(id, uid string) state.Key {

@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -12,7 +13,8 @@ import (
 // A remnant is a run's own work that can still take effect after its step is over:
 //
 //   - what the step has sent, until the relay has delivered it;
-//   - a call that a worker may have been making when it lost the run, until that worker must have given it up.
+//   - a call that a worker may have been making when it lost the run, until that worker must have given it up;
+//   - the remnants of a run whose end it has waited for, and which is no member, such as a detached child.
 //
 // It is a member of the run's scope, so whatever waits for children waits for it too, in this run and in all above.
 // It obeys no order. It stands on the agenda, and leaves when it is found to be over.
@@ -96,7 +98,15 @@ func (r *run) addRemnant(remnant *pb.Member) {
 
 func remnantDue(tx *state.Tx, row state.Key) {
 	remnant, again := new(pb.Member), int64(0)
-	if tx.Load(row, remnant); remnant.Call != nil {
+	parts := row.Parts()
+	m := &pb.Membership{Slot: row.Slot(), Scope: parts.Uint(), Number: parts.Uint()}
+	if tx.Load(row, remnant); remnant.Aftermath != nil && !relay.HasUnsent(tx, remnant.FirstMessage, remnant.LastMessage) {
+		// It asks until it is told to leave, so a recovery may lose a question or an answer.
+		post(tx, remnant.Aftermath.Slot, noticeMessage(&pb.Notice{Membership: m, Kind: &pb.Notice_Aftermath{Aftermath: remnant.Aftermath}}, nil))
+		remnant.FirstMessage, remnant.LastMessage = tx.Last(), tx.Last()
+		tx.Save(row, remnant)
+	}
+	if remnant.Call != nil {
 		again = endOf(tx, remnant.Call)
 	} else if relay.HasUnsent(tx, remnant.FirstMessage, remnant.LastMessage) {
 		again = tx.Now + min(max((tx.Now-remnant.SinceMs)/4, firstLookMs), longestLookMs)
@@ -105,6 +115,26 @@ func remnantDue(tx *state.Tx, row state.Key) {
 		tx.Reschedule(state.Deadlines, row, 0, again)
 		return
 	}
-	parts := row.Parts()
-	sendNotice(tx, takeLeft(tx, &pb.Membership{Slot: row.Slot(), Scope: parts.Uint(), Number: parts.Uint()})...)
+	sendNotice(tx, takeLeft(tx, m)...)
+}
+
+// aftermath goes with the run's end to its followers. It is nil if the run has left no remnants.
+func (r *run) aftermath() *pb.Aftermath {
+	if !r.tx.Mended() || r.Scope == 0 && len(r.Sent) == 0 {
+		return nil
+	}
+	a := &pb.Aftermath{Slot: r.slot, Scope: r.Scope}
+	for _, sent := range r.Sent {
+		if relay.HasUnsent(r.tx, sent.FirstMessage, sent.LastMessage) {
+			a.FirstMessage, a.LastMessage = cmp.Or(a.FirstMessage, sent.FirstMessage), sent.LastMessage
+		}
+	}
+	if isOver(r.tx, a) {
+		return nil
+	}
+	return a
+}
+
+func isOver(tx *state.Tx, a *pb.Aftermath) bool {
+	return !relay.HasUnsent(tx, a.FirstMessage, a.LastMessage) && (a.Scope == 0 || loadScope(tx, a.Slot, a.Scope).Lingering == 0)
 }

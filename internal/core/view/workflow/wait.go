@@ -175,6 +175,9 @@ func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival, child *api.Source) *
 	if len(o.Step.Sources) == 0 {
 		child = nil
 	}
+	if outcome.Aftermath != nil {
+		r.addRemnant(&pb.Member{Branch: o.Step.Place.Branch, Compensating: o.Compensating, Aftermath: outcome.Aftermath})
+	}
 	if r.overflows(&api.Step{
 		Place: o.Step.Place, Name: o.Step.Name, Kind: api.StepKind_STEP_KIND_CALL, Compensating: o.Compensating,
 		Result: outcome.Result, Failure: outcome.Failure,
