@@ -125,6 +125,7 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 // and an empty history. The run keeps its id and its unread signals and updates, drops its compensations without
 // doing them, and gets new idempotency keys. If the run has compensations, and is canceled before the new beginning,
 // it does them and ends as canceled instead. Any other cancel stops the first step after the new beginning.
+// If the run fails or is canceled after it has dropped compensations, that is listed as [UndeliveredCompensationFailed].
 func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 	data, err := encodeForRun(input)
 	if err != nil {

@@ -46,7 +46,7 @@ func takeEnded(tx *state.Tx, id string, to *pb.Follower, end *pb.Arrival) (furth
 	if keys, _ := tx.Keys(from, rows.End(), 1); len(keys) > 0 {
 		parts := keys[0].Parts()
 		_, _, uid := parts.Name(), parts.Name(), parts.Name()
-		return []*pb.Message{endMessage(id, &pb.Follower{RunId: to.RunId, ChildUid: uid, SharedUid: to.SharedUid}, end.Result, end.Failure)}
+		return []*pb.Message{endMessage(id, &pb.Follower{RunId: to.RunId, ChildUid: uid, SharedUid: to.SharedUid}, &pb.Ending{Result: end.Result, Failure: end.Failure}, end.Aftermath)}
 	}
 	return nil
 }
