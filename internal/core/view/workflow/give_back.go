@@ -19,7 +19,9 @@ func (r *run) giveBackSignals(loser string) {
 	}
 	unused, waitedOn, doubtful := unusedSignals(events, loser, r.beatenAtMs(loser))
 	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
-	unused = slices.DeleteFunc(unused, func(wait *api.Event) bool { return wait.UpdateId != "" && !r.untakeUpdate(signalOf(wait), wait.UpdateId) })
+	unused = slices.DeleteFunc(unused, func(wait *api.Event) bool {
+		return wait.UpdateId != "" && !r.untakeUpdate(signalOf(wait), wait.UpdateId)
+	})
 	if len(unused) == 0 {
 		return
 	}
@@ -147,8 +149,8 @@ func (r *run) listSignalsAtCancel() {
 	events := r.events()
 	r.tx.Spend(len(events) * eventWork)
 	slices.Reverse(events)
-	isOther := func(e *api.Event) bool {
-		return !slices.ContainsFunc(places, func(p *api.Place) bool { return samePlace(p, e.Place) })
+	isOther := func(e *api.Event) bool { // After the last event, the cancel has stopped no step.
+		return e == events[0] || !slices.ContainsFunc(places, func(p *api.Place) bool { return samePlace(p, e.Place) })
 	}
 	unused, _, doubtful := unusedSignals(events, "", 0)
 	r.listReadSignals(slices.DeleteFunc(doubtful, isOther), api.Undelivered_REASON_IN_DOUBT, afterCancel)
