@@ -1,9 +1,14 @@
 # KN6: one damaged record in a node's shared log could cost all its busy replicas
 
-Known from trials of damaged logs. It is fixed in part.
+Known from trials of damaged logs.
 
 **Cause.** Salvage read only the intact end of the log, and could not tell whose notes a damaged write had held.
 
-**Fix.** Each header has a set of the groups in its write and in the one before, in two fields that the shared log did not use and the last release ignores. Other groups read across the damage. A damaged manifest or last write still costs all busy replicas, since nothing says what came last.
+**Fix.** Each header has a set of the groups in its write and in the one before, in two fields that the shared log did not use and the last release ignores. Other groups read across the damage.
+The headers of a damaged end say as much, so that too costs only the groups of those writes. The manifest has a copy, `manifest.copy`, which is saved first and read only by a salvage. It costs one more sync in the background for each segment.
 
-**Test.** `TestDamageNearTheEndTouchesOnlyTheLogsOfThatWrite`.
+**What is left.** The groups with notes in a damaged write lose those, as they would in logs of their own. A last write whose headers have all rotted cannot be told from one that was never made.
+
+**Wrong guess.** Reading all segments without any manifest would do for one fault. But a missing last segment would then pass unseen.
+
+**Test.** `TestDamageNearTheEndTouchesOnlyTheLogsOfThatWrite`, `TestADamagedEndTouchesOnlyTheLogsOfItsWrites` and `TestADamagedManifestCostsNoLog`.

@@ -24,6 +24,8 @@ const maxIdleBufferBytes = 1 << 20
 type disk struct {
 	folder
 	segmentBytes int64
+	// copiesManifest is set for a shared log, whose manifest all of a node's Logs depend on.
+	copiesManifest bool
 
 	mu     sync.Mutex
 	layout layout
@@ -132,7 +134,7 @@ func (d *disk) startTidy() {
 	result := make(chan tidied, 1)
 	d.tidying, d.oldestKept = result, l.oldestFile()
 	work := func() {
-		spare, err := d.tidy(l, d.segmentBytes)
+		spare, err := d.tidy(l, d.segmentBytes, d.copiesManifest)
 		result <- tidied{spare, err}
 	}
 	if d.head == nil || d.head.Fd() == vfs.InvalidFd {

@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	manifestName    = "manifest"
-	newManifestName = "manifest.new"
-	segmentSuffix   = ".segment"
+	manifestName = "manifest"
+	draftSuffix  = ".new"
+	// manifestCopyName is read only to salvage a shared log.
+	manifestCopyName = "manifest.copy"
+	segmentSuffix    = ".segment"
 
 	// minSegmentBytes is the size of a short log's segments.
 	minSegmentBytes = 64 << 10
@@ -49,7 +51,7 @@ func segmentName(file uint64) string { return fmt.Sprintf("%06d%s", file, segmen
 // tidy saves l as the manifest, with a spare segment that it returns, and then
 // removes surplus files. Nothing happens to a file that the old manifest needs
 // until the new one is durable.
-func (f folder) tidy(l layout, segmentBytes int64) (segment, error) {
+func (f folder) tidy(l layout, segmentBytes int64, withCopy bool) (segment, error) {
 	unused, err := f.segments()
 	if err != nil {
 		return segment{}, err
@@ -72,6 +74,11 @@ func (f folder) tidy(l layout, segmentBytes int64) (segment, error) {
 			err = f.createSegment(l.Spare)
 		}
 		if err != nil {
+			return segment{}, err
+		}
+	}
+	if withCopy {
+		if err := f.replace(manifestCopyName, l); err != nil {
 			return segment{}, err
 		}
 	}
@@ -147,7 +154,16 @@ func (f folder) adoptSegment(s segment) error {
 }
 
 func (f folder) saveManifest(l layout) error {
-	file, err := f.fs.Create(f.path(newManifestName), writeCategory)
+	if err := f.replace(manifestName, l); err != nil {
+		return err
+	}
+	return durable.SyncDir(f.fs, f.dir)
+}
+
+// replace puts l under a name, and leaves the folder to be synced.
+func (f folder) replace(name string, l layout) error {
+	draft := f.path(name + draftSuffix)
+	file, err := f.fs.Create(draft, writeCategory)
 	if err != nil {
 		return err
 	}
@@ -155,10 +171,7 @@ func (f folder) saveManifest(l layout) error {
 	if err := syncAndClose(file, err); err != nil {
 		return err
 	}
-	if err := f.fs.Rename(f.path(newManifestName), f.path(manifestName)); err != nil {
-		return err
-	}
-	return durable.SyncDir(f.fs, f.dir)
+	return f.fs.Rename(draft, f.path(name))
 }
 
 // syncAndClose finishes a file, given the outcome of the writes to it.
@@ -171,6 +184,11 @@ func syncAndClose(file vfs.File, err error) error {
 
 // readFile returns as much of [start, end) as a file has. The file must exist.
 func (f folder) readFile(name string, start, end int64) ([]byte, error) {
+	return f.readInto(nil, name, start, end)
+}
+
+// readInto is readFile, in the memory of buf if that is enough.
+func (f folder) readInto(buf []byte, name string, start, end int64) ([]byte, error) {
 	file, err := f.fs.Open(f.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %s is missing: %w", ErrDamaged, name, fs.ErrNotExist)
@@ -182,8 +200,11 @@ func (f folder) readFile(name string, start, end int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	buf := make([]byte, max(min(end, info.Size())-start, 0))
-	n, err := file.ReadAt(buf, start)
+	size := max(min(end, info.Size())-start, 0)
+	if int64(cap(buf)) < size {
+		buf = make([]byte, size)
+	}
+	n, err := file.ReadAt(buf[:size], start)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}

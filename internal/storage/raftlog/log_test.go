@@ -104,7 +104,7 @@ func TestLongLogIsHeldAndReadInBoundedParts(t *testing.T) {
 		t.Fatalf("the newest entries took %d reads and gave %v", reads, err)
 	}
 	l = open(t, fs, opts)
-	if reads > maxVerifyBytes/entrySize+3 {
+	if reads > maxVerifyBytes/entrySize+3+2*int(opts.SegmentBytes)/windowBytes { // The head and the spare are read piece by piece.
 		t.Fatalf("Open made %d reads", reads)
 	}
 	got, err := l.Entries(1, entries+1, math.MaxUint64)

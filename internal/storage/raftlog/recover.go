@@ -120,27 +120,29 @@ func checkSizes(needs map[uint64]int64, segments []segment) error {
 // records ends, the next Write may be torn, but a trace of any later one proves
 // that something synced is lost. What a recycled file held before has lower numbers.
 func (d *disk) replay() (lastWrite []byte, err error) {
-	l := &d.layout
-	var head, spare []byte
-	if l.Head.File != 0 {
-		if head, err = d.readFile(segmentName(l.Head.File), l.End, toEnd); err != nil {
-			return nil, err
-		}
+	l, w := &d.layout, &window{folder: d.folder}
+	last, err := w.applyHead(l)
+	if err != nil {
+		return nil, err
 	}
-	if l.Spare.File != 0 {
-		if spare, err = d.readFile(segmentName(l.Spare.File), 0, toEnd); err != nil {
-			return nil, err
-		}
+	inHead, err := w.newestWrite(l.Head.File, l.End, l.Salt)
+	if err != nil {
+		return nil, err
 	}
-	lastWrite, head = l.applyWrites(head)
-	if headers, _ := l.nextWrite(spare); headers != nil {
-		l.roll()
-		lastWrite, spare = l.applyWrites(spare)
+	spare, spareEnd := l.Spare, int64(0)
+	if later, err := w.applyNext(l, spare); err != nil {
+		return nil, err
+	} else if later != nil {
+		last, spareEnd = later, l.End
 	}
-	if newest := max(newestWrite(head, l.Salt), newestWrite(spare, l.Salt)); newest > l.Writes+1 {
+	inSpare, err := w.newestWrite(spare.File, spareEnd, l.Salt)
+	if err != nil {
+		return nil, err
+	}
+	if newest := max(inHead, inSpare); newest > l.Writes+1 {
 		return nil, damaged("write %d is unreadable, yet write %d followed it", l.Writes+1, newest)
 	}
-	return lastWrite, nil
+	return last, nil
 }
 
 // checkEnd makes sure that a log does not go on where its manifest does not lead, as it would after an old copy of that.
@@ -159,10 +161,16 @@ func (f folder) checkEnd(l *layout, segments []segment) error {
 		if h, ok := decodeHeader(buf, l.Salt); ok && h.Write <= l.Writes || bytes.HasPrefix(zeros, buf) {
 			continue
 		}
-		if buf, err = f.readFile(name, 0, toEnd); err != nil {
+		w := &window{folder: f}
+		next, err := w.applyNext(&layout{summary: l.summary}, s)
+		if err != nil {
 			return err
 		}
-		if next, _ := l.nextWrite(buf); next != nil || newestWrite(buf, l.Salt) > l.Writes+1 {
+		newest, err := w.newestWrite(s.File, 0, l.Salt)
+		if err != nil {
+			return err
+		}
+		if next != nil || newest > l.Writes+1 {
 			return damaged("its manifest leads only to write %d, and %s has later ones", l.Writes, name)
 		}
 	}

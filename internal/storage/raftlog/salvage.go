@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,7 +74,10 @@ func (s *Shared) salvage(through vfs.FS, name Name, own *layout, refusal error) 
 		if s.damage == nil {
 			from.dir = s.aside()
 		}
-		r, err := readRemains(from)
+		r, err := readRemains(from, manifestName)
+		if err != nil {
+			r, err = readRemains(from, manifestCopyName)
+		}
 		if err != nil {
 			return account{}, refusal
 		}
@@ -96,8 +100,8 @@ func (s *Shared) salvage(through vfs.FS, name Name, own *layout, refusal error) 
 	return account{}, fmt.Errorf("%w, and the notes after %d are not enough", refusal, r.lost(name))
 }
 
-func readRemains(f folder) (*remains, error) {
-	manifest, err := f.readFile(manifestName, 0, toEnd)
+func readRemains(f folder, name string) (*remains, error) {
+	manifest, err := f.readFile(name, 0, toEnd)
 	if err != nil {
 		return nil, err
 	}
@@ -109,17 +113,43 @@ func readRemains(f folder) (*remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain := intactEnd(records)
-	if len(chain) == 0 || chain[len(chain)-1].Write < l.Writes || f.mayGoOnElsewhere(&l, chain[len(chain)-1].Write) {
+	chain, beyond := lastIntact(records)
+	if len(chain) == 0 {
 		return nil, damaged("its end is in doubt")
 	}
 	r := &remains{salt: l.Salt, last: chain[len(chain)-1].last(), accounts: map[Name]*account{}, follows: map[Name]uint64{}}
+	intact := chain[len(chain)-1].Write
+	newest, end := intact, gap{last: math.MaxUint64}
+	for _, h := range beyond {
+		newest, r.last, end.groups = max(newest, h.Write), max(r.last, h.last()), append(end.groups, groupSet(h.State.Vote))
+		if h.Write > intact+1 {
+			end.groups = append(end.groups, groupSet(h.State.Commit))
+		}
+	}
+	if newest < l.Writes || f.mayGoOnElsewhere(&l, intact) {
+		return nil, damaged("its end is in doubt")
+	}
 	for _, s := range stretchesUpTo(chain, records) {
 		if err := r.add(s); err != nil {
 			return nil, err
 		}
 	}
+	r.miss(end)
 	return r, nil
+}
+
+// lastIntact is intactEnd, if need be without the last one or two Writes. It gives the headers of those, which say whose notes they had.
+func lastIntact(records []foundRecord) (chain []foundRecord, beyond []header) {
+	slices.SortStableFunc(records, func(a, b foundRecord) int { return cmp.Compare(b.Write, a.Write) })
+	for len(records) > 0 && (beyond == nil || records[0].Write+2 >= beyond[0].Write) {
+		if chain = intactEnd(records); chain != nil {
+			return chain, beyond
+		}
+		for write := records[0].Write; len(records) > 0 && records[0].Write == write; records = records[1:] {
+			beyond = append(beyond, records[0].header)
+		}
+	}
+	return nil, nil
 }
 
 // maxGaps bounds the damaged Writes that are read across.
@@ -147,10 +177,13 @@ func beginsWrite(first foundRecord, records []foundRecord) bool {
 	return slices.ContainsFunc(records, func(r foundRecord) bool { return r.Final && r.Write+1 == first.Write && r.Sum == first.Previous })
 }
 
-func (r *remains) add(s stretch) error {
-	missing := gap{s.chain[0].First - 1, s.gap}
+func (r *remains) miss(missing gap) {
 	r.gaps = append(r.gaps, missing)
 	maps.DeleteFunc(r.accounts, func(name Name, _ *account) bool { return missing.mayHave(name) })
+}
+
+func (r *remains) add(s stretch) error {
+	r.miss(gap{s.chain[0].First - 1, s.gap})
 	for _, found := range s.chain {
 		entries, ok := decodeEntries(nil, found.header, found.body)
 		for i := 0; ok && i < len(entries); i++ {

@@ -93,7 +93,9 @@ func TestNothingIsSalvagedIfTheEndIsInDoubt(t *testing.T) {
 		},
 		func(s *Shared, fs *vfs.MemFS, l summary) { spoil(t, s, fs, l.Head.File, l.End-2*blockSize) },
 		func(s *Shared, fs *vfs.MemFS, l summary) { must(t, fs.Remove(s.path(segmentName(l.Spare.File)))) },
-		func(s *Shared, fs *vfs.MemFS, _ summary) { must(t, fs.Remove(s.path(manifestName))) },
+		func(s *Shared, fs *vfs.MemFS, _ summary) {
+			must(t, errors.Join(fs.Remove(s.path(manifestName)), fs.Remove(s.path(manifestCopyName))))
+		},
 	} {
 		n, fs := crashWithOldDamage(t, 10)
 		damage(n.shared, fs, n.shared.disk.layout.summary)
@@ -190,6 +192,45 @@ func TestDamageNearTheEndTouchesOnlyTheLogsOfThatWrite(t *testing.T) {
 		}
 		fs := crash(mem)
 		spoil(t, n.shared, fs, at.Head.File, at.End-blockSize+offset)
+		n.wantRefused(t, fs, 1)
+	}
+}
+
+func TestADamagedManifestCostsNoLog(t *testing.T) {
+	t.Parallel()
+	for _, damage := range []func(*Shared, *vfs.MemFS){
+		func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, s.path(manifestName), 20) },
+		func(s *Shared, fs *vfs.MemFS) { must(t, fs.Remove(s.path(manifestName))) },
+	} {
+		n, mem := busyNode(t)
+		for range 40 {
+			beats(t, 1, n.groups[:2]...)
+			fs := crash(mem)
+			damage(n.shared, fs)
+			n.wantRefused(t, fs)
+		}
+	}
+}
+
+func TestADamagedEndTouchesOnlyTheLogsOfItsWrites(t *testing.T) {
+	t.Parallel()
+	header, body := int64(10), int64(headerSize)+10
+	// Each has the places that are spoiled in the last Writes, by their distance from the end.
+	for _, damage := range []map[int64]int64{{2: header}, {1: body, 2: header}, {1: body, 2: body}, {1: body, 4: header}} {
+		n, mem := busyNode(t)
+		var ends []summary
+		for range 5 {
+			beats(t, 1, n.groups[1])
+			ends = append(ends, n.shared.disk.layout.summary)
+		}
+		if n.groups[0].log.sharing.unfiled.writes == 0 {
+			t.Fatal("the group has filed everything")
+		}
+		fs := crash(mem)
+		for back, offset := range damage {
+			at := ends[int64(len(ends))-back]
+			spoil(t, n.shared, fs, at.Head.File, at.End-blockSize+offset)
+		}
 		n.wantRefused(t, fs, 1)
 	}
 }

@@ -59,13 +59,8 @@ func (f folder) checkReplay(writes uint64) error {
 	if err != nil {
 		return err
 	}
-	for l.Writes < writes && err == nil {
-		if l.Head.File != 0 {
-			var records []byte
-			records, err = f.readFile(segmentName(l.Head.File), l.End, toEnd)
-			l.applyWrites(records)
-		}
-		if l.Spare.File == 0 {
+	for w := (&window{folder: f}); l.Writes < writes && err == nil; {
+		if _, err = w.applyHead(&l); l.Spare.File == 0 {
 			break
 		}
 		l.roll()

@@ -150,7 +150,7 @@ func (s *Shared) adopt(d *disk, accounts map[Name]*account, damage error) {
 	maps.Copy(s.accounts, accounts)
 	s.loaded, s.damage, s.unnoted, s.remains = true, damage, nil, nil
 	if d != nil {
-		d.fs = s.fs
+		d.fs, d.copiesManifest = s.fs, true
 		s.disk, s.end, s.found = d, d.end(), d.layout.Last
 	}
 }

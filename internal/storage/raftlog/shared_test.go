@@ -329,9 +329,12 @@ func TestFoldersFromDifferentTimesAreNoticed(t *testing.T) {
 func sharedDamages(t *testing.T) map[string]func(*Shared, *vfs.MemFS) {
 	oldest := func(s *Shared) string { return s.path(segmentName(s.disk.layout.oldestFile())) }
 	return map[string]func(*Shared, *vfs.MemFS){
-		"a header":     func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, oldest(s), blockSize+10) },
-		"a note":       func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, oldest(s), blockSize+int64(headerSize)+10) },
-		"the manifest": func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, s.path(manifestName), 20) },
+		"a header": func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, oldest(s), blockSize+10) },
+		"a note":   func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, oldest(s), blockSize+int64(headerSize)+10) },
+		"both manifests": func(s *Shared, fs *vfs.MemFS) {
+			flipIn(t, fs, s.path(manifestName), 20)
+			flipIn(t, fs, s.path(manifestCopyName), 20)
+		},
 		"a lost file": func(s *Shared, fs *vfs.MemFS) {
 			must(t, errors.Join(fs.Remove(oldest(s)), durable.SyncDir(fs, sharedDir)))
 		},
