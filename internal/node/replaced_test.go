@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -57,6 +59,38 @@ func TestALoneVoterStopsWhileAnotherProcessAnswersAtItsAddress(t *testing.T) {
 		status := old()
 		return status.Error == "" && len(status.Replicas) > 0
 	})
+}
+
+// A freeze is played by a leap of the wall clock.
+func TestALoneVoterThatWasFrozenAcknowledgesNothingUntilItIsFoundAtItsAddress(t *testing.T) {
+	t.Parallel()
+	var (
+		links  routes
+		frozen atomic.Int64
+	)
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1, Replicas: 1, Configure: func(i int, cfg *node.Config) {
+		links.configure(i, cfg)
+		cfg.Now = func() time.Time { return time.Now().Add(time.Duration(frozen.Load())) }
+	}})
+	host := int(c.Layout.Partition(1).Nodes[0] - 1)
+	client := connect(t, c.Addrs[host])
+	client.put("key", "before")
+	links.set(func(int, string) string { return "" })
+	frozen.Store(int64(time.Minute))
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "other"}}}
+	if _, err := client.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}}); err == nil {
+		t.Fatal("a write was acknowledged by a process that may have been replaced")
+	}
+	c.Await("the status to say why", func() bool {
+		status := sure(apiconnect.NewClusterClient(c.Client.At(c.Addrs[host])).LocalStatus(t.Context(), &api.Empty{}))
+		return slices.ContainsFunc(status.Replicas, func(r *api.ReplicaStatus) bool { return strings.Contains(r.Problem, "frozen") })
+	})
+	c.Stop((host + 1) % 3) // Any one node will do.
+	links.to.Store(nil)
+	client.put("key", "after")
 }
 
 func TestOneCutLinkDoesNotStopAClusterAfterAPowerCut(t *testing.T) {

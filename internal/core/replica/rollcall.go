@@ -122,6 +122,9 @@ func (r *Replica) isLoneVoter() bool {
 	return !slices.ContainsFunc(r.newestTable.GetList(), func(m *replicapb.Member) bool { return !m.Learner && m.Id != r.home.member })
 }
 
+// IsLoneVoter tells whether the replica commits without any peer.
+func (r *Replica) IsLoneVoter() bool { return r.isLoneVoter() }
+
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearOf(call.Members)
 	r.hearStandings(call.Roster...)

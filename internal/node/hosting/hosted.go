@@ -71,6 +71,8 @@ type Config struct {
 	DialPeer func(ctx context.Context, node uint32) (*transport.Conn, error)
 	// Network lets the replica compare its fitness with that of the others. It may be nil.
 	Network fitness.Network
+	// PauseLoneVoter says why a group's only voter must answer nothing just now, or is empty. It may be nil.
+	PauseLoneVoter func() string
 }
 
 // Hosted keeps one replica running. If the replica stops, it is opened again from its disk.

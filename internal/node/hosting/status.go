@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -55,7 +56,7 @@ func (l *loop) status() *api.ReplicaStatus {
 	status := &api.ReplicaStatus{
 		Partition: l.cfg.Replica.Group, Role: string(s.Role), MemberId: s.Member, Term: s.Term,
 		FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied, Digest: s.Digest,
-		Problem: s.Waiting, Commands: l.partition.Commands(), Placed: s.Placed,
+		Problem: cmp.Or(l.paused, s.Waiting), Commands: l.partition.Commands(), Placed: s.Placed,
 		Leader: s.Leader, Led: publicWork(l.partition.Work()), EverApplied: appliedBounds(l.cfg.Progress),
 	}
 	status.Slot, status.SlotEnd = l.partition.Slots()

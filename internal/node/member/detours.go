@@ -65,24 +65,29 @@ func (m *Member) whoIsAt(ctx context.Context, node uint32) (process string, _ er
 // pingWith asks a question that a node answers without the help of any replica. Another server's answer is an error.
 // The process has no name if it runs the build of format 9.
 func (m *Member) pingWith(ctx context.Context, client *http.Client, node uint32, header http.Header) (process string, _ error) {
+	answer, err := m.askLive(ctx, client, node, header)
+	return answer.Get(processHeader), err
+}
+
+// askLive is pingWith, and gives all headers of the answer.
+func (m *Member) askLive(ctx context.Context, client *http.Client, node uint32, header http.Header) (http.Header, error) {
 	layout := m.Layout()
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, trust.URL(layout.Addr(node))+"/livez", nil)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	maps.Copy(request.Header, header)
 	request.Header.Set(clusterHeader, layout.ClusterId)
 	request.Header.Set(toHeader, fmt.Sprint(node))
 	response, err := client.Do(request)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer response.Body.Close()
-	process = response.Header.Get(processHeader)
-	if response.StatusCode != http.StatusOK || process == "" && layout.Format >= namesProcessSince {
-		return "", fmt.Errorf("what answers at %s is not node %d of this cluster", layout.Addr(node), node)
+	if response.StatusCode != http.StatusOK || response.Header.Get(processHeader) == "" && layout.Format >= namesProcessSince {
+		return nil, fmt.Errorf("what answers at %s is not node %d of this cluster", layout.Addr(node), node)
 	}
-	return process, nil
+	return response.Header, nil
 }
 
 // AnswerPing is given each request for /livez. It reports false if that is a ping for another node.
@@ -93,6 +98,9 @@ func (m *Member) AnswerPing(w http.ResponseWriter, r *http.Request) bool {
 	}
 	if cluster != "" {
 		w.Header().Set(processHeader, m.process)
+		if _, succeeded := m.processes.standing(parseID(r.Header.Get(fromHeader)), r.Header.Get(processHeader)); succeeded {
+			w.Header().Set(succeededHeader, "true")
+		}
 	}
 	m.noteCall(r)
 	return true
@@ -177,7 +185,11 @@ func (m *Member) ServeTunnel(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusForbidden)
 		return
 	}
-	addr := m.Layout().Addr(parseID(r.PathValue("node")))
+	to := parseID(r.PathValue("node"))
+	if to == parseID(r.Header.Get(fromHeader)) { // A node with lone voters may never dial a link.
+		m.processes.meet(to, r.Header.Get(processHeader))
+	}
+	addr := m.Layout().Addr(to)
 	if addr == "" {
 		http.Error(w, "there is no such node", http.StatusNotFound)
 		return

@@ -40,6 +40,8 @@ const (
 	timelineHeader = "Keelson-Timeline"
 	// processHeader is also in the answer to a ping.
 	processHeader = "Keelson-Process"
+	// succeededHeader is in the answer to a ping by a process that has had a successor.
+	succeededHeader = "Keelson-Succeeded"
 )
 
 var (

@@ -8,6 +8,7 @@
 //	links.go       connections to and from other nodes' replicas
 //	processes.go   refusing a process whose place another has taken
 //	replaced.go    stopping the lone voters of such a process
+//	freeze.go      pausing lone voters after a freeze, in which the process may have been replaced
 //	detours.go     tunnels through a third node, where a link is cut
 //	fitness.go     measuring links, so that replicas can compare themselves
 //	reach.go       asking for the lead of a node that takes no new connections
@@ -95,6 +96,7 @@ type Member struct {
 	processes processes
 	// replaced is set while another process answers at this node's address.
 	replaced atomic.Bool
+	freezes  freezes
 
 	mesh    *mesh.Mesh
 	reach   reach
@@ -133,6 +135,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.processes = processes{life: life, whoIsAt: m.whoIsAt, byNode: map[uint32]map[string]*process{}, cutOff: func(node uint32) {
 		cfg.Logger.Warn("a process runs as a node whose address leads to another, so it is refused: stop it", "peer", node)
 	}}
+	m.freezes = freezes{now: cfg.Now, noticed: make(chan struct{}, 1)}
 	m.disk.wanted = make(chan struct{}, 1)
 	m.layout.Store(identity.Layout)
 	m.savedVersion.Store(identity.Layout.Version)
@@ -155,7 +158,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, Mesh: m.mesh, DialPeer: m.dialPeer, Started: m.controlFrom,
 		HoldLoneVoter: m.holdLoneVoter, HoldTail: m.holdTail, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, AskHosts: m.askHosts, Network: measured{m},
-		MayBeReplaced: m.processes.mayBeReplaced,
+		MayBeReplaced: m.processes.mayBeReplaced, PauseLoneVoter: m.pauseLoneVoter,
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})
@@ -180,6 +183,7 @@ func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
 		m.callUnheard, m.hearTails, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers, m.checkPlace,
+		m.freezes.watch,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

@@ -44,6 +44,8 @@ type process struct {
 	// placed says that the last call back has led to it, and replaced that the last to be answered has led to another.
 	placed, replaced bool
 	cutAt            time.Time
+	// metAt is when it first dialed, and placedAt when the last call began that led to it.
+	metAt, placedAt time.Time
 	// called ends with the newest call back, or after callBackWait. It is nil while no call is due.
 	called context.Context
 	// again asks for one more call.
@@ -66,7 +68,7 @@ func (all *processes) admit(node uint32, name string, wait bool) (_ *process, ok
 	}
 	if known[name] == nil {
 		maps.DeleteFunc(known, func(_ string, p *process) bool { return len(known) >= maxProcesses && !p.hasLinks() })
-		known[name] = new(process)
+		known[name] = &process{metAt: time.Now()}
 	}
 	dialer := known[name]
 	all.callBack(node, dialer)
@@ -78,6 +80,27 @@ func (all *processes) admit(node uint32, name string, wait bool) (_ *process, ok
 	return dialer, !dialer.replaced
 }
 
+// standing tells whether a process has ever been found at its node's address, and whether another has been since.
+func (all *processes) standing(node uint32, name string) (found, succeeded bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	p := all.byNode[node][name]
+	if p == nil {
+		return false, false
+	}
+	for _, other := range all.byNode[node] {
+		succeeded = succeeded || other.placedAt.After(p.metAt) && other.placedAt.After(p.placedAt)
+	}
+	return !p.placedAt.IsZero(), succeeded
+}
+
+// meet calls a process back, unless it is the last that was found at its address.
+func (all *processes) meet(node uint32, name string) {
+	if found, succeeded := all.standing(node, name); !found || succeeded {
+		all.admit(node, name, false)
+	}
+}
+
 // callBack needs mu. The calls go on for as long as a process has links and is not known to be at its address.
 func (all *processes) callBack(node uint32, p *process) {
 	if p.called != nil || all.life.Err() != nil {
@@ -87,9 +110,10 @@ func (all *processes) callBack(node uint32, p *process) {
 	p.called, p.again, p.placed = called, false, p.placed && p.hasLinks() // One that has lost its links may have been frozen.
 	all.calling.Go(func() {
 		ctx, cancel := context.WithTimeout(all.life, reachTime)
+		began := time.Now()
 		name, err := all.whoIsAt(ctx, node)
 		cancel()
-		all.judge(node, p, name, err == nil)
+		all.judge(node, p, began, name, err == nil)
 		done()
 		sleep(all.life, callBackEvery)
 		all.mu.Lock()
@@ -100,11 +124,14 @@ func (all *processes) callBack(node uint32, p *process) {
 	})
 }
 
-func (all *processes) judge(node uint32, p *process, atAddress string, answered bool) {
+func (all *processes) judge(node uint32, p *process, asked time.Time, atAddress string, answered bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if p.placed = answered && all.byNode[node][atAddress] == p; answered {
 		p.replaced = !p.placed
+	}
+	if p.placed {
+		p.placedAt = asked
 	}
 	if p.replaced && p.hasLinks() {
 		all.cutOff(node)

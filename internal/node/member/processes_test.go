@@ -90,3 +90,30 @@ func TestNodesThatShareNoGroupStillHaveHelpers(t *testing.T) {
 		t.Fatalf("the helpers are %v", helpers)
 	}
 }
+
+func TestAProcessIsKnownToHaveASuccessorThoughThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var atAddress string
+		all := processes{life: t.Context(), byNode: map[uint32]map[string]*process{}, whoIsAt: func(context.Context, uint32) (string, error) {
+			if atAddress == "" {
+				return "", context.DeadlineExceeded
+			}
+			return atAddress, nil
+		}}
+		for _, step := range []struct {
+			at, caller string
+			succeeded  bool
+		}{
+			{"old", "old", false}, {"new", "new", false}, {"", "old", true}, {"", "new", false},
+			{"", "restarted behind a firewall", false}, {"old", "old", false}, {"", "new", true},
+		} {
+			all.calling.Wait()
+			atAddress = step.at
+			all.meet(3, step.caller)
+			all.calling.Wait()
+			if _, succeeded := all.standing(3, step.caller); succeeded != step.succeeded {
+				t.Fatalf("%+v: got %v", step, succeeded)
+			}
+		}
+	})
+}

@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -19,20 +21,45 @@ const (
 )
 
 func (m *Member) checkPlace(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, checkPlaceEvery) {
-		if !m.replaced.Load() && !slices.ContainsFunc(m.Layout().PartitionsOn(m.ID), m.mayBeOnlyVoter) {
-			continue
+	for ctx.Err() == nil {
+		if seen, cleared := m.freezes.count(); m.isInPlace(ctx, cleared) {
+			m.freezes.clear(seen)
 		}
-		helpers := m.helpers(m.ID)
-		if !m.replaced.Load() && len(helpers) > 1 { // One is enough while all is well.
-			if self, _ := m.callOwnAddress(ctx, helpers[:1]); self {
-				continue
-			}
-		}
-		if self, other := m.callOwnAddress(ctx, helpers); self || other {
-			m.setReplaced(other)
+		select {
+		case <-time.After(checkPlaceEvery):
+		case <-m.freezes.noticed:
+		case <-ctx.Done():
 		}
 	}
+}
+
+// isInPlace is also true of a node that need not ask, or has nobody to.
+func (m *Member) isInPlace(ctx context.Context, unfrozen bool) bool {
+	layout, replaced := m.Layout(), m.replaced.Load()
+	if !replaced && (len(layout.Nodes) == 1 || !slices.ContainsFunc(layout.PartitionsOn(m.ID), m.mayBeOnlyVoter)) {
+		return true
+	}
+	helpers := m.helpers(m.ID)
+	if unfrozen && !replaced && len(helpers) > 1 { // One is enough while all is well.
+		if self, _ := m.callOwnAddress(ctx, helpers[:1]); self {
+			return true
+		}
+	}
+	self, other := m.callOwnAddress(ctx, helpers)
+	if other = other || !self && m.hasSuccessor(ctx, helpers); self || other {
+		m.setReplaced(other)
+	}
+	return self && !other
+}
+
+// hasSuccessor asks whether a later process has answered at this node's address. That one may be down just now.
+func (m *Member) hasSuccessor(ctx context.Context, helpers []uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+	defer cancel()
+	return slices.Contains(peers.Survey(helpers, func(node uint32) bool {
+		answer, _ := m.askLive(ctx, m.cfg.Peers.HTTP(0), node, http.Header{fromHeader: {fmt.Sprint(m.ID)}, processHeader: {m.process}})
+		return answer.Get(succeededHeader) != "" // Silence shows nothing.
+	}), true)
 }
 
 // callOwnAddress tells whom the helpers find there.
@@ -43,6 +70,8 @@ func (m *Member) callOwnAddress(ctx context.Context, helpers []uint32) (self, ot
 		name, _ := m.pingWith(ctx, m.client(m.ID, detour.Way{Via: via, InUse: ctx}).HTTP(0), m.ID, nil) // Silence shows nothing.
 		if name != "" && name != m.process {
 			cancel() // No other answer matters.
+		} else if name != "" {
+			time.AfterFunc(callBackWait, cancel) // Lone voters may be waiting, and a helper may be dead.
 		}
 		return name
 	}) {

@@ -112,6 +112,8 @@ type Config struct {
 	HoldsNothing func(node uint32) bool
 	// MayBeReplaced is that of replica.Config.
 	MayBeReplaced func(node uint32) bool
+	// PauseLoneVoter is that of hosting.Config.
+	PauseLoneVoter func() string
 }
 
 // Set is the replicas that a node runs. They come and go with the layout:
@@ -238,6 +240,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Mesh: s.cfg.Mesh, Waiting: s.waiting, Deliver: s.deliver,
 		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer,
+		PauseLoneVoter: s.cfg.PauseLoneVoter,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)
 		},

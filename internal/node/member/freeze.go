@@ -1,0 +1,68 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A machine that is frozen may be replaced meanwhile, and what its lone voters acknowledged after it woke would be lost.
+// So after a freeze they do nothing until another node has found this process at the node's address.
+const (
+	leastFreeze        = time.Second
+	lookForFreezeEvery = leastFreeze / 4
+
+	whyFrozen = "this process was frozen and may have been replaced, so it waits for another node to find it at its address: " +
+		"start one, or restart this one if no other machine has taken its place"
+)
+
+// freezes counts the times that the process has stood still, by either clock.
+type freezes struct {
+	now func() time.Time
+	// noticed is signalled at each.
+	noticed chan struct{}
+
+	mu         sync.Mutex
+	watched    bool
+	wall, mono time.Time
+	// cleared is how many had ended before a call found this process at its address.
+	seen, cleared uint64
+}
+
+func (f *freezes) count() (seen uint64, allCleared bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	wall, mono := f.now().Round(0), time.Now()
+	if f.watched && max(wall.Sub(f.wall), mono.Sub(f.mono)) >= leastFreeze {
+		f.seen++
+		signal(f.noticed)
+	}
+	f.wall, f.mono = wall, mono
+	return f.seen, f.seen == f.cleared
+}
+
+func (f *freezes) clear(seen uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.cleared = seen
+}
+
+func (f *freezes) watch(ctx context.Context) {
+	f.mu.Lock()
+	f.watched, f.wall, f.mono = true, f.now().Round(0), time.Now()
+	f.mu.Unlock()
+	for sleep(ctx, lookForFreezeEvery) {
+		f.count()
+	}
+}
+
+// pauseLoneVoter is hosting.Config.PauseLoneVoter. A cluster of one has nobody to ask.
+func (m *Member) pauseLoneVoter() string {
+	if _, cleared := m.freezes.count(); !cleared && len(m.Layout().Nodes) > 1 {
+		return whyFrozen
+	}
+	if m.replaced.Load() {
+		return whyReplaced
+	}
+	return ""
+}
