@@ -9,7 +9,10 @@ dropped such a field if it was zero, and a struct that moved into an embedding o
 its data elsewhere. A run passes on nulls too, and is blocked for a zero without a place.
 
 **Limit.** A replacement that shares a value with the old struct, or has no text, has the same bytes as an edit, and so gets the old
-one's unknown fields. To refuse it would refuse those edits again. A struct embedded at the top still leaves its unknown fields there.
+one's unknown fields. To refuse it would refuse those edits again.
 
-**Test.** `TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused`, `TestAStructThatMovesIntoAnotherTypeIsRefused` and
+An unknown field of a struct may also belong to one that it embeds, at the top of a value too. The write is refused if such a struct
+with a text has been replaced as a whole, and its data has come from another place or gone to one. A change of single fields passes.
+
+**Test.** `TestAnEmbeddedStructThatMovesIsRefused`, `TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused`, `TestAStructThatMovesIntoAnotherTypeIsRefused` and
 `TestTheZerosOfAnInputArePassedOnOrReported`.

@@ -8,11 +8,12 @@
 
 - A changed `[]any` was refused for any long decimal. Now the number must still be in the value, and not be a float64 in 17 digits.
 - A duration in a longer spelling looked like a text with a lost field. Two texts that parse as one duration are now equal.
+- So did "1500g" for "1.5kg". Each byte of a short text is now changed in turn, and a type that notices every change has lost nothing.
 - Counts that went from 5 and 4 to 4 and 3 looked like a move. A move between places with the same unknown fields now passes.
 - A map's entry whose only text changed looked replaced. Its key names it, so a change of one field is now an edit.
   The cost is that a new entry under that key, which differs in just that field, gets the unknown fields, as in the last release.
 
 **What is left.** The counts are still refused if their unknown fields differ, since a real move writes the same bytes.
-Longer spellings of a struct's own text, other than a duration, can still be refused.
+So is a longer spelling of a struct's own text with a byte that the type ignores, or with no digit.
 
-**Tests.** `TestAnEditIsRefusedOnlyIfItMayLoseSomething` and `TestOnlyAFormWithAPieceCutOutHasLostAField`.
+**Tests.** `TestATextThatIsReadThroughoutMayBecomeShorter`, `TestAnEditIsRefusedOnlyIfItMayLoseSomething` and `TestOnlyAFormWithAPieceCutOutHasLostAField`.

@@ -41,7 +41,7 @@ func (m members) likeness(other members) (count int) {
 func isReplaced(before, after members) (replaced bool) {
 	for name, value := range before {
 		switch {
-		case slices.Contains([]string{`""`, "0", "false", "null", "[]", "{}"}, value):
+		case isZeroJSON(value):
 		case after[name] == value:
 			return false
 		case value[0] == '"':
@@ -127,7 +127,47 @@ func (c *changes) mayHaveMoved(t reflect.Type, stored, before, after members) bo
 		}
 	}
 	class := classOf(t, stored, before, after)
-	return c.arrived.has(class, before, after) || c.left.has(class, after, before)
+	return c.arrived.has(class, t, before, after) || c.left.has(class, t, after, before)
+}
+
+// embeddedMayHaveMoved is mayHaveMoved for the structs that t embeds, since an unknown field of t may be one of theirs.
+// It may as well be t's own, so only a struct that has been replaced as a whole counts.
+func embeddedMayHaveMoved(t reflect.Type, changes func() *changes, stored, read, written []byte) bool {
+	for _, part := range embeddedIn(t) {
+		before, after := membersIn(read), membersIn(written)
+		if was, is := before.only(part), after.only(part); isReplaced(was, is) || isReplaced(is, was) {
+			class := classOf(t, membersIn(stored), before, after)
+			if c := changes(); c.arrived.has(class, part, was, is) || c.left.has(class, part, is, was) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// embeddedIn lists the structs whose fields JSON lifts into t.
+func embeddedIn(t reflect.Type) (parts []reflect.Type) {
+	for _, member := range membersOf(t) {
+		if member.owner != t && member.isKept() && !slices.Contains(parts, member.owner) {
+			parts = append(parts, member.owner)
+		}
+	}
+	return parts
+}
+
+// only gives the members that a struct has, and that are not zero.
+func (m members) only(t reflect.Type) members {
+	own := members{}
+	for _, member := range membersOf(t) {
+		if value, found := m[member.jsonName]; found && !isZeroJSON(value) {
+			own[member.jsonName] = value
+		}
+	}
+	return own
+}
+
+func isZeroJSON(value string) bool {
+	return slices.Contains([]string{`""`, "0", "false", "null", "[]", "{}"}, value)
 }
 
 // mayBecome tells whether a struct can turn into another type or come from it: by assignment, conversion or embedding.

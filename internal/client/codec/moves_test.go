@@ -146,3 +146,36 @@ func TestTheEntriesOfALargeMapAreNotAllComparedWithEachOther(t *testing.T) {
 		t.Errorf("it took %v, against %v", alike, apart)
 	}
 }
+
+func TestAnEmbeddedStructThatMovesIsRefused(t *testing.T) {
+	type Haul olderHaul
+	type truck struct {
+		Haul
+		Driver, Plate string
+		Next          *Haul
+		Log           []Haul
+	}
+	const loaded, empty = `"Load":"acid","Tons":2,"Hazard":1`, `"Hazard":1`
+	for name, c := range map[string]struct {
+		stored  string
+		edit    func(*truck)
+		refused bool
+	}{
+		"another comes":     {loaded, func(t *truck) { t.Haul, t.Next = *t.Next, nil }, true},
+		"the first comes":   {empty, func(t *truck) { t.Haul, t.Next = *t.Next, nil }, true},
+		"it goes":           {loaded, func(t *truck) { t.Haul, t.Log = Haul{}, []Haul{t.Haul} }, true},
+		"a swap":            {loaded, func(t *truck) { t.Haul, *t.Next = *t.Next, t.Haul }, true},
+		"all fields change": {loaded, func(t *truck) { t.Load, t.Tons = "lye", 9 }, false},
+		"weights shift":     {loaded, func(t *truck) { t.Tons, t.Next.Tons = 3, 2 }, false},
+		"a logged edit":     {loaded, func(t *truck) { t.Log, t.Load = []Haul{t.Haul}, "lye" }, false},
+		"another is gone":   {loaded, func(t *truck) { t.Next = nil }, false},
+	} {
+		stored := `{` + c.stored + `,"Driver":"Ada","Plate":"AB","Next":{"Load":"milk","Tons":3}}`
+		if kept, lost := rewrite(t, []byte(stored), c.edit); (lost != "") != c.refused || !strings.Contains(string(kept), "Hazard") {
+			t.Errorf("%s: got %s, and lost %q", name, kept, lost)
+		}
+		if kept, lost := rewrite(t, []byte(`{"a":`+stored+`}`), func(m *map[string]*truck) { c.edit((*m)["a"]) }); (lost != "") != c.refused {
+			t.Errorf("%s, in a map: got %s, and lost %q", name, kept, lost)
+		}
+	}
+}

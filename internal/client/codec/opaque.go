@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"go/token"
 	"io"
+	"slices"
 	"time"
+	"unicode/utf8"
 )
 
 // Bytes or a text of a type's own making show no fields. This file compares such a form with what comes of reading and writing it
@@ -20,6 +22,8 @@ const (
 	maxInflatedBytes = 64 << 20
 	// respellings is how often a value is written to see whether its length varies. A small map has its usual order 7 times in 8.
 	respellings = 128
+	// maxProbedBytes is the longest text that is read once for each of its bytes.
+	maxProbedBytes = 256
 )
 
 // isCut tells whether again is stored with something cut out. respell reads and writes stored once more.
@@ -42,6 +46,26 @@ func isCut(stored, again []byte, respell func() []byte) bool {
 	}
 	for range respellings {
 		if len(inflated(respell())) != len(again) {
+			return false
+		}
+	}
+	return true
+}
+
+// isReadThroughout tells whether a type heeds every byte of a short text, and so has only respelled it, as "1500g" to "1.5kg".
+// Another digit must give another value, since a refusal may come from a checksum. Any other change must not go unnoticed.
+func isReadThroughout(stored, again []byte, rewrite func([]byte) []byte) bool {
+	isBinary := func(r rune) bool { return r < ' ' || r == utf8.RuneError }
+	if len(stored) > maxProbedBytes || bytes.ContainsFunc(stored, isBinary) || !bytes.ContainsAny(stored, "0123456789") || !bytes.Equal(rewrite(stored), again) {
+		return false
+	}
+	for i, b := range stored {
+		with := func(other byte) []byte { return rewrite(slices.Concat(stored[:i], []byte{other}, stored[i+1:])) }
+		matters := func(digit byte) bool {
+			changed := with(digit)
+			return changed != nil && !bytes.Equal(changed, again)
+		}
+		if isDigit := '0' <= b && b <= '9'; isDigit && !slices.ContainsFunc([]byte("0129"), matters) || !isDigit && bytes.Equal(with(b^1), again) {
 			return false
 		}
 	}

@@ -74,3 +74,26 @@ func FuzzIsCut(f *testing.F) {
 		}
 	})
 }
+
+// weight ignores what follows a semicolon.
+type weight struct{ Grams float64 }
+
+func (w weight) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%v kg", w.Grams/1000), nil }
+
+func (w *weight) UnmarshalText(text []byte) error {
+	var unit string
+	text, _, _ = bytes.Cut(text, []byte(";"))
+	_, err := fmt.Sscanf(string(text), "%f %s", &w.Grams, &unit)
+	if w.Grams *= map[string]float64{"grams": 1, "kg": 1000}[unit]; w.Grams == 0 {
+		panic("no weight")
+	}
+	return err
+}
+
+func TestATextThatIsReadThroughoutMayBecomeShorter(t *testing.T) {
+	for stored, want := range map[string]string{`"1500 grams"`: "", `"1.5 kg;7"`: "value", `"1.5 kg;wet"`: "value", `"1500 grams;!"`: "value"} {
+		if got := lostBy[weight](t, []byte(stored)); got != want {
+			t.Errorf("%s has lost %q, want %q", stored, got, want)
+		}
+	}
+}

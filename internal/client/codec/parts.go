@@ -51,14 +51,23 @@ func hidesFields(t reflect.Type) bool {
 // losesHiddenField tells whether a t that is read from stored, and written as again, has lost a field that neither shows.
 func losesHiddenField(t reflect.Type, stored, again []byte) bool {
 	t, _ = plainType(t)
-	return hidesFields(t) && (!hasParts(stored) || !json.Valid(stored)) && isCut(stored, again, func() []byte {
-		value := reflect.New(t).Interface()
-		if custom, ok := value.(customEncoding); ok {
-			_ = custom.DecodeKeelson(stored) // It has been read and written without an error before.
-		} else {
-			_ = unmarshalJSON(stored, value)
-		}
-		data, _ := spell(value)
-		return data
-	})
+	rewrite := func(form []byte) []byte { return readAndWrite(t, form) }
+	return hidesFields(t) && (!hasParts(stored) || !json.Valid(stored)) &&
+		isCut(stored, again, func() []byte { return rewrite(stored) }) && !isReadThroughout(stored, again, rewrite)
+}
+
+// readAndWrite gives nil if a t does not take the form.
+func readAndWrite(t reflect.Type, form []byte) (again []byte) {
+	defer func() { _ = recover() }() // The user's decoder need not expect a form that no encoder writes.
+	value := reflect.New(t).Interface()
+	var err error
+	if custom, ok := value.(customEncoding); ok {
+		err = custom.DecodeKeelson(form)
+	} else {
+		err = unmarshalJSON(form, value)
+	}
+	if err == nil {
+		again, _ = spell(value)
+	}
+	return again
 }

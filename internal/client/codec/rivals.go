@@ -40,6 +40,7 @@ type rivals struct {
 // A question has all that the search for an object's rival depends on.
 type question struct {
 	class
+	part     reflect.Type
 	traits   string
 	likeness int
 }
@@ -63,7 +64,8 @@ func (r *rivals) add(of class, one, counterpart members) {
 }
 
 // has tells whether an object of another class shares a changed trait with one, and is at least as much like it as its counterpart.
-func (r *rivals) has(of class, one, counterpart members) bool {
+// one is of the type part, which is that of the class or one that it embeds.
+func (r *rivals) has(of class, part reflect.Type, one, counterpart members) bool {
 	var changed, shared []trait
 	rest := members{}
 	for name, value := range one {
@@ -80,7 +82,7 @@ func (r *rivals) has(of class, one, counterpart members) bool {
 	byRarity := func(a, b trait) int { return cmp.Or(r.count(of, a)-r.count(of, b), cmp.Compare(a.name, b.name)) }
 	slices.SortFunc(changed, byRarity)
 	slices.SortFunc(shared, byRarity)
-	q := question{of, fmt.Sprintf("%#v%#v", changed, shared), one.likeness(counterpart)}
+	q := question{of, part, fmt.Sprintf("%#v%#v", changed, shared), one.likeness(counterpart)}
 	if answer, known := r.answers[q]; known {
 		return answer
 	}
@@ -92,7 +94,7 @@ func (r *rivals) has(of class, one, counterpart members) bool {
 	if r.count(of, shared[:rarest]...) < r.count(of, changed...) {
 		needed = shared[:rarest]
 	}
-	r.answers[q] = r.contains(of, needed, func(other changedObject) bool {
+	r.answers[q] = r.contains(of, part, needed, func(other changedObject) bool {
 		return slices.ContainsFunc(changed, func(t trait) bool {
 			return other.members[t.name] == t.value && other.counterpart[t.name] != t.value
 		}) && one.likeness(other.members) >= q.likeness
@@ -110,10 +112,10 @@ func (r *rivals) count(of class, traits ...trait) (n int) {
 	return n
 }
 
-func (r *rivals) contains(of class, traits []trait, isRival func(changedObject) bool) bool {
+func (r *rivals) contains(of class, part reflect.Type, traits []trait, isRival func(changedObject) bool) bool {
 	for _, t := range traits {
 		for other, objects := range r.objects[t] {
-			if (other != of || of.unknown == "") && mayBecome(of.t, other.t) && slices.ContainsFunc(objects, isRival) {
+			if (other != of || of.unknown == "") && mayBecome(part, other.t) && slices.ContainsFunc(objects, isRival) {
 				return true
 			}
 		}

@@ -216,6 +216,7 @@ func (c *carrier) refuseUnknown(t reflect.Type, path string, stored, read []byte
 func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, written []byte) []byte {
 	before, after := splitJSON(read, '{'), splitJSON(written, '{')
 	inBefore, inAfter := indexByName(before), indexByName(after)
+	var own string // the first unknown field of this object itself
 	for _, member := range splitJSON(stored, '{') {
 		inner, _ := memberOf(t, member.name)
 		name, at := writtenName(t, member.name), pathOf(path, member.name)
@@ -227,7 +228,7 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 		case inner == nil:
 			if !found && !c.dropping.has(at) {
 				if after = append(after, member); !isNull(member.value) {
-					c.carried = cmp.Or(c.carried, at)
+					c.carried, own = cmp.Or(c.carried, at), cmp.Or(own, at)
 				}
 			}
 		case found:
@@ -241,6 +242,9 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 		default:
 			c.refuseIfMoved(inner, at, member.value, kept)
 		}
+	}
+	if own != "" && c.lost == "" && !bytes.Equal(read, written) && embeddedMayHaveMoved(t, c.changes, stored, read, written) {
+		c.lost = own
 	}
 	if len(after) == 0 {
 		return written
