@@ -121,7 +121,9 @@ type Driver struct {
 	// prefetches is set once a claim has brought keys.
 	prefetches atomic.Bool
 	// popLatency is how long it has lately taken to log a pop and hear of it.
-	popLatency  atomic.Int64
+	popLatency atomic.Int64
+	// cleanUps counts the work that is being done for callers who have given up.
+	cleanUps    atomic.Int32
 	calls       freelist.List[call]
 	finders     jobFinders
 	turnLines   turnLines

@@ -23,12 +23,14 @@ const (
 	// that has been slow, it grows up to maxPartPatience.
 	partPatience    = 2 * time.Second
 	maxPartPatience = 16 * time.Second
-	// releaseTimeout bounds the effort to give back a job that nobody wants. Its lease covers the rest.
-	releaseTimeout = 5 * time.Second
+	// A job that nobody wants gets its attempt back even after its lease, so the effort to give it back outlasts an outage.
+	// While maxPatientCleanUps are under way, a further one ends after releaseTimeout.
+	maxPatientCleanUps = 256
+	releaseTimeout     = 5 * time.Second
 	// releasePatience is how long a caller who has given up is kept waiting for that. It is usually enough
 	// for one commit, so that a process which stops its consumer and then exits leaves no job leased.
 	releasePatience = 40 * time.Millisecond
-	// maxLatePops bounds the attempts that a pop uses up after its wait, if its lease is shorter than a round trip.
+	// maxLatePops bounds how often a pop is made after its wait, if its lease is shorter than a round trip.
 	maxLatePops = 2
 )
 
@@ -120,7 +122,7 @@ func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop
 		}
 	}
 	lost := api.Errorf(api.Code_CODE_LEASE_LOST, "the queue %q had jobs, but their leases ran out on their way here: ask for a longer lease", pop.Queue)
-	lost.OutcomeUnknown = true // The jobs have lost attempts.
+	lost.OutcomeUnknown = true // The jobs may have lost attempts.
 	return nil, lost
 }
 
@@ -134,6 +136,8 @@ type leases struct {
 	// They began or were extended no earlier than since, and are trusted for trustedFor from then.
 	since      time.Time
 	trustedFor time.Duration
+	// mayBeSeen is set if an earlier caller may have had the same answer.
+	mayBeSeen bool
 }
 
 func newLeases(pop *api.Pop, jobs []*api.Job, asked time.Time, doubtful bool) leases {
@@ -146,15 +150,21 @@ func newLeases(pop *api.Pop, jobs []*api.Job, asked time.Time, doubtful bool) le
 
 func (l leases) doubtful() bool { return len(l.jobs) > 0 && Since(l.since) >= l.trustedFor }
 
-// extendAll leaves out the jobs whose leases are lost.
+// extendAll leaves out the jobs whose leases are lost, and has their attempts given back.
 func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (err error) {
 	l.since, l.trustedFor = time.Now(), l.length
 	jobs := l.jobs
 	l.jobs = nil
+	var lost []*api.Job
 	for i, failure := range d.ExtendEach(ctx, namespace, jobs, l.length.Milliseconds()) {
-		if !isLate(failure) {
+		if isLate(failure) {
+			lost = append(lost, jobs[i])
+		} else {
 			l.jobs, err = append(l.jobs, jobs[i]), cmp.Or(err, failure)
 		}
+	}
+	if len(lost) > 0 && !l.mayBeSeen {
+		d.GiveBack(namespace, lost...)
 	}
 	return err
 }
@@ -298,8 +308,13 @@ func (d *Driver) GiveBackAndWait(ctx context.Context, namespace, lease string) e
 
 // cleanUp does work for a caller who has given up. It waits a little for that, and leaves the rest to the background.
 func (d *Driver) cleanUp(work func(context.Context)) {
-	ctx, done := context.WithTimeout(d.life, releaseTimeout)
+	timeout := api.RetryWindow
+	if d.cleanUps.Add(1) > maxPatientCleanUps {
+		timeout = releaseTimeout
+	}
+	ctx, done := context.WithTimeout(d.life, timeout)
 	go func() {
+		defer d.cleanUps.Add(-1)
 		defer done()
 		defer contain.Panic(done)
 		work(ctx)

@@ -29,6 +29,7 @@ func (d *Driver) Transact(ctx context.Context, cmd *api.Command, turn *Turn) (*a
 	pops := make([]leases, len(cmd.Effects))
 	for i, result := range reply.Results {
 		pops[i] = newLeases(cmd.Effects[i].GetPop(), result.GetPop().GetJobs(), asked, cmd.IdempotencyKey != "")
+		pops[i].mayBeSeen = cmd.IdempotencyKey != ""
 	}
 	for {
 		i := slices.IndexFunc(pops, leases.doubtful)
@@ -37,7 +38,7 @@ func (d *Driver) Transact(ctx context.Context, cmd *api.Command, turn *Turn) (*a
 		}
 		// The transaction has committed, so a failure here costs only the jobs.
 		if l := &pops[i]; d.extendAll(ctx, cmd.Namespace, l) != nil {
-			if cmd.IdempotencyKey == "" { // or else an earlier caller may have seen them
+			if !l.mayBeSeen {
 				d.GiveBack(cmd.Namespace, l.jobs...)
 			}
 			l.jobs = nil

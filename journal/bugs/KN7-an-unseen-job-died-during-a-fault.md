@@ -1,0 +1,9 @@
+# KN7: a job that nobody had seen became a dead letter during a fault
+
+A check of queues under faults found four such dead letters.
+
+**Cause.** The driver gave up after 5 s on telling a partition of an abandoned pop, and only dropped a job whose lease had run out on its way.
+
+**Fix.** It gives such a job back too, and keeps trying for the retry window, with at most 256 such efforts at once. A client that dies with an answer in hand still costs an attempt: the cluster cannot tell it from one that the job has killed.
+
+**Test.** `TestAJobWhoseLeaseRunsOutOnItsWayKeepsItsAttempt` and `TestAPopIsStillAbandonedAfterAnOutage`.
