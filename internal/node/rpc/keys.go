@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 type keys struct{}
@@ -75,6 +76,10 @@ func (transactions) Commit(ctx context.Context, tx *api.Transaction) (*api.Trans
 	if err != nil {
 		return nil, err
 	}
-	reply, err := callerOf(ctx).Transact(ctx, cmd, nil)
-	return &api.TransactionResult{Results: reply.GetResults()}, err
+	for caller := callerOf(ctx); ; {
+		reply, err := caller.Transact(ctx, cmd, nil)
+		if refusal := driver.Refusal(err); refusal.GetOutcomeUnknown() || caller.PassHeldJobs(ctx, cmd, refusal) == refusal {
+			return &api.TransactionResult{Results: reply.GetResults()}, err
+		}
+	}
 }

@@ -5,6 +5,7 @@ import contextlib
 import math
 import signal
 import sys
+import threading
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
@@ -63,6 +64,62 @@ class Held:
         return kind in (KeyError, TypeError)
 
 
+class Released(Held):
+    async def __aexit__(self, kind, *_):
+        await (self.run.now() if kind is None else self.run.random())
+
+
+class Translated(Held):
+    async def __aexit__(self, kind, error, _):
+        await self.run.now()
+        fail_with(error)
+
+
+def fail_with(error):
+    raise keelson.ApplicationError(str(error))
+
+
+@contextlib.asynccontextmanager
+async def holding(run):
+    try:
+        yield
+    finally:
+        await run.now()
+
+
+@contextlib.asynccontextmanager
+async def forgiving(run):
+    with contextlib.suppress(AttributeError):
+        yield
+    await run.now()
+
+
+@contextlib.contextmanager
+def traced():
+    yield
+
+
+def typo_within(*managers):
+    async def code(run):
+        async with managers[0](run), managers[-1](run):
+            run.uper()
+
+    return code
+
+
+async def typo_under_with(run):
+    with traced(), threading.Lock(), contextlib.nullcontext():
+        await typo_under_finally(run)
+
+
+async def bug_that_is_raised_by_name(run):
+    try:
+        run.uper()
+    except Exception as error:
+        await run.now()
+        raise error
+
+
 async def pages(run):
     try:
         yield 1
@@ -78,6 +135,11 @@ async def pages(run):
         (catches_all, "Receipt"),
         (typo_under_finally, "uper"),
         (bug_that_is_raised_again, "missing"),
+        (bug_that_is_raised_by_name, "uper"),
+        (typo_under_with, "uper"),
+        (typo_within(holding), "uper"),
+        (typo_within(Released), "uper"),
+        (typo_within(holding, Released), "uper"),
     ],
 )
 async def test_a_bug_leaves_nothing_in_the_history(client, code, why):
@@ -110,6 +172,22 @@ async def test_code_that_catches_an_exception_may_take_steps_meanwhile(client):
             int(None)
         async with contextlib.aclosing(pages(run)) as each:
             await anext(each)
+        for inner in holding, Released, forgiving:
+            await typo_within(forgiving, inner)(run)
+        for inner in holding, Released, Translated:
+            try:  # noqa: SIM105
+                await typo_within(Translated, inner)(run)
+            except keelson.ApplicationError:
+                pass
+        with contextlib.suppress(AttributeError), traced():
+            await bug_that_is_raised_by_name(run)
+        async with holding(run), Released(run):
+            try:
+                run.uper()
+            except AttributeError:
+                await run.now()
+                async with holding(run), Released(run):
+                    await run.now()
         return "caught"
 
     await flow.start(client, "r", None)

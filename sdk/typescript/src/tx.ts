@@ -3,6 +3,7 @@ import type { Client } from "./client.js";
 import { text } from "./codec.js";
 import { brand } from "./copies.js";
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "./driver/confirm.js";
+import { isForHeldJobs, passHeldJobs } from "./driver/held-jobs.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
 import { routeOf } from "./driver/route.js";
@@ -308,6 +309,8 @@ export class Tx {
         // An earlier copy may have applied, and itself have made the reads stale.
         if (error instanceof KeelsonError && error.outcomeUnknown) throw error;
         if (codeOf(error) === Code.CONFLICT) conflict = (error as KeelsonError).refusal;
+        else if (error instanceof KeelsonError && isForHeldJobs(error.refusal))
+          conflict = await passHeldJobs(client.driver, effects, signal);
         else if (overflowsByTurn(codeOf(error), { conditions, effects })) conflict = TURN_TOO_LARGE;
         else if (skipsConditions(codeOf(error))) conflict = await confirm(client.driver, conditions, signal);
         if (!conflict) throw error;

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { queue, runWorker, signal, workflow, type Client, type Failure, type Job, type Run } from "keelson";
+import { keys, queue, runWorker, signal, workflow, type Client, type Failure, type Job, type Run, type Tx } from "keelson";
 import { open, until } from "./fixture.js";
 
 const parcels = queue<number>("parcels");
@@ -80,4 +80,24 @@ test("a popped job's lease is kept during a call", async (t) => {
   await parcels.push(client, 7, { route: "depot" });
   await courier.start(client, "run", undefined);
   await assert.doesNotReject(courier.result(client, "run"));
+});
+
+test("a pop in a transaction or a step gets past a backlog under a new limit", async (t) => {
+  const client = await open(t);
+  const take = async (tx: Tx, name: string) => {
+    await queue<number>(name).popFrom(tx, { route: "depot" });
+    await keys<number>("").put(tx, "depot", 1);
+  };
+  const taker = workflow("taker", (run, name: string) => run.commit("take", (tx) => take(tx, name)));
+  void runWorker(client, [taker]);
+  for (const [i, id] of ["", "{depot}run", "elsewhere"].entries()) {
+    const jobs = queue<number>(`jobs${i}`);
+    const hundred = <T>(each: () => Promise<T>) => Promise.all(Array.from({ length: 100 }, each));
+    await hundred(() => client.transact(async (tx) => void (await hundred(() => jobs.push(tx, 1, { route: "depot" })))));
+    await client.limits.set({ queue: jobs.name, concurrency: 5000 });
+    if (id) await taker.start(client, id, `jobs${i}`);
+    await (id ? taker.result(client, id) : client.transact((tx) => take(tx, `jobs${i}`)));
+    assert.equal(await keys<number>("").get(client, "depot"), 1);
+    await keys<number>("").delete(client, "depot");
+  }
 });

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 from ._connection import MAX_COMMAND_BYTES
 from ._failures import describe_bug, stops_the_program
-from ._unwinding import is_escaping
+from ._unwinding import Exits, exits_within, is_escaping
 from ._wire import Message, Request, build
 from .errors import CodecError, invalid
 
@@ -60,7 +60,10 @@ class Branch:
     def _resume(self, value: object) -> None:
         self.dispatcher.driving = self
         try:
-            if not self._misuse and self.context.run(self._code.send, value) is self and not self._gone:
+            awaited = None if self._misuse else self.context.run(self._code.send, value)
+            while awaited is exits_within:
+                awaited = self.context.run(self._code.send, exits_within(self._code))
+            if awaited is self and not self._gone:
                 return
             self.block(self._misuse or _NOT_A_STEP)
         except StopIteration as returned:
@@ -116,10 +119,11 @@ class Branch:
         if self._misuse:
             raise self.block(self._misuse)
 
-    def check_caught(self, raised: BaseException) -> None:
+    @types.coroutine
+    def check_caught(self, raised: BaseException) -> Generator[object, Exits, None]:
         """A step on a bug's way out, as in a `finally`, would stand in the history, and mended code could never match that."""
         is_new = self.dispatcher.driving is self and not self.recorded and not self._gone
-        if is_new and is_escaping(raised, Branch._resume.__code__):
+        if is_new and is_escaping(raised, Branch._resume.__code__, (yield exits_within)):
             raise self.block(describe_bug(raised))
 
     def frame(self, message: dict[str, Any]) -> bytes:

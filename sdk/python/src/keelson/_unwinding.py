@@ -4,24 +4,54 @@
 must not be blocked.
 """
 
+import contextlib
 import dis
+import gc
 import inspect
 import itertools
 import sys
 import traceback
-from types import CodeType, FrameType
+from types import BuiltinMethodType, CodeType, FrameType, MethodType
+from typing import Any
 
 _ALWAYS_JUMPS = ("JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT")
+_RETURNS = ("RETURN_VALUE", "RETURN_CONST")
+# It passes on whatever its generator does not catch.
+_GENERATORS_EXIT = contextlib._AsyncGeneratorContextManager.__aexit__.__code__
+
+Exits = dict[FrameType, list[Any]]
 
 
-def is_escaping(error: BaseException, driver: CodeType) -> bool:
+def _part(code: object, *names: str) -> Any:
+    return next((getattr(code, name) for name in names if hasattr(code, name)), None)
+
+
+def exits_within(code: object) -> Exits:
+    """Finds the exits of the `with` blocks that a chain of coroutines is in. Only one that is suspended shows them."""
+    exits: Exits = {}
+    while code is not None:
+        held = gc.get_referents(code)
+        if frame := _part(code, "cr_frame", "gi_frame", "ag_frame"):
+            methods = (each for each in held if type(each) in (MethodType, BuiltinMethodType))
+            exits[frame] = [each for each in methods if getattr(each, "__name__", "") in ("__exit__", "__aexit__")]
+            code = _part(code, "cr_await", "gi_yieldfrom", "ag_await")
+        else:  # The interpreter has wrapped it.
+            code = next((each for each in held if inspect.iscoroutine(each) or inspect.isasyncgen(each)), None)
+    return exits
+
+
+def is_escaping(error: BaseException, driver: CodeType, exits: Exits) -> bool:
     """Tells whether the exception in flight will reach the driver."""
     if not isinstance(error, Exception) or isinstance(error, StopIteration | StopAsyncIteration):  # The interpreter catches these itself.
         return False
     stack = itertools.takewhile(lambda frame: frame.f_code is not driver, (frame for frame, _ in traceback.walk_stack(sys._getframe())))
     handler = error.__traceback__ and error.__traceback__.tb_frame
-    ahead = [f for f in itertools.dropwhile(lambda frame: frame is not handler, stack) if f.f_globals.get("__package__") != __package__]
-    return bool(ahead) and _raises_again(ahead[0]) and not any(_may_catch(frame, error) for frame in ahead)
+    ahead = [
+        frame
+        for frame in itertools.dropwhile(lambda frame: frame is not handler, stack)
+        if frame.f_globals.get("__package__") != __package__ and frame.f_code is not _GENERATORS_EXIT
+    ]
+    return bool(ahead) and _raises_again(ahead[0], error) and not any(_may_catch(frame, error, exits) for frame in ahead)
 
 
 def _ways_on(code: CodeType, start: int, ends: tuple[str, ...]) -> list[dis.Instruction]:
@@ -33,31 +63,75 @@ def _ways_on(code: CodeType, start: int, ends: tuple[str, ...]) -> list[dis.Inst
         if (at := todo.pop()) in seen or at == len(steps):
             continue
         seen.add(at)
-        if (step := steps[at]).opname not in (*ends, "RERAISE", "RAISE_VARARGS", "RETURN_VALUE", "RETURN_CONST"):
+        if (step := steps[at]).opname not in (*ends, "RERAISE", "RAISE_VARARGS", *_RETURNS):
             todo += [index[step.argval]] if step.opcode in dis.hasjrel else []
             todo += [] if step.opname in _ALWAYS_JUMPS else [at + 1]
     return [steps[at] for at in sorted(seen)]
 
 
-def _ends_it(step: dis.Instruction) -> bool:
-    return step.opname == "POP_EXCEPT" or (step.opname == "RAISE_VARARGS" and step.arg != 0)
+def _may_end_it(steps: list[dis.Instruction], names: set[str]) -> bool:
+    """The exception itself may be raised under those names."""
+    for before, step in zip([None, *steps], steps, strict=False):
+        by_name = before and before.opname.startswith(("LOAD_FAST", "LOAD_DEREF")) and before.argval in names and not step.is_jump_target
+        if step.opname in ("POP_EXCEPT", *_RETURNS) or (step.opname == "RAISE_VARARGS" and step.arg and not (step.arg == 1 and by_name)):
+            return True
+    return False
 
 
-def _raises_again(frame: FrameType) -> bool:
-    return not any(map(_ends_it, _ways_on(frame.f_code, frame.f_lasti, ("POP_EXCEPT",))))
+def _is_at_exit(frame: FrameType) -> bool:
+    """Tells whether the frame awaits an `__aexit__` that has been given an exception."""
+    past = [step.opname for step in dis.get_instructions(frame.f_code) if step.offset <= frame.f_lasti]
+    awaited = [before for before, name in itertools.pairwise(past[-8:]) if name == "GET_AWAITABLE"]
+    return awaited[-1:] == ["WITH_EXCEPT_START"]
 
 
-def _may_catch(frame: FrameType, error: BaseException) -> bool:
+def _raises_again(frame: FrameType, error: BaseException) -> bool:
+    """It leaves a `with` to `_may_catch`."""
+    steps = _ways_on(frame.f_code, frame.f_lasti, ("POP_EXCEPT",))
+    names = {name for name, value in frame.f_locals.items() if value is error}
+    names -= {name for step in steps if step.opname.startswith("STORE_") for name in _names_in(step)}
+    return _is_at_exit(frame) or not _may_end_it(steps, names)
+
+
+def _names_in(step: dis.Instruction) -> tuple[str, ...]:
+    return step.argval if isinstance(step.argval, tuple) else (step.argval,)
+
+
+def _may_catch(frame: FrameType, error: BaseException, exits: Exits) -> bool:
     """Looks at each handler that encloses the frame's place."""
     table, at, seen = dis.Bytecode(frame.f_code).exception_entries, frame.f_lasti, set()  # type: ignore[attr-defined]
+    withs = int(_is_at_exit(frame))
     while (at := next((entry.target for entry in table if entry.start <= at < entry.end), -1)) >= 0 and at not in seen:
         seen.add(at)
         steps = [step for step in _ways_on(frame.f_code, at, ("POP_EXCEPT",)) if step.offset >= at]
-        if steps[0].opname != "PUSH_EXC_INFO" or not any(map(_ends_it, steps)):
+        if steps[0].opname != "PUSH_EXC_INFO" or not _may_end_it(steps, set()):
             continue
-        if steps[1].opname == "WITH_EXCEPT_START" or not _names_only_others(frame, steps, error):
+        if steps[1].opname == "WITH_EXCEPT_START":
+            withs += 1
+        elif not _names_only_others(frame, steps, error):
             return True
-    return False
+    own = exits.get(frame, [])
+    return len(own) != withs or not all(_lets_pass(each, error) for each in own)
+
+
+def _lets_pass(method: Any, error: BaseException) -> bool:
+    """Tells whether the exit of a `with` is sure to do no more than a `finally` would."""
+    if isinstance(manager := method.__self__, contextlib._GeneratorContextManagerBase):
+        frame = _part(manager.gen, "gi_frame", "ag_frame")
+        return frame is not None and not _may_catch(frame, error, exits_within(manager.gen))
+    if not (code := getattr(method, "__code__", None)):
+        return type(manager).__module__ in ("_thread", "_io", "decimal")
+    arguments = inspect.getargs(code)
+    given = {*arguments.args[1:], arguments.varargs}
+    for before, step in itertools.pairwise(dis.get_instructions(code)):
+        returned = before if step.opname == "RETURN_VALUE" and not step.is_jump_target else step
+        if step.opname in _RETURNS and (not returned.opname.endswith("_CONST") or returned.argval):
+            return False
+        # It may ask whether there is an exception. If it hands that on, other code may raise a failure in its place.
+        looks = before.opcode in (*dis.haslocal, *dis.hasfree) and not given.isdisjoint(_names_in(before))
+        if (looks and not step.opname.startswith(("POP_JUMP", "TO_BOOL"))) or (step.opname == "RAISE_VARARGS" and step.arg):
+            return False
+    return True
 
 
 def _names_only_others(frame: FrameType, handler: list[dis.Instruction], error: BaseException) -> bool:

@@ -115,7 +115,7 @@ def _step(method: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, Coroutine[
         branch.unawaited.discard(step)
         await branch.halt_if_over()
         if (raised := sys.exception()) is not None and not isinstance(raised, (*_FAILURES, ContinueAsNew)):
-            branch.check_caught(raised)
+            await branch.check_caught(raised)
         try:
             return await step()
         except (*_FAILURES, ContinueAsNew):

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import re
 import time
 from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
@@ -19,6 +20,7 @@ _EAGER_RERUNS = 4
 _MAX_NOTED_READS = 4096
 # The node adds at most so much to a command.
 _ENVELOPE_BYTES = 256 << 10
+_BRACED = re.compile(r"[^{]*\{([^}]+)\}")
 
 enclosing: ContextVar["Tx | None"] = ContextVar("keelson_tx", default=None)
 
@@ -258,6 +260,17 @@ class Tx(Scope):
             return False
         return True
 
+    async def _check_routes(self) -> None:
+        """Without effects, the node takes the reads for those of an attempt that has failed, and confirms them route by route."""
+        if not self._effects and not _BRACED.match(self._connection.credentials.namespace):
+            by_route = {_route(each["key"]["key"] if "key" in each else each["stream"]["stream"]): each for each in self._conditions}
+            if len(by_route) > 1:  # As a command they are refused, in the same words as a write.
+                await self._connection.call(Request(command={"conditions": list(by_route.values())[:2]}), write=True)
+
+
+def _route(name: str) -> str:
+    return braced[1] if (braced := _BRACED.match(name)) else name
+
 
 class Outbox(Scope):
     """Takes writes that are decided with a step, and arrive exactly once, but later.
@@ -309,6 +322,7 @@ async def transact(connection: Connection, sealer: Sealer, code: Callable[[Tx], 
                 if tx._turn:
                     await tx._commit([])  # This passes the turn on.
             elif await tx._commit(tx._effects):
+                await tx._check_routes()
                 return value
         if (losses := losses + 1) > _EAGER_RERUNS:
             await pause.wait()

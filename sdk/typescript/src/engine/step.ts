@@ -1,6 +1,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Backoff, ignore, leaseClock, never, onAbort, startDue, within, type Piece } from "../async.js";
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
+import { isForHeldJobs, passHeldJobs } from "../driver/held-jobs.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
 import { conditionRoute, nameSlot, routeOf, routeSlot, siteOf } from "../driver/route.js";
@@ -295,7 +296,8 @@ export class Step {
       outcome = "code" in command ? create(StepOutcomeSchema, { refusal: command }) : await this.#send(command);
       if (skipsConditions(outcome.refusal?.code) && !outcome.refusal?.conditionsHeld && this.#reads) {
         const byTurn = !("code" in command) && overflowsByTurn(outcome.refusal?.code, command);
-        const refusal = byTurn ? TURN_TOO_LARGE : await this.#confirm(this.#reads);
+        const held = !("code" in command) && isForHeldJobs(outcome.refusal);
+        const refusal = byTurn ? TURN_TOO_LARGE : await (held ? this.#passHeldJobs(command) : this.#confirm(this.#reads));
         // Home has no room to keep for this attempt. That counts only once the reads are confirmed, which takes a turn at the site.
         const reserved = !("code" in command) && command.step!.openAt && command.step!.reserveBytes;
         if (refusal && reserved) outcome = await this.#send(this.#openingFor(this.#command({}, this.#reads)));
@@ -304,6 +306,15 @@ export class Step {
       this.#reads = undefined;
     }
     return this.#settle(outcome);
+  }
+
+  async #passHeldJobs({ effects }: Command): Promise<Refusal> {
+    try {
+      const conflict = await passHeldJobs(this.#lease.config.driver, effects);
+      return this.#run.stopped ? never() : conflict;
+    } catch {
+      return this.#run.leave(HAND_BACK);
+    }
   }
 
   /** Has the log judge an attempt's reads, for an outcome whose own command does not. It gives the conflict if one was stale. */
