@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -32,8 +34,33 @@ type timedTest struct {
 
 var (
 	verdictLine = regexp.MustCompile(`(?m)^--- (PASS|FAIL|SKIP): (\S+) \(([\d.]+)s\)`)
-	chatter     = regexp.MustCompile(`(?m)^ *(=== (RUN|PAUSE|CONT)|--- PASS:) .*\n`)
+	speakerLine = regexp.MustCompile(`^=== (?:RUN|PAUSE|CONT|NAME) *([^/\s]*)`)
 )
+
+// withoutPassed puts each failed test's own lines after its verdict, and leaves out those of the tests that passed beside it.
+func withoutPassed(output string) string {
+	var kept strings.Builder
+	said, speaker := map[string][]string{}, ""
+	for line := range strings.Lines(output) {
+		if match := speakerLine.FindStringSubmatch(line); match != nil {
+			speaker = match[1]
+		} else if match := verdictLine.FindStringSubmatch(line); match != nil {
+			if match[1] == "FAIL" {
+				kept.WriteString(line + strings.Join(said[match[2]], ""))
+			}
+			delete(said, match[2])
+			speaker = ""
+		} else if speaker != "" && strings.HasPrefix(line, "    ") {
+			said[speaker] = append(said[speaker], line)
+		} else if !strings.Contains(line, "--- PASS:") {
+			said[""] = append(said[""], line) // The process has printed it, as it does a panic or a race.
+		}
+	}
+	for _, unfinished := range slices.Sorted(maps.Keys(said)) {
+		kept.WriteString(unfinished + "\n" + strings.Join(said[unfinished], ""))
+	}
+	return kept.String()
+}
 
 func (r *report) add(importPath string, took time.Duration, outcomes []outcome) {
 	r.mu.Lock()
@@ -45,7 +72,7 @@ func (r *report) add(importPath string, took time.Duration, outcomes []outcome) 
 		if o.err != nil {
 			verdict = "FAIL"
 			r.failed += max(failed, 1) // A crash, a leak or a failed build names no test.
-			fmt.Fprintf(r.out, "%s%v\n", chatter.ReplaceAll(o.output, nil), o.err)
+			fmt.Fprintf(r.out, "%s%v\n", withoutPassed(string(o.output)), o.err)
 		}
 	}
 	fmt.Fprintf(r.out, "%s\t%s\t%.1fs\t(%.0f s of CPU)\n", verdict, importPath, took.Seconds(), cpu.Seconds())

@@ -36,3 +36,22 @@ func TestEveryKindOfFailureFailsTheSuite(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedTestsOwnLinesFollowItsVerdict(t *testing.T) {
+	got := withoutPassed(`=== RUN   TestA
+=== CONT  TestA/part
+    a_test.go:1: the reason
+=== NAME  TestB
+    b_test.go:1: noise
+WARNING: DATA RACE
+--- PASS: TestB (1.00s)
+--- FAIL: TestA (2.00s)
+=== RUN   TestC
+    c_test.go:1: last words
+panic: no more
+`)
+	const want = "--- FAIL: TestA (2.00s)\n    a_test.go:1: the reason\n\nWARNING: DATA RACE\npanic: no more\nTestC\n    c_test.go:1: last words\n"
+	if got != want {
+		t.Errorf("got\n%s", got)
+	}
+}
