@@ -41,13 +41,19 @@ func (t *trial) recoverWithout(lost ...*cluster.Node) {
 func (t *trial) keepReleasing(addrs []string) {
 	program, err := process.Program(process.Keelson)
 	t.check(err)
+	t.keepDoing(func(ctx context.Context) {
+		_ = exec.CommandContext(ctx, program, "workflow", "release", "--addr", strings.Join(addrs, ",")).Run()
+	})
+}
+
+// keepDoing repeats an operator's chore, which may fail while nodes are down. A run that stays paused fails the trial.
+func (t *trial) keepDoing(chore func(context.Context)) {
 	ctx, stop := context.WithCancel(t.ctx)
-	var releasing sync.WaitGroup
-	t.Cleanup(func() { stop(); releasing.Wait() })
-	releasing.Go(func() {
+	var doing sync.WaitGroup
+	t.Cleanup(func() { stop(); doing.Wait() })
+	doing.Go(func() {
 		for ; ctx.Err() == nil; wait.For(ctx, 500*time.Millisecond) {
-			// It may fail while nodes are down. A run that stays paused fails the trial.
-			_ = exec.CommandContext(ctx, program, "workflow", "release", "--addr", strings.Join(addrs, ",")).Run()
+			chore(ctx)
 		}
 	})
 }

@@ -1,11 +1,13 @@
 package trials
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
@@ -40,6 +42,20 @@ func (t mixed) cutPower(nodes ...*cluster.Node) {
 	t.check(parallel.Each(nodes, func(n *cluster.Node) error { return n.Start(t.ctx) }))
 }
 
+// keepDeciding is an operator after a loss. A run of an older format gives its children keys by their steps' numbers, so one that
+// starts a child only after the raise is paused over keys that may be new. No release ends that, so those runs alone are resumed.
+func (t mixed) keepDeciding() {
+	t.keepReleasing(t.Addrs())
+	client := t.connect(t.Nodes[0])
+	t.keepDoing(func(ctx context.Context) {
+		for run, err := range client.Runs(ctx, keelson.RunFilter{Status: keelson.RunPaused}) {
+			if err == nil && run.Err != nil && strings.Contains(run.Err.Error(), "may be new") {
+				_ = client.ResumeRun(ctx, run.ID)
+			}
+		}
+	})
+}
+
 func (t mixed) raiseAndJudge() {
 	t.Helper()
 	t.operate("upgrade", format.Newest, "--force")
@@ -57,7 +73,7 @@ func TestAnUpgradeGoesOnAfterAPowerCutAndAVouchHalfway(tt *testing.T) {
 	t.cutPower(t.Nodes[:2]...)
 	t.await("every group waits for a vouch", func() bool { return len(t.status().Standstill.GetGroups()) == 3 })
 	t.operate("vouch --all --without 3 --force --addr", t.Nodes[1].Addr+","+t.Nodes[0].Addr) // The first does not know this request.
-	t.keepReleasing(t.Addrs())
+	t.keepDeciding()
 	t.progress(t.load)
 	t.check(t.Nodes[2].Start(t.ctx), t.AwaitCaughtUp(t.ctx))
 	t.restartAs(t.old, t.Nodes[0])
@@ -72,7 +88,7 @@ func TestTheLastReleaseGoesOnFromWhatAnUpgradedHeirHasRecovered(tt *testing.T) {
 	t.progress(t.load)
 	t.check(t.Nodes[1].Kill())
 	t.recoverWithout(t.Nodes[1:]...)
-	t.keepReleasing(t.Addrs())
+	t.keepDeciding()
 	for _, heir.Program = range []string{t.old, t.next} {
 		t.progress(t.load)
 		t.check(heir.Kill(), heir.Start(t.ctx))
