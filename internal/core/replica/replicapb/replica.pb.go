@@ -226,6 +226,8 @@ type Raft struct {
 	Refusals uint32 `protobuf:"varint,18,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	// Set while the sender has applied nothing of the era that term is in.
 	Past *Past `protobuf:"bytes,19,opt,name=past,proto3" json:"past,omitempty"`
+	// The sender's disk is nearly full.
+	ShortOfRoom bool `protobuf:"varint,40,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	// In an acknowledgment: for how long the entries waited for the sender's disk, and for its loop. These only explain slow entries.
 	SyncingUs     uint32 `protobuf:"varint,30,opt,name=syncing_us,json=syncingUs,proto3" json:"syncing_us,omitempty"`
 	StalledUs     uint32 `protobuf:"varint,31,opt,name=stalled_us,json=stalledUs,proto3" json:"stalled_us,omitempty"`
@@ -387,6 +389,13 @@ func (x *Raft) GetPast() *Past {
 		return x.Past
 	}
 	return nil
+}
+
+func (x *Raft) GetShortOfRoom() bool {
+	if x != nil {
+		return x.ShortOfRoom
+	}
+	return false
 }
 
 func (x *Raft) GetSyncingUs() uint32 {
@@ -1055,7 +1064,9 @@ type Offer struct {
 	// All that the leader knows. The member saves it before it installs the snapshot.
 	Roster []*Standing `protobuf:"bytes,7,rep,name=roster,proto3" json:"roster,omitempty"`
 	// How many refusals the leader has been told of.
-	Refusals      uint32 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals uint32 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// Takes the place of files if those are too many for one message.
+	Page          *Page `protobuf:"bytes,40,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1157,74 @@ func (x *Offer) GetRefusals() uint32 {
 	return 0
 }
 
+func (x *Offer) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// Page is a part of an offer's list of files.
+type Page struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Total         uint32                 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	Files         []*File                `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Page) Reset() {
+	*x = Page{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Page) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Page) ProtoMessage() {}
+
+func (x *Page) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Page.ProtoReflect.Descriptor instead.
+func (*Page) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Page) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Page) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Page) GetFiles() []*File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1157,7 +1236,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1248,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1261,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *File) GetName() string {
@@ -1215,14 +1294,16 @@ type Fetch struct {
 	// It asks for nothing: the file that came does not have the sum that was offered.
 	Mismatch bool `protobuf:"varint,4,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	// The sum of a copy that an earlier transfer has left. If the file has the same, its chunk comes without data.
-	Have          uint64 `protobuf:"fixed64,5,opt,name=have,proto3" json:"have,omitempty"`
+	Have uint64 `protobuf:"fixed64,5,opt,name=have,proto3" json:"have,omitempty"`
+	// It asks for the offer again, with the page that begins at file.
+	Page          bool `protobuf:"varint,40,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1315,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1328,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fetch) GetOffer() uint64 {
@@ -1285,6 +1366,13 @@ func (x *Fetch) GetHave() uint64 {
 	return 0
 }
 
+func (x *Fetch) GetPage() bool {
+	if x != nil {
+		return x.Page
+	}
+	return false
+}
+
 // Chunk answers a Fetch.
 type Chunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1299,7 +1387,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1399,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1412,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetFetch() *Fetch {
@@ -1367,7 +1455,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1467,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1480,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Clock) GetRound() uint64 {
@@ -1422,7 +1510,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1522,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1535,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1499,7 +1587,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1599,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1612,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *State) GetFormat() uint32 {
@@ -1623,7 +1711,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1723,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1736,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Fork) GetChild() uint32 {
@@ -1692,7 +1780,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1792,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1805,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Members) GetVersion() uint32 {
@@ -1783,7 +1871,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1883,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1896,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1884,7 +1972,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1984,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1997,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -1958,7 +2046,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aLineage\x121\n" +
 	"\x06starts\x18\x01 \x03(\v2\x19.keelson.replica.PositionR\x06starts\x12 \n" +
 	"\vuncommitted\x18\x02 \x01(\rR\vuncommitted\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\xbb\x04\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\xdf\x04\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1979,7 +2067,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x10from_incarnation\x18\x10 \x01(\x04R\x0ffromIncarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x11 \x01(\x04R\rtoIncarnation\x12\x1a\n" +
 	"\brefusals\x18\x12 \x01(\rR\brefusals\x12)\n" +
-	"\x04past\x18\x13 \x01(\v2\x15.keelson.replica.PastR\x04past\x12\x1d\n" +
+	"\x04past\x18\x13 \x01(\v2\x15.keelson.replica.PastR\x04past\x12\"\n" +
+	"\rshort_of_room\x18( \x01(\bR\vshortOfRoom\x12\x1d\n" +
 	"\n" +
 	"syncing_us\x18\x1e \x01(\rR\tsyncingUs\x12\x1d\n" +
 	"\n" +
@@ -2032,7 +2121,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05leads\x18\x10 \x01(\bR\x05leads\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf9\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa4\x02\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -2041,17 +2130,23 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\v2\x16.keelson.replica.StateR\x05state\x12+\n" +
 	"\x05files\x18\x06 \x03(\v2\x15.keelson.replica.FileR\x05files\x121\n" +
 	"\x06roster\x18\a \x03(\v2\x19.keelson.replica.StandingR\x06roster\x12\x1a\n" +
-	"\brefusals\x18\b \x01(\rR\brefusals\"@\n" +
+	"\brefusals\x18\b \x01(\rR\brefusals\x12)\n" +
+	"\x04page\x18( \x01(\v2\x15.keelson.replica.PageR\x04page\"_\n" +
+	"\x04Page\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\rR\x05total\x12+\n" +
+	"\x05files\x18\x03 \x03(\v2\x15.keelson.replica.FileR\x05files\"@\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"y\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\x8d\x01\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\x06R\x05offer\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\rR\x04file\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1a\n" +
 	"\bmismatch\x18\x04 \x01(\bR\bmismatch\x12\x12\n" +
-	"\x04have\x18\x05 \x01(\x06R\x04have\"s\n" +
+	"\x04have\x18\x05 \x01(\x06R\x04have\x12\x12\n" +
+	"\x04page\x18( \x01(\bR\x04page\"s\n" +
 	"\x05Chunk\x12,\n" +
 	"\x05fetch\x18\x01 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
@@ -2123,7 +2218,7 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_core_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(*Message)(nil),   // 0: keelson.replica.Message
 	(*Lineage)(nil),   // 1: keelson.replica.Lineage
@@ -2137,61 +2232,64 @@ var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(*Report)(nil),    // 9: keelson.replica.Report
 	(*Position)(nil),  // 10: keelson.replica.Position
 	(*Offer)(nil),     // 11: keelson.replica.Offer
-	(*File)(nil),      // 12: keelson.replica.File
-	(*Fetch)(nil),     // 13: keelson.replica.Fetch
-	(*Chunk)(nil),     // 14: keelson.replica.Chunk
-	(*Clock)(nil),     // 15: keelson.replica.Clock
-	(*Digest)(nil),    // 16: keelson.replica.Digest
-	(*State)(nil),     // 17: keelson.replica.State
-	(*Fork)(nil),      // 18: keelson.replica.Fork
-	(*Members)(nil),   // 19: keelson.replica.Members
-	(*Member)(nil),    // 20: keelson.replica.Member
-	(*Placement)(nil), // 21: keelson.replica.Placement
+	(*Page)(nil),      // 12: keelson.replica.Page
+	(*File)(nil),      // 13: keelson.replica.File
+	(*Fetch)(nil),     // 14: keelson.replica.Fetch
+	(*Chunk)(nil),     // 15: keelson.replica.Chunk
+	(*Clock)(nil),     // 16: keelson.replica.Clock
+	(*Digest)(nil),    // 17: keelson.replica.Digest
+	(*State)(nil),     // 18: keelson.replica.State
+	(*Fork)(nil),      // 19: keelson.replica.Fork
+	(*Members)(nil),   // 20: keelson.replica.Members
+	(*Member)(nil),    // 21: keelson.replica.Member
+	(*Placement)(nil), // 22: keelson.replica.Placement
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: keelson.replica.Message.raft:type_name -> keelson.replica.Raft
 	4,  // 1: keelson.replica.Message.roll_call:type_name -> keelson.replica.RollCall
 	9,  // 2: keelson.replica.Message.report:type_name -> keelson.replica.Report
 	11, // 3: keelson.replica.Message.offer:type_name -> keelson.replica.Offer
-	13, // 4: keelson.replica.Message.fetch:type_name -> keelson.replica.Fetch
-	14, // 5: keelson.replica.Message.chunk:type_name -> keelson.replica.Chunk
-	15, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
-	16, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
+	14, // 4: keelson.replica.Message.fetch:type_name -> keelson.replica.Fetch
+	15, // 5: keelson.replica.Message.chunk:type_name -> keelson.replica.Chunk
+	16, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
+	17, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
 	1,  // 8: keelson.replica.Message.lineage:type_name -> keelson.replica.Lineage
 	10, // 9: keelson.replica.Lineage.starts:type_name -> keelson.replica.Position
 	3,  // 10: keelson.replica.Raft.entries:type_name -> keelson.replica.Entry
 	7,  // 11: keelson.replica.Raft.past:type_name -> keelson.replica.Past
-	19, // 12: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
+	20, // 12: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
 	5,  // 13: keelson.replica.RollCall.roster:type_name -> keelson.replica.Standing
 	7,  // 14: keelson.replica.RollCall.past:type_name -> keelson.replica.Past
 	5,  // 15: keelson.replica.Roster.list:type_name -> keelson.replica.Standing
 	10, // 16: keelson.replica.Past.committed:type_name -> keelson.replica.Position
 	7,  // 17: keelson.replica.Verdict.past:type_name -> keelson.replica.Past
 	10, // 18: keelson.replica.Report.last:type_name -> keelson.replica.Position
-	19, // 19: keelson.replica.Report.members:type_name -> keelson.replica.Members
+	20, // 19: keelson.replica.Report.members:type_name -> keelson.replica.Members
 	10, // 20: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
-	21, // 21: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
+	22, // 21: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
 	5,  // 22: keelson.replica.Report.roster:type_name -> keelson.replica.Standing
 	8,  // 23: keelson.replica.Report.verdict:type_name -> keelson.replica.Verdict
-	17, // 24: keelson.replica.Offer.state:type_name -> keelson.replica.State
-	12, // 25: keelson.replica.Offer.files:type_name -> keelson.replica.File
+	18, // 24: keelson.replica.Offer.state:type_name -> keelson.replica.State
+	13, // 25: keelson.replica.Offer.files:type_name -> keelson.replica.File
 	5,  // 26: keelson.replica.Offer.roster:type_name -> keelson.replica.Standing
-	13, // 27: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
-	10, // 28: keelson.replica.State.applied:type_name -> keelson.replica.Position
-	19, // 29: keelson.replica.State.members:type_name -> keelson.replica.Members
-	18, // 30: keelson.replica.State.forks:type_name -> keelson.replica.Fork
-	10, // 31: keelson.replica.State.born:type_name -> keelson.replica.Position
-	1,  // 32: keelson.replica.State.lineage:type_name -> keelson.replica.Lineage
-	10, // 33: keelson.replica.Fork.at:type_name -> keelson.replica.Position
-	19, // 34: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
-	20, // 35: keelson.replica.Members.list:type_name -> keelson.replica.Member
-	10, // 36: keelson.replica.Members.at:type_name -> keelson.replica.Position
-	21, // 37: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	12, // 27: keelson.replica.Offer.page:type_name -> keelson.replica.Page
+	13, // 28: keelson.replica.Page.files:type_name -> keelson.replica.File
+	14, // 29: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
+	10, // 30: keelson.replica.State.applied:type_name -> keelson.replica.Position
+	20, // 31: keelson.replica.State.members:type_name -> keelson.replica.Members
+	19, // 32: keelson.replica.State.forks:type_name -> keelson.replica.Fork
+	10, // 33: keelson.replica.State.born:type_name -> keelson.replica.Position
+	1,  // 34: keelson.replica.State.lineage:type_name -> keelson.replica.Lineage
+	10, // 35: keelson.replica.Fork.at:type_name -> keelson.replica.Position
+	20, // 36: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
+	21, // 37: keelson.replica.Members.list:type_name -> keelson.replica.Member
+	10, // 38: keelson.replica.Members.at:type_name -> keelson.replica.Position
+	22, // 39: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_replica_replicapb_replica_proto_init() }
@@ -2199,14 +2297,14 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 	if File_internal_core_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_replica_replicapb_replica_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_core_replica_replicapb_replica_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
