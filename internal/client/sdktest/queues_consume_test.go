@@ -88,7 +88,7 @@ func TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 			return nil
 		})
 	})
-	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	f.discardOnceDead()
 	answers.Unlock()
 	f.ok(errorOf(chores.Push(f.ctx, f.client, 2, keelson.PushOptions{MaxAttempts: 100})))
 	f.gives(2)(received(f, handled), nil)
@@ -153,7 +153,7 @@ func TestConsumeStartsNoJobWhoseLeaseRanOutInItsCodec(t *testing.T) {
 			return nil
 		})
 	})
-	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	f.discardOnceDead()
 	goOn()
 	f.ok(errorOf(chores.Push(f.ctx, f.client, 2, keelson.PushOptions{MaxAttempts: 100})))
 	f.gives(2)(received(f, handled), nil)
@@ -170,7 +170,7 @@ func TestPopReturnsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 		popped <- job.Payload
 		return err
 	})
-	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	f.discardOnceDead()
 	answers.Unlock()
 	f.ok(errorOf(chores.Push(f.ctx, f.client, 2, keelson.PushOptions{MaxAttempts: 100})))
 	f.gives(2)(received(f, popped), nil)
@@ -185,7 +185,13 @@ func TestPopFromReturnsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	go func() {
 		popped <- errorOf(chores.PopFrom(f.ctx, client, keelson.PopOptions{Route: "home", Lease: 300 * time.Millisecond}))
 	}()
-	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	f.discardOnceDead()
 	answers.Unlock()
 	f.fails(received(f, popped), keelson.ErrNoJob)
+}
+
+// discardOnceDead keeps a job from being given back, so that only the lease that has run out could still bring it.
+func (f fixture) discardOnceDead() {
+	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	f.gives(1)(chores.DiscardAll(f.ctx, f.client))
 }
