@@ -2,6 +2,6 @@
 
 Found by an independent test of the Python SDK. The cluster compares bytes, and Go escapes `&` and writes floats otherwise. With a codec, only Python sent no digest for a counter's delete.
 
-**Fix.** After a mismatch, Python tries Go's spelling. Changing its own would have broken repeats from released programs. A swap by value takes any bytes that decode to just that value. Still open are Go's repeat of Python's write, and repeats with a nil slice or with no input.
+**Fix.** After a mismatch, Python tries Go's spelling. Changing its own would have broken repeats from released programs. A swap by value takes any bytes that decode to just that value. Go's repeat of Python's write, and one with no input, are mended [in the cluster](RC1-the-same-text-is-another-input.md). A nil slice is `null`, which is another value than `[]`.
 
 **Test.** `test_a_value_with_gos_bytes_is_the_same_value`, `test_with_a_codec_a_counters_delete_is_like_any_other`.

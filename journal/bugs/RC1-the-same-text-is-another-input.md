@@ -5,6 +5,8 @@ Found by a record of requests that are repeated through other interfaces. A repe
 **Cause.** A start quoted it, and a push did not.
 
 **Fix.** Go's push with a run id quotes too, and home takes both spellings for one input. So it takes the number 1 and the text 1
-for the same as well. An idempotency key still compares bytes.
+for the same as well. Home and the record of an idempotency key now compare all JSON payloads in one spelling (`view/spelling`), which
+costs each keyed write a pass over its payload. Digests under a codec are still those of the bytes.
 
-**Test.** `TestAJobAndAStartWithTheSameTextAreRepeats`.
+**Test.** `TestARepeatOfWhatAnotherSDKHasSpelledIsTheSameRequest`, `TestOnlySpellingsOfOneValueAreTheSame` and
+`TestAJobAndAStartWithTheSameTextAreRepeats`.

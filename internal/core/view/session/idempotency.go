@@ -4,6 +4,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/spelling"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
@@ -19,9 +20,14 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
 	}
 	fingerprint := xxhash.Sum64(tx.EncodeForCopy(request))
+	ofBytes := fingerprint // A record of format 9 has this.
+	if tx.Mended() {
+		request.Effects = spelling.CanonicalEffects(request.Effects)
+		fingerprint = xxhash.Sum64(tx.EncodeForCopy(request))
+	}
 	record := state.Borrow[viewpb.IdempotencyRecord](tx)
 	if tx.Load(key, record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), record) {
-		if record.Fingerprint != fingerprint {
+		if record.Fingerprint != fingerprint && record.Fingerprint != ofBytes {
 			return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH,
 				"the idempotency key %q was used for a different request: use a new key", cmd.IdempotencyKey).Encoded()
 		}

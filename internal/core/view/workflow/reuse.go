@@ -10,6 +10,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/queue"
+	"keelson.dev/keelson/internal/core/view/spelling"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
@@ -142,7 +143,16 @@ func sameDigest(a, b []byte) bool { return len(a) > 0 && bytes.Equal(a, b) }
 // beganWith tells whether a start has the run's first input.
 func (r *run) beganWith(s *api.Start) bool {
 	return sameDigest(r.InputDigest, s.InputDigest) || r.hasFirstInput(s.Input) ||
-		r.tx.Mended() && slices.ContainsFunc(otherSpellings(s.Input), r.hasFirstInput)
+		r.tx.Mended() && r.hasFirstValue(s.Input)
+}
+
+// hasFirstValue is hasFirstInput in any spelling. Only a few can be tried against a hash of format 9, which is that of the bytes.
+func (r *run) hasFirstValue(input []byte) bool {
+	if r.Generation > 0 {
+		return slices.ContainsFunc(append(otherSpellings(input), spelling.CanonicalInput(input)), r.hasFirstInput)
+	}
+	return bytes.Equal(spelling.CanonicalInput(r.readTape(r.Input)), spelling.CanonicalInput(input)) ||
+		slices.ContainsFunc(otherSpellings(input), r.hasFirstInput)
 }
 
 func (r *run) hasFirstInput(input []byte) bool {
@@ -155,7 +165,11 @@ func (r *run) hasFirstInput(input []byte) bool {
 // rememberBeginning keeps what identifies a run, before it first continues as new.
 func (r *run) rememberBeginning() {
 	if r.Generation == 0 {
-		r.FirstIncarnation, r.FirstInputHash = r.Incarnation, hash(r.readTape(r.Input), "")
+		input := r.readTape(r.Input)
+		if r.tx.Mended() {
+			input = spelling.CanonicalInput(input)
+		}
+		r.FirstIncarnation, r.FirstInputHash = r.Incarnation, hash(input, "")
 	}
 }
 

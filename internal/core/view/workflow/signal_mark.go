@@ -2,10 +2,9 @@ package workflow
 
 import (
 	"bytes"
-	"encoding/json"
-	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/spelling"
 )
 
 // An entry on a tape of signals' keys is the hash of a name and a key. Its end is replaced by a mark of the payload, if that can
@@ -29,40 +28,7 @@ func (r *run) markOf(s *api.Signal) []byte {
 	case bytes.HasPrefix(s.Payload, []byte(sealedPrefix)):
 		return nil
 	}
-	return appendHash([]byte{'p'}, withSortedFields(s.Payload), "")[:payloadMarkBytes]
-}
-
-// withSortedFields gives the same for JSON that differs only in spaces and in the order of fields. It leaves anything else as it is.
-func withSortedFields(payload []byte) []byte {
-	const maxBytes, maxDepth = 64 << 10, 32
-	if len(payload) == 0 || len(payload) > maxBytes || payload[0] != '{' && payload[0] != '[' || !json.Valid(payload) {
-		return payload
-	}
-	var open [][][]byte // For each open bracket: the text up to it, and its finished elements.
-	var text []byte
-	var quoted, escaped bool
-	for _, c := range payload {
-		switch last := len(open) - 1; {
-		case quoted:
-			text, quoted, escaped = append(text, c), escaped || c != '"', !escaped && c == '\\'
-		case c == '{' || c == '[':
-			if open, text = append(open, [][]byte{append(text, c)}), nil; len(open) > maxDepth {
-				return payload
-			}
-		case c == ',':
-			open[last], text = append(open[last], text), nil
-		case c == '}' || c == ']':
-			open[last] = append(open[last], text)
-			before, elements := open[last][0], open[last][1:]
-			if c == '}' {
-				slices.SortFunc(elements, bytes.Compare)
-			}
-			open, text = open[:last], slices.Concat(before, bytes.Join(elements, []byte{','}), []byte{c})
-		case c > ' ':
-			text, quoted = append(text, c), c == '"'
-		}
-	}
-	return text
+	return appendHash([]byte{'p'}, spelling.Canonical(s.Payload), "")[:payloadMarkBytes]
 }
 
 // findKey tells whether a signal with this name and key is a duplicate, and gives the first one's mark if it has one.
