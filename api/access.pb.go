@@ -96,7 +96,9 @@ type Token struct {
 	// 0 means that it has not been.
 	RevokedAtMs int64 `protobuf:"varint,7,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"`
 	// The SHA-256 of the secret. Only between nodes.
-	Hash          []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
+	// It comes from a backup, and may have been revoked since. It is refused until it has been reinstated.
+	Suspended     bool `protobuf:"varint,9,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Token) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *Token) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 // Grant is the part of a Token that goes along with each of its calls.
@@ -461,6 +470,59 @@ func (x *RevokeToken) GetName() string {
 	return ""
 }
 
+type ReinstateTokens struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Give one of the two.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	All           bool     `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReinstateTokens) Reset() {
+	*x = ReinstateTokens{}
+	mi := &file_api_access_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReinstateTokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReinstateTokens) ProtoMessage() {}
+
+func (x *ReinstateTokens) ProtoReflect() protoreflect.Message {
+	mi := &file_api_access_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReinstateTokens.ProtoReflect.Descriptor instead.
+func (*ReinstateTokens) Descriptor() ([]byte, []int) {
+	return file_api_access_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReinstateTokens) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ReinstateTokens) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -472,7 +534,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_api_access_proto_msgTypes[6]
+	mi := &file_api_access_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +546,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[6]
+	mi := &file_api_access_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +559,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{6}
+	return file_api_access_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocation) GetToken() *Token {
@@ -528,7 +590,7 @@ type Rights struct {
 
 func (x *Rights) Reset() {
 	*x = Rights{}
-	mi := &file_api_access_proto_msgTypes[7]
+	mi := &file_api_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +602,7 @@ func (x *Rights) String() string {
 func (*Rights) ProtoMessage() {}
 
 func (x *Rights) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[7]
+	mi := &file_api_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +615,7 @@ func (x *Rights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rights.ProtoReflect.Descriptor instead.
 func (*Rights) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{7}
+	return file_api_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rights) GetRight() Right {
@@ -582,7 +644,7 @@ var File_api_access_proto protoreflect.FileDescriptor
 const file_api_access_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/access.proto\x12\n" +
-	"keelson.v1\"\xf2\x01\n" +
+	"keelson.v1\"\x90\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -591,7 +653,8 @@ const file_api_access_proto_rawDesc = "" +
 	"\rcreated_at_ms\x18\x05 \x01(\x03R\vcreatedAtMs\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rrevoked_at_ms\x18\a \x01(\x03R\vrevokedAtMs\x12\x12\n" +
-	"\x04hash\x18\b \x01(\fR\x04hash\"d\n" +
+	"\x04hash\x18\b \x01(\fR\x04hash\x12\x1c\n" +
+	"\tsuspended\x18\t \x01(\bR\tsuspended\"d\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12'\n" +
 	"\x05right\x18\x02 \x01(\x0e2\x11.keelson.v1.RightR\x05right\x12\x1c\n" +
@@ -607,7 +670,10 @@ const file_api_access_proto_rawDesc = "" +
 	"\tTokenList\x12)\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x11.keelson.v1.TokenR\x06tokens\"!\n" +
 	"\vRevokeToken\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"W\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
+	"\x0fReinstateTokens\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"W\n" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.keelson.v1.TokenR\x05token\x12 \n" +
@@ -638,17 +704,18 @@ func file_api_access_proto_rawDescGZIP() []byte {
 }
 
 var file_api_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_access_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_access_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_access_proto_goTypes = []any{
-	(Right)(0),          // 0: keelson.v1.Right
-	(*Token)(nil),       // 1: keelson.v1.Token
-	(*Grant)(nil),       // 2: keelson.v1.Grant
-	(*CreateToken)(nil), // 3: keelson.v1.CreateToken
-	(*NewToken)(nil),    // 4: keelson.v1.NewToken
-	(*TokenList)(nil),   // 5: keelson.v1.TokenList
-	(*RevokeToken)(nil), // 6: keelson.v1.RevokeToken
-	(*Revocation)(nil),  // 7: keelson.v1.Revocation
-	(*Rights)(nil),      // 8: keelson.v1.Rights
+	(Right)(0),              // 0: keelson.v1.Right
+	(*Token)(nil),           // 1: keelson.v1.Token
+	(*Grant)(nil),           // 2: keelson.v1.Grant
+	(*CreateToken)(nil),     // 3: keelson.v1.CreateToken
+	(*NewToken)(nil),        // 4: keelson.v1.NewToken
+	(*TokenList)(nil),       // 5: keelson.v1.TokenList
+	(*RevokeToken)(nil),     // 6: keelson.v1.RevokeToken
+	(*ReinstateTokens)(nil), // 7: keelson.v1.ReinstateTokens
+	(*Revocation)(nil),      // 8: keelson.v1.Revocation
+	(*Rights)(nil),          // 9: keelson.v1.Rights
 }
 var file_api_access_proto_depIdxs = []int32{
 	0, // 0: keelson.v1.Token.right:type_name -> keelson.v1.Right
@@ -677,7 +744,7 @@ func file_api_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_access_proto_rawDesc), len(file_api_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -824,12 +824,13 @@ const file_api_service_proto_rawDesc = "" +
 	"\x05Start\x12\x10.keelson.v1.Bulk\x1a\x14.keelson.v1.BulkInfo\x12:\n" +
 	"\bDescribe\x12\x18.keelson.v1.DescribeBulk\x1a\x14.keelson.v1.BulkInfo\x12:\n" +
 	"\x04List\x12\x15.keelson.v1.ListBulks\x1a\x1b.keelson.v1.ListBulksResult\x122\n" +
-	"\x04Stop\x12\x14.keelson.v1.StopBulk\x1a\x14.keelson.v1.BulkInfo2\xdf\x01\n" +
+	"\x04Stop\x12\x14.keelson.v1.StopBulk\x1a\x14.keelson.v1.BulkInfo2\xa0\x02\n" +
 	"\x06Tokens\x12/\n" +
 	"\x06WhoAmI\x12\x11.keelson.v1.Empty\x1a\x12.keelson.v1.Rights\x127\n" +
 	"\x06Create\x12\x17.keelson.v1.CreateToken\x1a\x14.keelson.v1.NewToken\x120\n" +
 	"\x04List\x12\x11.keelson.v1.Empty\x1a\x15.keelson.v1.TokenList\x129\n" +
-	"\x06Revoke\x12\x17.keelson.v1.RevokeToken\x1a\x16.keelson.v1.Revocation2\xed\x01\n" +
+	"\x06Revoke\x12\x17.keelson.v1.RevokeToken\x1a\x16.keelson.v1.Revocation\x12?\n" +
+	"\tReinstate\x12\x1b.keelson.v1.ReinstateTokens\x1a\x15.keelson.v1.TokenList2\xed\x01\n" +
 	"\x06Limits\x121\n" +
 	"\x03Set\x12\x17.keelson.v1.LimitChange\x1a\x11.keelson.v1.Empty\x125\n" +
 	"\x06Remove\x12\x18.keelson.v1.LimitRemoval\x1a\x11.keelson.v1.Empty\x12<\n" +
@@ -901,45 +902,46 @@ var file_api_service_proto_goTypes = []any{
 	(*Empty)(nil),               // 48: keelson.v1.Empty
 	(*CreateToken)(nil),         // 49: keelson.v1.CreateToken
 	(*RevokeToken)(nil),         // 50: keelson.v1.RevokeToken
-	(*LimitChange)(nil),         // 51: keelson.v1.LimitChange
-	(*LimitRemoval)(nil),        // 52: keelson.v1.LimitRemoval
-	(*ListLimits)(nil),          // 53: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 54: keelson.v1.ListUsage
-	(*KeyValue)(nil),            // 55: keelson.v1.KeyValue
-	(*PutResult)(nil),           // 56: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 57: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 58: keelson.v1.AddResult
-	(*ScanResult)(nil),          // 59: keelson.v1.ScanResult
-	(*AppendResult)(nil),        // 60: keelson.v1.AppendResult
-	(*ReadResult)(nil),          // 61: keelson.v1.ReadResult
-	(*StreamInfo)(nil),          // 62: keelson.v1.StreamInfo
-	(*ListStreamsResult)(nil),   // 63: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 64: keelson.v1.ListGroupsResult
-	(*SyncGroupResult)(nil),     // 65: keelson.v1.SyncGroupResult
-	(*GroupInfo)(nil),           // 66: keelson.v1.GroupInfo
-	(*PushResult)(nil),          // 67: keelson.v1.PushResult
-	(*PopResult)(nil),           // 68: keelson.v1.PopResult
-	(*ListQueuesResult)(nil),    // 69: keelson.v1.ListQueuesResult
-	(*QueueInfo)(nil),           // 70: keelson.v1.QueueInfo
-	(*ListDeadResult)(nil),      // 71: keelson.v1.ListDeadResult
-	(*ListLeasedResult)(nil),    // 72: keelson.v1.ListLeasedResult
-	(*RedriveResult)(nil),       // 73: keelson.v1.RedriveResult
-	(*StartResult)(nil),         // 74: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 75: keelson.v1.SignalResult
-	(*UpdateOutcome)(nil),       // 76: keelson.v1.UpdateOutcome
-	(*RunInfo)(nil),             // 77: keelson.v1.RunInfo
-	(*HistoryResult)(nil),       // 78: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 79: keelson.v1.ListRunsResult
-	(*CountRunsResult)(nil),     // 80: keelson.v1.CountRunsResult
-	(*ListSchedulesResult)(nil), // 81: keelson.v1.ListSchedulesResult
-	(*BulkInfo)(nil),            // 82: keelson.v1.BulkInfo
-	(*ListBulksResult)(nil),     // 83: keelson.v1.ListBulksResult
-	(*Rights)(nil),              // 84: keelson.v1.Rights
-	(*NewToken)(nil),            // 85: keelson.v1.NewToken
-	(*TokenList)(nil),           // 86: keelson.v1.TokenList
-	(*Revocation)(nil),          // 87: keelson.v1.Revocation
-	(*ListLimitsResult)(nil),    // 88: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 89: keelson.v1.ListUsageResult
+	(*ReinstateTokens)(nil),     // 51: keelson.v1.ReinstateTokens
+	(*LimitChange)(nil),         // 52: keelson.v1.LimitChange
+	(*LimitRemoval)(nil),        // 53: keelson.v1.LimitRemoval
+	(*ListLimits)(nil),          // 54: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 55: keelson.v1.ListUsage
+	(*KeyValue)(nil),            // 56: keelson.v1.KeyValue
+	(*PutResult)(nil),           // 57: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 58: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 59: keelson.v1.AddResult
+	(*ScanResult)(nil),          // 60: keelson.v1.ScanResult
+	(*AppendResult)(nil),        // 61: keelson.v1.AppendResult
+	(*ReadResult)(nil),          // 62: keelson.v1.ReadResult
+	(*StreamInfo)(nil),          // 63: keelson.v1.StreamInfo
+	(*ListStreamsResult)(nil),   // 64: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 65: keelson.v1.ListGroupsResult
+	(*SyncGroupResult)(nil),     // 66: keelson.v1.SyncGroupResult
+	(*GroupInfo)(nil),           // 67: keelson.v1.GroupInfo
+	(*PushResult)(nil),          // 68: keelson.v1.PushResult
+	(*PopResult)(nil),           // 69: keelson.v1.PopResult
+	(*ListQueuesResult)(nil),    // 70: keelson.v1.ListQueuesResult
+	(*QueueInfo)(nil),           // 71: keelson.v1.QueueInfo
+	(*ListDeadResult)(nil),      // 72: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 73: keelson.v1.ListLeasedResult
+	(*RedriveResult)(nil),       // 74: keelson.v1.RedriveResult
+	(*StartResult)(nil),         // 75: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 76: keelson.v1.SignalResult
+	(*UpdateOutcome)(nil),       // 77: keelson.v1.UpdateOutcome
+	(*RunInfo)(nil),             // 78: keelson.v1.RunInfo
+	(*HistoryResult)(nil),       // 79: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 80: keelson.v1.ListRunsResult
+	(*CountRunsResult)(nil),     // 81: keelson.v1.CountRunsResult
+	(*ListSchedulesResult)(nil), // 82: keelson.v1.ListSchedulesResult
+	(*BulkInfo)(nil),            // 83: keelson.v1.BulkInfo
+	(*ListBulksResult)(nil),     // 84: keelson.v1.ListBulksResult
+	(*Rights)(nil),              // 85: keelson.v1.Rights
+	(*NewToken)(nil),            // 86: keelson.v1.NewToken
+	(*TokenList)(nil),           // 87: keelson.v1.TokenList
+	(*Revocation)(nil),          // 88: keelson.v1.Revocation
+	(*ListLimitsResult)(nil),    // 89: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 90: keelson.v1.ListUsageResult
 }
 var file_api_service_proto_depIdxs = []int32{
 	10, // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
@@ -999,68 +1001,70 @@ var file_api_service_proto_depIdxs = []int32{
 	49, // 54: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
 	48, // 55: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
 	50, // 56: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
-	51, // 57: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
-	52, // 58: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
-	53, // 59: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
-	54, // 60: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
-	55, // 61: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	56, // 62: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	57, // 63: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	58, // 64: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	59, // 65: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 66: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 67: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	60, // 68: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	61, // 69: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	61, // 70: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	62, // 71: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	63, // 72: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
-	64, // 73: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
-	48, // 74: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	65, // 75: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	66, // 76: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	67, // 77: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	68, // 78: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	48, // 79: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	48, // 80: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	48, // 81: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	69, // 82: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
-	70, // 83: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	71, // 84: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	72, // 85: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
-	73, // 86: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	48, // 87: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
-	5,  // 88: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	74, // 89: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	75, // 90: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	76, // 91: keelson.v1.Workflows.Update:output_type -> keelson.v1.UpdateOutcome
-	77, // 92: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	77, // 93: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	78, // 94: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	79, // 95: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	80, // 96: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
-	48, // 97: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	48, // 98: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	48, // 99: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	48, // 100: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	48, // 101: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
-	48, // 102: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	48, // 103: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	81, // 104: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	82, // 105: keelson.v1.Bulks.Start:output_type -> keelson.v1.BulkInfo
-	82, // 106: keelson.v1.Bulks.Describe:output_type -> keelson.v1.BulkInfo
-	83, // 107: keelson.v1.Bulks.List:output_type -> keelson.v1.ListBulksResult
-	82, // 108: keelson.v1.Bulks.Stop:output_type -> keelson.v1.BulkInfo
-	84, // 109: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
-	85, // 110: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
-	86, // 111: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
-	87, // 112: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
-	48, // 113: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
-	48, // 114: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
-	88, // 115: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
-	89, // 116: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
-	61, // [61:117] is the sub-list for method output_type
-	5,  // [5:61] is the sub-list for method input_type
+	51, // 57: keelson.v1.Tokens.Reinstate:input_type -> keelson.v1.ReinstateTokens
+	52, // 58: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
+	53, // 59: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
+	54, // 60: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
+	55, // 61: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
+	56, // 62: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	57, // 63: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	58, // 64: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	59, // 65: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	60, // 66: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 67: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 68: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	61, // 69: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	62, // 70: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	62, // 71: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	63, // 72: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	64, // 73: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	65, // 74: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	48, // 75: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	66, // 76: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	67, // 77: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	68, // 78: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	69, // 79: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	48, // 80: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	48, // 81: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	48, // 82: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	70, // 83: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	71, // 84: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	72, // 85: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	73, // 86: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
+	74, // 87: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	48, // 88: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
+	5,  // 89: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	75, // 90: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	76, // 91: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	77, // 92: keelson.v1.Workflows.Update:output_type -> keelson.v1.UpdateOutcome
+	78, // 93: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	78, // 94: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	79, // 95: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	80, // 96: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	81, // 97: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
+	48, // 98: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	48, // 99: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	48, // 100: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	48, // 101: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	48, // 102: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
+	48, // 103: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	48, // 104: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	82, // 105: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	83, // 106: keelson.v1.Bulks.Start:output_type -> keelson.v1.BulkInfo
+	83, // 107: keelson.v1.Bulks.Describe:output_type -> keelson.v1.BulkInfo
+	84, // 108: keelson.v1.Bulks.List:output_type -> keelson.v1.ListBulksResult
+	83, // 109: keelson.v1.Bulks.Stop:output_type -> keelson.v1.BulkInfo
+	85, // 110: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
+	86, // 111: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
+	87, // 112: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
+	88, // 113: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
+	87, // 114: keelson.v1.Tokens.Reinstate:output_type -> keelson.v1.TokenList
+	48, // 115: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
+	48, // 116: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
+	89, // 117: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
+	90, // 118: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
+	62, // [62:119] is the sub-list for method output_type
+	5,  // [5:62] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

@@ -151,6 +151,8 @@ const (
 	TokensListProcedure = "/keelson.v1.Tokens/List"
 	// TokensRevokeProcedure is the fully-qualified name of the Tokens's Revoke RPC.
 	TokensRevokeProcedure = "/keelson.v1.Tokens/Revoke"
+	// TokensReinstateProcedure is the fully-qualified name of the Tokens's Reinstate RPC.
+	TokensReinstateProcedure = "/keelson.v1.Tokens/Reinstate"
 	// LimitsSetProcedure is the fully-qualified name of the Limits's Set RPC.
 	LimitsSetProcedure = "/keelson.v1.Limits/Set"
 	// LimitsRemoveProcedure is the fully-qualified name of the Limits's Remove RPC.
@@ -1901,6 +1903,8 @@ type TokensClient interface {
 	List(context.Context, *api.Empty) (*api.TokenList, error)
 	// Revoke tells every node, and says which of them did not confirm. It is safe to repeat.
 	Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error)
+	// Reinstate makes tokens good again that a restore has suspended, and lists them. It is safe to repeat.
+	Reinstate(context.Context, *api.ReinstateTokens) (*api.TokenList, error)
 }
 
 // NewTokensClient constructs a client for the keelson.v1.Tokens service. By default, it uses the
@@ -1938,15 +1942,22 @@ func NewTokensClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(tokensMethods.ByName("Revoke")),
 			connect.WithClientOptions(opts...),
 		),
+		reinstate: connect.NewClient[api.ReinstateTokens, api.TokenList](
+			httpClient,
+			baseURL+TokensReinstateProcedure,
+			connect.WithSchema(tokensMethods.ByName("Reinstate")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // tokensClient implements TokensClient.
 type tokensClient struct {
-	whoAmI *connect.Client[api.Empty, api.Rights]
-	create *connect.Client[api.CreateToken, api.NewToken]
-	list   *connect.Client[api.Empty, api.TokenList]
-	revoke *connect.Client[api.RevokeToken, api.Revocation]
+	whoAmI    *connect.Client[api.Empty, api.Rights]
+	create    *connect.Client[api.CreateToken, api.NewToken]
+	list      *connect.Client[api.Empty, api.TokenList]
+	revoke    *connect.Client[api.RevokeToken, api.Revocation]
+	reinstate *connect.Client[api.ReinstateTokens, api.TokenList]
 }
 
 // WhoAmI calls keelson.v1.Tokens.WhoAmI.
@@ -1985,6 +1996,15 @@ func (c *tokensClient) Revoke(ctx context.Context, req *api.RevokeToken) (*api.R
 	return nil, err
 }
 
+// Reinstate calls keelson.v1.Tokens.Reinstate.
+func (c *tokensClient) Reinstate(ctx context.Context, req *api.ReinstateTokens) (*api.TokenList, error) {
+	response, err := c.reinstate.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // TokensHandler is an implementation of the keelson.v1.Tokens service.
 type TokensHandler interface {
 	// WhoAmI is for any token. The others need admin on all namespaces.
@@ -1993,6 +2013,8 @@ type TokensHandler interface {
 	List(context.Context, *api.Empty) (*api.TokenList, error)
 	// Revoke tells every node, and says which of them did not confirm. It is safe to repeat.
 	Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error)
+	// Reinstate makes tokens good again that a restore has suspended, and lists them. It is safe to repeat.
+	Reinstate(context.Context, *api.ReinstateTokens) (*api.TokenList, error)
 }
 
 // NewTokensHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -2026,6 +2048,12 @@ func NewTokensHandler(svc TokensHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(tokensMethods.ByName("Revoke")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tokensReinstateHandler := connect.NewUnaryHandlerSimple(
+		TokensReinstateProcedure,
+		svc.Reinstate,
+		connect.WithSchema(tokensMethods.ByName("Reinstate")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.Tokens/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TokensWhoAmIProcedure:
@@ -2036,6 +2064,8 @@ func NewTokensHandler(svc TokensHandler, opts ...connect.HandlerOption) (string,
 			tokensListHandler.ServeHTTP(w, r)
 		case TokensRevokeProcedure:
 			tokensRevokeHandler.ServeHTTP(w, r)
+		case TokensReinstateProcedure:
+			tokensReinstateHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -2059,6 +2089,10 @@ func (UnimplementedTokensHandler) List(context.Context, *api.Empty) (*api.TokenL
 
 func (UnimplementedTokensHandler) Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Tokens.Revoke is not implemented"))
+}
+
+func (UnimplementedTokensHandler) Reinstate(context.Context, *api.ReinstateTokens) (*api.TokenList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Tokens.Reinstate is not implemented"))
 }
 
 // LimitsClient is a client for the keelson.v1.Limits service.

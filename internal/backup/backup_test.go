@@ -329,6 +329,14 @@ func TestOnASecureClusterBothNeedAnAdminAndTokensAreCarriedOver(t *testing.T) {
 	restored := start(t, nodetest.Options{Nodes: 3, Secure: true, Empty: true})
 	_, err = holding(restored, api.Right_RIGHT_ADMIN, dir).Restore(ctx, restored.Addrs, 3)
 	requireCode(t, err, api.Code_CODE_UNAVAILABLE)
+
+	// Either token may have been revoked after the backup.
 	_, err = holding(restored.restore(dir), api.Right_RIGHT_ADMIN, newFolder(t)).Take(ctx, unpaced)
+	requireCode(t, err, api.Code_CODE_UNAUTHENTICATED)
+	_, err = apiconnect.NewTokensClient(restored.Client.At(restored.Addrs[2])).Reinstate(ctx, &api.ReinstateTokens{Names: []string{api.Right_RIGHT_ADMIN.String()}})
 	restored.check(err)
+	_, err = holding(restored, api.Right_RIGHT_ADMIN, newFolder(t)).Take(ctx, unpaced)
+	restored.check(err)
+	_, err = holding(restored, api.Right_RIGHT_WORKER, newFolder(t)).Take(ctx, unpaced)
+	requireCode(t, err, api.Code_CODE_UNAUTHENTICATED)
 }

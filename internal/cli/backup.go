@@ -107,8 +107,8 @@ is verified before anything is sent. If the command is interrupted, run it again
 	return cmd
 }
 
-const restoreWarning = `All that happened after the backup is gone. Tokens that were revoked since then work again, stream offsets
-are given out again, and a run that began since then repeats its outside calls if you start it again.`
+const restoreWarning = `All that happened after the backup is gone. Stream offsets are given out again, and a run that began since then
+repeats its outside calls if you start it again. Tokens are refused until you run "keelson token reinstate".`
 
 func (s *session) backupJob(dir string) (backup.Job, error) {
 	addrs := driver.ParseAddrs(s.addr)

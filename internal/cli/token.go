@@ -13,7 +13,7 @@ import (
 )
 
 func (g *globals) tokenCommand() *cobra.Command {
-	return noun("token", "Give out and take back rights in a secured cluster", g.tokenCreate(), g.tokenList(), g.tokenRevoke(), g.tokenWhoAmI())
+	return noun("token", "Give out and take back rights in a secured cluster", g.tokenCreate(), g.tokenList(), g.tokenRevoke(), g.tokenReinstate(), g.tokenWhoAmI())
 }
 
 func (g *globals) tokenCreate() *cobra.Command {
@@ -71,10 +71,12 @@ func tokenState(t *api.Token) string {
 	switch {
 	case t.RevokedAtMs != 0:
 		return "revoked " + stamp(t.RevokedAtMs)
+	case t.ExpiresAtMs != 0 && t.ExpiresAtMs <= time.Now().UnixMilli():
+		return "expired " + stamp(t.ExpiresAtMs)
+	case t.Suspended:
+		return "suspended by a restore"
 	case t.ExpiresAtMs == 0:
 		return "good"
-	case t.ExpiresAtMs <= time.Now().UnixMilli():
-		return "expired " + stamp(t.ExpiresAtMs)
 	}
 	return "good until " + stamp(t.ExpiresAtMs)
 }
@@ -98,6 +100,23 @@ func (g *globals) tokenRevoke() *cobra.Command {
 		})
 	cmd.Long = `End a token, and all of its connections, streams and waiting requests.
 The exit code is 0 once every node has confirmed that. It is 3 if some have not, and the command can then be repeated.`
+	return cmd
+}
+
+func (g *globals) tokenReinstate() *cobra.Command {
+	var all bool
+	cmd := g.bareVerb("reinstate [NAME]...", cobra.ArbitraryArgs, "Let tokens work again after a restore",
+		"  keelson token reinstate bookings ada\n  keelson token reinstate --all",
+		func(s *session, names []string) error {
+			list, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.Reinstate, &api.ReinstateTokens{Names: names, All: all})
+			if err != nil {
+				return err
+			}
+			return s.print(list, "reinstated %s", counted(len(list.Tokens), "token"))
+		})
+	cmd.Long = `Let tokens work again after a restore. It suspends them all, since a backup cannot know which were revoked later.
+Name those that are still good, or revoke the others again and then give --all.`
+	cmd.Flags().BoolVar(&all, "all", false, "every token that is not revoked")
 	return cmd
 }
 

@@ -28,6 +28,8 @@ type Keyring struct {
 	// fetching is held for each fetch. fetched is when the last one that worked began.
 	fetching chan struct{}
 	fetched  time.Time
+	// firstUse asks the directory, since the layout on the disk may be from before a revocation.
+	firstUse sync.Once
 
 	mu     sync.Mutex
 	layout *api.Layout
@@ -77,8 +79,14 @@ func (k *Keyring) Identify(ctx context.Context, secret string) (Caller, *api.Err
 		if !caughtUp && !k.hasHeardOf(id) { // Gossip may have brought it meanwhile.
 			return Caller{}, errUnheard
 		}
+	} else {
+		k.firstUse.Do(func() { k.catchUp(ctx) })
 	}
-	return k.admit(id, hash(secret))
+	caller, refusal := k.admit(id, hash(secret))
+	if refusal == errSuspended && k.catchUp(ctx) { // It may have been reinstated a moment ago.
+		return k.admit(id, hash(secret))
+	}
+	return caller, refusal
 }
 
 func (k *Keyring) hasHeardOf(id uint64) bool {
@@ -96,6 +104,9 @@ func (k *Keyring) admit(id uint64, hash []byte) (Caller, *api.Error) {
 	}
 	if refusal := ended(token, time.Now()); refusal != nil {
 		return Caller{}, refusal
+	}
+	if token.Suspended {
+		return Caller{}, errSuspended
 	}
 	s, ok := k.inUse[id]
 	if !ok || s.Err() != nil { // The clock may have been set back since it expired.

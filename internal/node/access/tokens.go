@@ -62,14 +62,36 @@ func Create(layout *api.Layout, wish *api.CreateToken, now time.Time) (*api.NewT
 // Revoke marks a token in a layout that is about to become the next version, unless it is marked already.
 func Revoke(layout *api.Layout, name string, now time.Time) (*api.Token, *api.Error) {
 	i := named(layout, name)
-	if i < 0 { // The name is not repeated, since it may be a secret that was given by mistake.
-		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "no token has that name: see `keelson token ls`")
+	if i < 0 {
+		return nil, errNoSuchName
 	}
 	token := layout.Tokens[i]
 	if token.RevokedAtMs == 0 {
 		token.RevokedAtMs, layout.Revoked = now.UnixMilli(), layout.Version+1
 	}
 	return Public(token), nil
+}
+
+// Reinstate ends the suspension of tokens in a layout that is about to become the next version. A revoked one stays revoked.
+func Reinstate(layout *api.Layout, wish *api.ReinstateTokens) (*api.TokenList, *api.Error) {
+	if wish.All == (len(wish.Names) > 0) {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "either name the tokens to reinstate, or ask for all")
+	}
+	for _, name := range wish.Names {
+		if i := named(layout, name); i < 0 {
+			return nil, errNoSuchName
+		} else if layout.Tokens[i].RevokedAtMs != 0 {
+			return nil, api.Errorf(api.Code_CODE_CONFLICT, "the token %q has been revoked, which is for good: make another", name)
+		}
+	}
+	list := new(api.TokenList)
+	for _, token := range layout.Tokens {
+		if token.RevokedAtMs == 0 && (wish.All || slices.Contains(wish.Names, token.Name)) {
+			token.Suspended = false
+			list.Tokens = append(list.Tokens, Public(token))
+		}
+	}
+	return list, nil
 }
 
 // Public is a token without its hash.
@@ -108,8 +130,10 @@ func ended(t *api.Token, now time.Time) *api.Error {
 
 // No error repeats what the caller sent.
 var (
-	errUnknown = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "this cluster has no such token")
-	errRevoked = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has been revoked")
-	errExpired = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has expired")
-	errUnheard = api.Errorf(api.Code_CODE_UNAVAILABLE, "the token may be newer than all that this node has heard, and the directory does not answer")
+	errUnknown    = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "this cluster has no such token")
+	errRevoked    = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has been revoked")
+	errExpired    = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has expired")
+	errSuspended  = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token comes from a backup, and may have been revoked since: an operator must run `keelson token reinstate`")
+	errNoSuchName = api.Errorf(api.Code_CODE_NOT_FOUND, "no token has that name: see `keelson token ls`")
+	errUnheard    = api.Errorf(api.Code_CODE_UNAVAILABLE, "the token may be newer than all that this node has heard, and the directory does not answer")
 )

@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 )
 
@@ -65,6 +67,31 @@ func TestMadeUpTokensShareTheirReadsOfTheDirectory(t *testing.T) {
 			t.Errorf("%d reads in ten times the gap", fetches)
 		}
 	})
+}
+
+func TestANodeAsksTheDirectoryBeforeItTrustsTheTokensOnItsDisk(t *testing.T) {
+	saved := new(api.Layout)
+	created, _ := create(saved, "app")
+	saved.Version++
+	newest := proto.CloneOf(saved)
+	_, _ = Revoke(newest, "app", time.Now())
+	var keyring *Keyring
+	keyring = NewKeyring(saved, func(context.Context) (*api.Layout, error) { keyring.SetLayout(newest); return newest, nil })
+	if _, refusal := keyring.Identify(t.Context(), created.Secret); refusal != errRevoked {
+		t.Errorf("got %v", refusal)
+	}
+}
+
+func TestARevokedTokenIsNotReinstated(t *testing.T) {
+	layout := &api.Layout{Tokens: []*api.Token{{Name: "stolen", Suspended: true, RevokedAtMs: 1}, {Name: "good", Suspended: true}}}
+	for _, names := range [][]string{nil, {"good", "stolen"}, {"good", "misspelled"}} {
+		if _, refusal := Reinstate(layout, &api.ReinstateTokens{Names: names}); refusal == nil || !layout.Tokens[1].Suspended {
+			t.Errorf("%v: got %v and %v", names, refusal, layout)
+		}
+	}
+	if list, _ := Reinstate(layout, &api.ReinstateTokens{All: true}); len(list.Tokens) != 1 || layout.Tokens[1].Suspended || !layout.Tokens[0].Suspended {
+		t.Errorf("got %v and %v", list, layout)
+	}
 }
 
 // pipe is a listener with one connection.

@@ -60,7 +60,7 @@ func Register(mux *access.Mux, n *Node) {
 		"Scrub": admin, "VouchAll": admin,
 	})(apiconnect.NewClusterHandler(clusterService{n}, options, connect.WithInterceptors(hideTokens)))
 	mux.Service(access.Methods{
-		"WhoAmI": access.AnyToken, "Create": admin, "List": admin, "Revoke": admin,
+		"WhoAmI": access.AnyToken, "Create": admin, "List": admin, "Revoke": admin, "Reinstate": admin,
 	})(apiconnect.NewTokensHandler(tokenService{n}, options))
 	mux.Service(access.Methods{
 		"Cut": admin, "KeepCopies": admin, "ListCopy": admin, "ReadCopy": admin,

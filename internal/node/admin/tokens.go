@@ -71,6 +71,14 @@ func (s tokenService) List(ctx context.Context, _ *api.Empty) (*api.TokenList, e
 	return list, err
 }
 
+func (s tokenService) Reinstate(ctx context.Context, wish *api.ReinstateTokens) (list *api.TokenList, err error) {
+	_, err = s.change(ctx, func(layout *api.Layout) (refusal *api.Error) {
+		list, refusal = access.Reinstate(layout, wish)
+		return refusal
+	})
+	return list, err
+}
+
 func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.Revocation, error) {
 	// A token may revoke itself, which ends ctx. Both parts have time-outs of their own.
 	deadline, bounded := ctx.Deadline()

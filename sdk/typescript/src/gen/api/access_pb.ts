@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/access.proto.
  */
 export const file_api_access: GenFile = /*@__PURE__*/
-  fileDesc("ChBhcGkvYWNjZXNzLnByb3RvEgprZWVsc29uLnYxIqkBCgVUb2tlbhIKCgJpZBgBIAEoBBIMCgRuYW1lGAIgASgJEiAKBXJpZ2h0GAMgASgOMhEua2VlbHNvbi52MS5SaWdodBIRCgluYW1lc3BhY2UYBCABKAkSFQoNY3JlYXRlZF9hdF9tcxgFIAEoAxIVCg1leHBpcmVzX2F0X21zGAYgASgDEhUKDXJldm9rZWRfYXRfbXMYByABKAMSDAoEaGFzaBgIIAEoDCJLCgVHcmFudBINCgV0b2tlbhgBIAEoBBIgCgVyaWdodBgCIAEoDjIRLmtlZWxzb24udjEuUmlnaHQSEQoJbmFtZXNwYWNlGAMgASgJImAKC0NyZWF0ZVRva2VuEgwKBG5hbWUYASABKAkSIAoFcmlnaHQYAiABKA4yES5rZWVsc29uLnYxLlJpZ2h0EhEKCW5hbWVzcGFjZRgDIAEoCRIOCgZ0dGxfbXMYBCABKAMiPAoITmV3VG9rZW4SIAoFdG9rZW4YASABKAsyES5rZWVsc29uLnYxLlRva2VuEg4KBnNlY3JldBgCIAEoCSIuCglUb2tlbkxpc3QSIQoGdG9rZW5zGAEgAygLMhEua2VlbHNvbi52MS5Ub2tlbiIbCgtSZXZva2VUb2tlbhIMCgRuYW1lGAEgASgJIkMKClJldm9jYXRpb24SIAoFdG9rZW4YASABKAsyES5rZWVsc29uLnYxLlRva2VuEhMKC3VuY29uZmlybWVkGAIgAygJIl8KBlJpZ2h0cxIgCgVyaWdodBgBIAEoDjIRLmtlZWxzb24udjEuUmlnaHQSEQoJbmFtZXNwYWNlGAIgASgJEiAKBXRva2VuGAMgASgLMhEua2VlbHNvbi52MS5Ub2tlbip1CgVSaWdodBIVChFSSUdIVF9VTlNQRUNJRklFRBAAEhEKDVJJR0hUX01PTklUT1IQARIOCgpSSUdIVF9SRUFEEAISDwoLUklHSFRfV1JJVEUQAxIQCgxSSUdIVF9XT1JLRVIQBBIPCgtSSUdIVF9BRE1JThAFQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
+  fileDesc("ChBhcGkvYWNjZXNzLnByb3RvEgprZWVsc29uLnYxIrwBCgVUb2tlbhIKCgJpZBgBIAEoBBIMCgRuYW1lGAIgASgJEiAKBXJpZ2h0GAMgASgOMhEua2VlbHNvbi52MS5SaWdodBIRCgluYW1lc3BhY2UYBCABKAkSFQoNY3JlYXRlZF9hdF9tcxgFIAEoAxIVCg1leHBpcmVzX2F0X21zGAYgASgDEhUKDXJldm9rZWRfYXRfbXMYByABKAMSDAoEaGFzaBgIIAEoDBIRCglzdXNwZW5kZWQYCSABKAgiSwoFR3JhbnQSDQoFdG9rZW4YASABKAQSIAoFcmlnaHQYAiABKA4yES5rZWVsc29uLnYxLlJpZ2h0EhEKCW5hbWVzcGFjZRgDIAEoCSJgCgtDcmVhdGVUb2tlbhIMCgRuYW1lGAEgASgJEiAKBXJpZ2h0GAIgASgOMhEua2VlbHNvbi52MS5SaWdodBIRCgluYW1lc3BhY2UYAyABKAkSDgoGdHRsX21zGAQgASgDIjwKCE5ld1Rva2VuEiAKBXRva2VuGAEgASgLMhEua2VlbHNvbi52MS5Ub2tlbhIOCgZzZWNyZXQYAiABKAkiLgoJVG9rZW5MaXN0EiEKBnRva2VucxgBIAMoCzIRLmtlZWxzb24udjEuVG9rZW4iGwoLUmV2b2tlVG9rZW4SDAoEbmFtZRgBIAEoCSItCg9SZWluc3RhdGVUb2tlbnMSDQoFbmFtZXMYASADKAkSCwoDYWxsGAIgASgIIkMKClJldm9jYXRpb24SIAoFdG9rZW4YASABKAsyES5rZWVsc29uLnYxLlRva2VuEhMKC3VuY29uZmlybWVkGAIgAygJIl8KBlJpZ2h0cxIgCgVyaWdodBgBIAEoDjIRLmtlZWxzb24udjEuUmlnaHQSEQoJbmFtZXNwYWNlGAIgASgJEiAKBXRva2VuGAMgASgLMhEua2VlbHNvbi52MS5Ub2tlbip1CgVSaWdodBIVChFSSUdIVF9VTlNQRUNJRklFRBAAEhEKDVJJR0hUX01PTklUT1IQARIOCgpSSUdIVF9SRUFEEAISDwoLUklHSFRfV1JJVEUQAxIQCgxSSUdIVF9XT1JLRVIQBBIPCgtSSUdIVF9BRE1JThAFQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
 
 /**
  * Token is what the cluster keeps of a token. The secret is not part of it.
@@ -67,6 +67,13 @@ export type Token = Message<"keelson.v1.Token"> & {
    * @generated from field: bytes hash = 8;
    */
   hash: Uint8Array;
+
+  /**
+   * It comes from a backup, and may have been revoked since. It is refused until it has been reinstated.
+   *
+   * @generated from field: bool suspended = 9;
+   */
+  suspended: boolean;
 };
 
 /**
@@ -204,6 +211,30 @@ export const RevokeTokenSchema: GenMessage<RevokeToken> = /*@__PURE__*/
   messageDesc(file_api_access, 5);
 
 /**
+ * @generated from message keelson.v1.ReinstateTokens
+ */
+export type ReinstateTokens = Message<"keelson.v1.ReinstateTokens"> & {
+  /**
+   * Give one of the two.
+   *
+   * @generated from field: repeated string names = 1;
+   */
+  names: string[];
+
+  /**
+   * @generated from field: bool all = 2;
+   */
+  all: boolean;
+};
+
+/**
+ * Describes the message keelson.v1.ReinstateTokens.
+ * Use `create(ReinstateTokensSchema)` to create a new message.
+ */
+export const ReinstateTokensSchema: GenMessage<ReinstateTokens> = /*@__PURE__*/
+  messageDesc(file_api_access, 6);
+
+/**
  * @generated from message keelson.v1.Revocation
  */
 export type Revocation = Message<"keelson.v1.Revocation"> & {
@@ -225,7 +256,7 @@ export type Revocation = Message<"keelson.v1.Revocation"> & {
  * Use `create(RevocationSchema)` to create a new message.
  */
 export const RevocationSchema: GenMessage<Revocation> = /*@__PURE__*/
-  messageDesc(file_api_access, 6);
+  messageDesc(file_api_access, 7);
 
 /**
  * Rights are what a caller may do.
@@ -258,7 +289,7 @@ export type Rights = Message<"keelson.v1.Rights"> & {
  * Use `create(RightsSchema)` to create a new message.
  */
 export const RightsSchema: GenMessage<Rights> = /*@__PURE__*/
-  messageDesc(file_api_access, 7);
+  messageDesc(file_api_access, 8);
 
 /**
  * Right is what a token may do. Each includes all before it. docs/security.md lists what they allow.
