@@ -17,6 +17,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar, cast
 
+from ._brake import brake
 from ._connection import Connection
 from ._wire import Duration, millis
 from .errors import KeelsonError, invalid
@@ -134,7 +135,7 @@ class Service:
     async def on_thread(self, code: Callable[[], T]) -> T:
         """A cancel only shows in `check_canceled`, and the code is still waited for."""
         _cut_short.set(cancel := _Cancel())
-        running = self._threads.submit(contextvars.copy_context().run, code)
+        running = self._threads.submit(contextvars.copy_context().run, brake.run, code)
         ended = asyncio.Event()
         running.add_done_callback(lambda _: self._to_user.post(ended.set))
         while not ended.is_set():
