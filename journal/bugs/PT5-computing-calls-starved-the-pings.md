@@ -4,7 +4,7 @@ Found by an independent test of the Python SDK. 200 calls that waited and then c
 
 **Cause.** The thread of the pings had to win the interpreter's lock against them all, several times for each ping.
 
-**Fix.** In `_brake.py`, lookouts notice that they wake late. A tracing hook then has the handlers that compute sleep in a line, so that few want the lock at once. Consumers share it. Threads that the user's code starts are not covered.
+**Fix.** In `_brake.py`, lookouts notice that they wake late. A tracing hook then has the handlers that compute sleep in a line, so that few want the lock at once. Consumers share it. Threads that the user's code starts are not covered, and a thousand that all wake at one instant still swamp the interpreter.
 
 **Wrong guesses.** Beginning fewer calls cannot help, since they all wait before they compute. A lock around the list of handlers kept the lookouts out just when they were needed.
 

@@ -148,7 +148,7 @@ async def test_pings_go_on_while_many_calls_compute(client, pings):
         if len(begun) == len(runs):
             all_begun.set()
         all_begun.wait()
-        for _ in range(15):
+        for _ in range(20):
             until = time.thread_time() + 0.001
             while time.thread_time() < until:
                 sum(range(1000))
@@ -157,4 +157,4 @@ async def test_pings_go_on_while_many_calls_compute(client, pings):
 
     async with working(client, lambda run: run.call("compute", compute)):
         await asyncio.gather(*(flow.execute(client, run, None) for run in runs))
-    assert len(set(spent)) > 4, "there were too few pings in 3 s of computing"
+    assert len(set(spent)) > 6, "there were too few pings in 4 s of computing"
