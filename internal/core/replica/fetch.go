@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"slices"
 	"strings"
@@ -142,6 +143,10 @@ func (r *Replica) wantsOffer(offer *replicapb.Offer) bool {
 }
 
 func (r *Replica) startIncoming(offer *replicapb.Offer) {
+	if size := totalSize(offer.Files); size > r.disk.Snapshot && r.partial.removeAt == 0 { // It would stop the node's other replicas too.
+		r.Fail(fmt.Errorf("the disk is too full for a snapshot of %d bytes", size))
+		return
+	}
 	in, f := &incoming{offer: offer, busy: true, have: map[int]uint64{}}, r.folder()
 	r.incoming, r.partial = in, partial{}
 	var missing []int

@@ -130,7 +130,8 @@ func (c checkpoints) make(flush *store.Flush) error {
 
 // truncate drops the log that no restart needs and no follower is likely to.
 func (r *Replica) truncate() {
-	usual := r.indexLeaving(r.cfg.KeepLogBytes)
+	keep := min(r.cfg.KeepLogBytes, r.disk.KeepLog)
+	usual := r.indexLeaving(keep)
 	upTo := min(r.flusher.flushed, usual)
 	if r.raft != nil { // it hears of applied entries a batch at a time, and reads the rest again to campaign
 		upTo = min(upTo, r.raft.BasicStatus().Applied)
@@ -146,8 +147,8 @@ func (r *Replica) truncate() {
 			if p.snapshot != nil {
 				p.snapshotBytes = totalSize(p.snapshot.files)
 			}
-			extra := r.cfg.ExtraLogBytes + extraLogPerSnapshot*p.snapshotBytes
-			upTo = min(upTo, max(p.match, r.indexLeaving(r.cfg.KeepLogBytes+extra)))
+			extra := min(r.cfg.ExtraLogBytes+extraLogPerSnapshot*p.snapshotBytes, r.disk.ExtraLog)
+			upTo = min(upTo, max(p.match, r.indexLeaving(keep+extra)))
 		}
 	}
 	r.log.Truncate(upTo)

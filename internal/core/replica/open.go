@@ -28,7 +28,7 @@ func Open(cfg Config, host Host, m Machine) (*Replica, error) {
 		cfg.Witness = noWitness{}
 	}
 	r := &Replica{
-		cfg: cfg, host: host, machine: m, rand: newRand(), limits: noBufferLimits,
+		cfg: cfg, host: host, machine: m, rand: newRand(), limits: noBufferLimits, disk: noDiskLimits,
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("partition", cfg.Group),
 	}
 	r.life = r.rand.Uint64()

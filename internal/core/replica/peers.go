@@ -14,6 +14,7 @@ type peer struct {
 	applied  uint64 // as of its last message
 	acked    uint64 // the index in its last acknowledgment
 	knows    uint32 // the newest format, as of the same
+	short    bool   // of room on its disk, as of the same
 	learner  bool
 	pursuit  pursuit
 	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them

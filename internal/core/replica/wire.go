@@ -37,7 +37,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	}
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
-		p.heardAt, p.applied, p.knows = r.ticks, w.Applied, w.Knows
+		p.heardAt, p.applied, p.knows, p.short = r.ticks, w.Applied, w.Knows, w.ShortOfRoom
 		if raftpb.MessageType(w.Type) == raftpb.MsgAppResp {
 			r.timeAck(p, w)
 			if w.Index != 0 { // A sign of life answers no append.
@@ -76,7 +76,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		return
 	}
 	w := toWire(m)
-	w.Applied, w.Knows = r.applied.index, r.cfg.Knows
+	w.Applied, w.Knows, w.ShortOfRoom = r.applied.index, r.cfg.Knows, r.disk.Short
 	w.FromIncarnation, w.ToIncarnation, w.Refusals = r.incarnationOf(w.From), r.incarnationOf(w.To), r.cfg.Refusals.count()
 	if eraOf(r.applied.term) < eraOf(w.Term) {
 		w.Past = r.past()

@@ -5,6 +5,7 @@
 //	cluster-ID     empty, and says whose replicas these are
 //	probe          written to find out whether the disk works
 //	reserve-N      room for saving the identity on a full disk (reserve.go)
+//	ballast        room for opening the replicas on a full disk (room.go)
 //	log            the newest writes of the replicas' logs, which share their syncs there
 //	damaged-log    the last such log in which damage was found
 //	partition-N    a replica, whose contents are package replica's business
@@ -31,6 +32,7 @@ import (
 const (
 	lockFile       = "lock"
 	probeFile      = "probe"
+	ballastFile    = "ballast"
 	identityFile   = "identity"
 	logDir         = "log"
 	reservePrefix  = "reserve-"

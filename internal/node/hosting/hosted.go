@@ -21,6 +21,7 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/node/fitness"
+	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/mesh"
 	"keelson.dev/keelson/internal/storage/scrub"
@@ -58,6 +59,8 @@ type Config struct {
 	FetchLayout func(context.Context) (*api.Layout, error)
 	// Waiting is shared by all of the node's replicas.
 	Waiting *WaitingBudget
+	// Room is that of the node's disk, and may be nil.
+	Room *folder.Room
 	// LogWriter is shared by them too, and is needed if there is a Replica.SharedLog.
 	LogWriter *LogWriter
 	// Deliver is Replica.Deliver, with a context that ends when this replica is closed.
@@ -139,6 +142,9 @@ func (h *Hosted) run(ctx context.Context, disk *BadSectors) {
 			return
 		}
 		h.failures.Add(1)
+		if h.cfg.Room != nil {
+			h.cfg.Room.NoteFailure(err)
+		}
 		h.logger.Error("the replica is closed, and will be opened again", "error", err)
 		select {
 		case <-time.After(reopenDelay):

@@ -33,6 +33,8 @@ type WaitingBudget struct {
 	memory                 resources.Memory
 	// logWrites counts those that the replicas have begun.
 	logWrites atomic.Uint64
+	// replicas counts those that are open, and logsOnDisk the bytes of their logs.
+	replicas, logsOnDisk atomic.Int64
 }
 
 // NewWaitingBudget is for a node with that memory.

@@ -136,6 +136,7 @@ type Set struct {
 	waiting    *hosting.WaitingBudget
 	scrubPace  scrub.Pace
 	log        sharedLog
+	room       *folder.Room
 
 	// turn is full during a turn.
 	turn      chan struct{}
@@ -157,7 +158,7 @@ func New(cfg Config) *Set {
 		cfg: cfg, waiting: hosting.NewWaitingBudget(cfg.Memory),
 		blockCache: pebble.NewCache(int64(cfg.Memory.Scale(blockCacheBytes))), rowCache: store.NewRowCache(cfg.Memory.Scale(rowCacheBytes)),
 		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
-		recalled: map[uint32]bool{},
+		recalled: map[uint32]bool{}, room: folder.NewRoom(cfg.Folder, cfg.Logger),
 		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.
 		fileCache: store.NewFileCache(resources.OpenFiles() * 3 / 8), storeTurns: newTurns(cfg.Memory),
 	}
@@ -239,7 +240,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	}
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Mesh: s.cfg.Mesh, Waiting: s.waiting, Deliver: s.deliver,
-		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer,
+		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer, Room: s.room,
 		PauseLoneVoter: s.cfg.PauseLoneVoter,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)

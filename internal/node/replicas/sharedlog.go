@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -12,27 +13,31 @@ import (
 	"keelson.dev/keelson/internal/storage/raftlog"
 )
 
-// sharedLog is the node's log, with the goroutines that write and scrub it.
+// sharedLog is the node's log, with the goroutines that write and scrub it, and that watch its disk.
 type sharedLog struct {
 	*raftlog.Shared
-	writer   *hosting.LogWriter
-	stop     context.CancelFunc
-	scrubbed chan struct{}
+	writer  *hosting.LogWriter
+	stop    context.CancelFunc
+	working *sync.WaitGroup
 }
 
 func (s *Set) startSharedLog() {
 	ctx, stop := context.WithCancel(context.Background())
-	bytes := min(s.cfg.Memory.Scale(raftlog.DefaultSharedBytes), raftlog.DefaultSharedBytes)
-	s.log = sharedLog{
-		Shared: replica.NewSharedLog(s.cfg.Folder.FS, s.cfg.Folder.LogDir(), int64(bytes), s.cfg.Logger),
-		writer: hosting.NewLogWriter(&s.cfg.Gateway.Clock.Rounds), stop: stop, scrubbed: make(chan struct{}),
+	bytes := int64(min(s.cfg.Memory.Scale(raftlog.DefaultSharedBytes), raftlog.DefaultSharedBytes))
+	if headroom := s.room.Space().Headroom(); headroom > 0 {
+		bytes = min(bytes, headroom/4)
 	}
-	go s.keepScrubbingLog(ctx)
+	s.log = sharedLog{
+		Shared: replica.NewSharedLog(s.cfg.Folder.FS, s.cfg.Folder.LogDir(), bytes, s.cfg.Logger),
+		writer: hosting.NewLogWriter(&s.cfg.Gateway.Clock.Rounds), stop: stop, working: new(sync.WaitGroup),
+	}
+	s.log.working.Go(func() { s.keepScrubbingLog(ctx) })
+	s.room.Look()
+	s.log.working.Go(func() { s.room.Watch(ctx) })
 }
 
 // keepScrubbingLog begins with a pause, since all of the log is read when it is opened.
 func (s *Set) keepScrubbingLog(ctx context.Context) {
-	defer close(s.log.scrubbed)
 	for {
 		select {
 		case <-time.After(cmp.Or(s.cfg.ScrubEvery, hosting.DefaultScrubEvery)):
@@ -50,7 +55,7 @@ func (s *Set) keepScrubbingLog(ctx context.Context) {
 
 func (l sharedLog) close() {
 	l.stop()
-	<-l.scrubbed
+	l.working.Wait()
 	l.writer.Close()
 	_ = l.Close() // All that counts has been synced.
 }

@@ -1,9 +1,11 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,6 +28,9 @@ type disk struct {
 	segmentBytes int64
 	// copiesManifest is set for a shared log, whose manifest all of a node's Logs depend on.
 	copiesManifest bool
+
+	// room is what FitInto was last told, or 0.
+	room atomic.Int64
 
 	mu     sync.Mutex
 	layout layout
@@ -134,7 +139,7 @@ func (d *disk) startTidy() {
 	result := make(chan tidied, 1)
 	d.tidying, d.oldestKept = result, l.oldestFile()
 	work := func() {
-		spare, err := d.tidy(l, d.segmentBytes, d.copiesManifest)
+		spare, err := d.tidy(l, d.segmentBytes, cmp.Or(d.room.Load(), toEnd), d.copiesManifest)
 		result <- tidied{spare, err}
 	}
 	if d.head == nil || d.head.Fd() == vfs.InvalidFd {

@@ -51,7 +51,7 @@ func segmentName(file uint64) string { return fmt.Sprintf("%06d%s", file, segmen
 // tidy saves l as the manifest, with a spare segment that it returns, and then
 // removes surplus files. Nothing happens to a file that the old manifest needs
 // until the new one is durable.
-func (f folder) tidy(l layout, segmentBytes int64, withCopy bool) (segment, error) {
+func (f folder) tidy(l layout, segmentBytes, room int64, withCopy bool) (segment, error) {
 	unused, err := f.segments()
 	if err != nil {
 		return segment{}, err
@@ -63,9 +63,13 @@ func (f folder) tidy(l layout, segmentBytes int64, withCopy bool) (segment, erro
 	needs := l.needs()
 	unused = slices.DeleteFunc(unused, func(s segment) bool { return needs[s.File] > 0 })
 
+	largest := max(room/8, minSegmentBytes)
+	fitting := slices.IndexFunc(append(unused, segment{}), func(s segment) bool { return s.Size <= 2*largest })
+	surplus, unused := slices.Clone(unused[:fitting]), unused[fitting:]
+
 	if l.Spare.File == 0 {
 		// Segments are about as large as the log, so an idle replica stays small.
-		size := wholeBlocks(min(max(l.bytesAfter(0), minSegmentBytes), segmentBytes))
+		size := wholeBlocks(min(max(l.bytesAfter(0), minSegmentBytes), segmentBytes, largest))
 		if len(unused) > 0 && unused[0].Size > size/2 {
 			l.Spare, unused = unused[0], unused[1:]
 			err = f.adoptSegment(l.Spare)
@@ -85,7 +89,11 @@ func (f folder) tidy(l layout, segmentBytes int64, withCopy bool) (segment, erro
 	if err := f.saveManifest(l); err != nil {
 		return segment{}, err
 	}
-	for _, s := range unused[min(len(unused), maxUnusedSegments):] {
+	kept := 0
+	for left := room / 4; kept < min(len(unused), maxUnusedSegments) && unused[kept].Size <= left; kept++ {
+		left -= unused[kept].Size
+	}
+	for _, s := range append(surplus, unused[kept:]...) {
 		if err := f.fs.Remove(f.path(segmentName(s.File))); err != nil {
 			return segment{}, err
 		}
@@ -138,6 +146,7 @@ func (f folder) createSegment(s segment) error {
 		_, err = file.WriteAt(zeros[:min(fillBytes, s.Size-offset)], offset)
 	}
 	if err := syncAndClose(file, err); err != nil {
+		_ = f.fs.Remove(f.path(segmentName(s.File))) // It may have the disk's last room. If it stays, it is recycled.
 		return err
 	}
 	return durable.SyncDir(f.fs, f.dir)

@@ -196,6 +196,9 @@ func (l *Log) Done(w *Write) {
 	l.Shed(l.last, l.cacheBytes)
 }
 
+// FitInto says about how much of the disk the log should take. Files that are made or kept ahead of need stay in proportion to that.
+func (l *Log) FitInto(bytes int64) { l.disk.room.Store(max(bytes, 1)) }
+
 // CachedBytes is what the entries in memory take.
 func (l *Log) CachedBytes() int { return l.tailBytes }
 

@@ -1,0 +1,52 @@
+package replica
+
+import "math"
+
+// DiskLimits lower those of the Config, for a replica that shares a disk with others.
+type DiskLimits struct {
+	// KeepLog and ExtraLog bound what the Config's fields of those names ask for.
+	KeepLog, ExtraLog int64
+	// Snapshot bounds what is fetched of one.
+	Snapshot int64
+	// Short says that the disk should take no more of clients' data.
+	Short bool
+}
+
+var noDiskLimits = DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, Snapshot: math.MaxInt64}
+
+// LimitDisk holds at once, and returns the size of the log.
+func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
+	if r.disk = limits; r.raft == nil || r.err != nil {
+		return 0
+	}
+	r.log.FitInto(limits.KeepLog)
+	// Otherwise only a flush truncates, and an idle replica makes none.
+	if limits.KeepLog < r.cfg.KeepLogBytes && r.log.BytesAfter(0) > limits.KeepLog+limits.KeepLog/4 && !r.standsAside() {
+		r.truncate()
+	}
+	return r.log.BytesAfter(0)
+}
+
+// ShortOfRoom names a voter's node whose disk is nearly full, if the leader has no majority without such. Otherwise it is 0.
+// So the group keeps a majority that can open, change its members and delete, and one full disk of three stops nothing.
+func (r *Replica) ShortOfRoom() (short NodeID) {
+	lead := 1
+	if r.disk.Short {
+		lead, short = -1, r.cfg.Node
+	}
+	for _, p := range r.peers {
+		switch {
+		case p.learner:
+		case r.silent(p):
+			lead--
+		case p.short:
+			lead, short = lead-1, nodeOf(p.id)
+		default:
+			lead++
+		}
+	}
+	if lead > 0 {
+		return 0
+	}
+	return short
+}

@@ -1,0 +1,127 @@
+package folder
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// The headroom is a tenth of the disk within these bounds, and at most a third of it.
+	minHeadroom, maxHeadroom = 128 << 20, 1 << 30
+	// The ballast is what it takes to open and flush the replicas. It grows in steps, up to half of the headroom.
+	ballastStep, ballastPerReplica = 4 << 20, 256 << 10
+	// The disk is looked at so often that writes of fillRate bytes a second cannot eat far into the headroom unseen.
+	fillRate                   = 1 << 30
+	minLookPause, maxLookPause = 20 * time.Millisecond, time.Second
+	// Ballast that was dropped is not taken again for this long, since a quota does not show as a lack of room.
+	ballastPause = time.Minute
+)
+
+// Room watches how much of a folder's disk is free. Clients may not fill its headroom, which is for opening, flushing and moving
+// replicas, and for deletions. If the disk fills even so, a file of ballast is dropped to make room for those.
+type Room struct {
+	folder Folder
+	logger *slog.Logger
+	space  atomic.Pointer[Space]
+	full   atomic.Bool
+	needed atomic.Int64
+
+	// These belong to Look.
+	ballast   int64
+	droppedAt time.Time
+}
+
+// Space is a disk's at one moment, in bytes. It is zero if the file system does not tell.
+type Space struct{ Total, Free int64 }
+
+// Headroom is how much should stay free.
+func (s Space) Headroom() int64 { return min(max(s.Total/10, minHeadroom), maxHeadroom, s.Total/3) }
+
+// IsShort tells whether less than that is.
+func (s Space) IsShort() bool { return s.Free < s.Headroom() }
+
+// NewRoom has a first look, and changes nothing.
+func NewRoom(f Folder, logger *slog.Logger) *Room {
+	r := &Room{folder: f, logger: logger}
+	r.space.Store(new(Space))
+	r.measure()
+	return r
+}
+
+// Space is as of the last look.
+func (r *Room) Space() Space { return *r.space.Load() }
+
+// NoteFailure is told why a replica has stopped.
+func (r *Room) NoteFailure(err error) {
+	if space := r.Space(); IsFull(err) || space.Free < min(space.Total, ballastPerReplica) {
+		r.full.Store(true)
+	}
+}
+
+// NoteLoad is told how many replicas are open, and how many bytes they have yet to flush.
+func (r *Room) NoteLoad(replicas, unflushed int64) {
+	if bytes := replicas*ballastPerReplica + unflushed; bytes > r.needed.Load() {
+		r.needed.Store(bytes)
+	}
+}
+
+// Watch looks again and again until ctx ends.
+func (r *Room) Watch(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(r.Look()):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Look measures the disk, and takes or drops ballast. It says when to look again.
+func (r *Room) Look() time.Duration {
+	if r.full.Swap(false) {
+		if r.folder.FS.Remove(r.folder.path(ballastFile)) == nil {
+			r.logger.Warn("the disk is full, so the node has freed the room that it kept for opening and moving its replicas")
+		}
+		r.ballast, r.droppedAt = 0, time.Now()
+	}
+	space := r.measure()
+	if space.Total == 0 {
+		return maxLookPause
+	}
+	spare := space.Free - space.Headroom()
+	wanted := min((r.needed.Load()/ballastStep+1)*ballastStep, space.Headroom()/2)
+	if wanted > r.ballast && spare > wanted-r.ballast && time.Since(r.droppedAt) > ballastPause {
+		r.takeBallast(wanted)
+	}
+	return min(max(time.Duration(spare/(fillRate/1000))*time.Millisecond, minLookPause), maxLookPause)
+}
+
+func (r *Room) measure() Space {
+	usage, err := r.folder.FS.GetDiskUsage(r.folder.Dir)
+	if err != nil {
+		usage = vfs.DiskUsage{}
+	}
+	space := Space{int64(usage.TotalBytes), int64(usage.AvailBytes)}
+	switch was := r.space.Swap(&space).IsShort(); {
+	case space.IsShort() && !was:
+		r.logger.Error("the disk is nearly full: a partition takes no more data unless most of its replicas have room",
+			"free", space.Free, "wanted", space.Headroom())
+	case was && !space.IsShort():
+		r.logger.Info("the disk has room again", "free", space.Free)
+	}
+	return space
+}
+
+// takeBallast only has blocks set aside, so it writes nothing, and a copy of the folder has an empty file.
+func (r *Room) takeBallast(bytes int64) {
+	file, err := r.folder.FS.OpenReadWrite(r.folder.path(ballastFile), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_ = file.Preallocate(0, bytes) // A file system that cannot do that has only the headroom.
+		_ = file.Close()
+		r.ballast = bytes
+	}
+}

@@ -1,0 +1,48 @@
+package hosting
+
+import (
+	"time"
+
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/node/folder"
+)
+
+// limitDiskEvery spaces the counts of a log's size.
+const limitDiskEvery = 100 * time.Millisecond
+
+// diskShare is what one replica has of its node's disk.
+type diskShare struct {
+	log   int64
+	short bool
+	dueAt time.Duration
+}
+
+// limitDisk tells the replica how much room it has.
+func (l *loop) limitDisk(now time.Duration) {
+	if l.cfg.Room == nil {
+		return
+	}
+	b, space := l.cfg.Waiting, l.cfg.Room.Space()
+	if space.Total == 0 || now < l.disk.dueAt && space.IsShort() == l.disk.short {
+		return
+	}
+	l.cfg.Room.NoteLoad(b.replicas.Load(), b.changed.Load()+b.flushing.Load())
+	log := l.partition.LimitDisk(diskLimits(space, b.replicas.Load(), b.logsOnDisk.Load(), l.disk.log))
+	b.logsOnDisk.Add(log - l.disk.log)
+	l.disk = diskShare{log, space.IsShort(), now + limitDiskEvery}
+}
+
+// diskLimits is for one of so many replicas, given the size of all their logs and of its own. The logs share a quarter of the disk,
+// or half of what other files leave. Each may have an equal share, or as much as all have left. A part of the headroom is always
+// theirs, since a follower that falls off its leader's log needs a snapshot, which takes far more room.
+func diskLimits(space folder.Space, replicas, all, own int64) replica.DiskLimits {
+	headroom := space.Headroom()
+	spare := space.Free - headroom
+	budget := max(min(space.Total/4, (spare+all)/2), headroom/8)
+	return replica.DiskLimits{
+		KeepLog:  max(budget/replicas, (budget-all+own)/2),
+		ExtraLog: max((spare+own)/2, headroom/2/replicas),
+		Snapshot: max(space.Free-headroom/2, space.Free/2),
+		Short:    space.IsShort(),
+	}
+}
