@@ -20,6 +20,9 @@ func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
 		return 0
 	}
 	r.log.FitInto(limits.KeepLog)
+	if r.log.BytesAfter(r.flusher.flushed)-r.log.BytesAfter(r.applied.index) > max(limits.KeepLog, smallReplayBytes) {
+		r.flusher.dueTick = min(r.flusher.dueTick, r.ticks)
+	}
 	// Otherwise only a flush truncates, and an idle replica makes none.
 	if limits.KeepLog < r.cfg.KeepLogBytes && r.log.BytesAfter(0) > limits.KeepLog+limits.KeepLog/4 && !r.standsAside() {
 		r.truncate()

@@ -28,14 +28,15 @@ type Room struct {
 	logger *slog.Logger
 	space  atomic.Pointer[Space]
 	full   atomic.Bool
-	needed atomic.Int64
+	load   func() (replicas, unflushed int64)
 
 	// These belong to Look.
 	ballast   int64
 	droppedAt time.Time
+	warned    bool
 }
 
-// Space is a disk's at one moment, in bytes. It is zero if the file system does not tell.
+// Space is a disk's at one moment, in bytes. What waits for a flush is not free. It is zero if the file system does not tell.
 type Space struct{ Total, Free int64 }
 
 // Headroom is how much should stay free.
@@ -44,10 +45,9 @@ func (s Space) Headroom() int64 { return min(max(s.Total/10, minHeadroom), maxHe
 // IsShort tells whether less than that is.
 func (s Space) IsShort() bool { return s.Free < s.Headroom() }
 
-// NewRoom has a first look, and changes nothing.
-func NewRoom(f Folder, logger *slog.Logger) *Room {
-	r := &Room{folder: f, logger: logger}
-	r.space.Store(new(Space))
+// NewRoom has a first look, and changes nothing. load tells how many replicas are open, and how many bytes they have yet to flush.
+func NewRoom(f Folder, load func() (replicas, unflushed int64), logger *slog.Logger) *Room {
+	r := &Room{folder: f, load: load, logger: logger}
 	r.measure()
 	return r
 }
@@ -59,13 +59,6 @@ func (r *Room) Space() Space { return *r.space.Load() }
 func (r *Room) NoteFailure(err error) {
 	if space := r.Space(); IsFull(err) || space.Free < min(space.Total, ballastPerReplica) {
 		r.full.Store(true)
-	}
-}
-
-// NoteLoad is told how many replicas are open, and how many bytes they have yet to flush.
-func (r *Room) NoteLoad(replicas, unflushed int64) {
-	if bytes := replicas*ballastPerReplica + unflushed; bytes > r.needed.Load() {
-		r.needed.Store(bytes)
 	}
 }
 
@@ -93,7 +86,8 @@ func (r *Room) Look() time.Duration {
 		return maxLookPause
 	}
 	spare := space.Free - space.Headroom()
-	wanted := min((r.needed.Load()/ballastStep+1)*ballastStep, space.Headroom()/2)
+	replicas, unflushed := r.load()
+	wanted := min(((replicas*ballastPerReplica+unflushed)/ballastStep+1)*ballastStep, space.Headroom()/2)
 	if wanted > r.ballast && spare > wanted-r.ballast && time.Since(r.droppedAt) > ballastPause {
 		r.takeBallast(wanted)
 	}
@@ -105,12 +99,15 @@ func (r *Room) measure() Space {
 	if err != nil {
 		usage = vfs.DiskUsage{}
 	}
-	space := Space{int64(usage.TotalBytes), int64(usage.AvailBytes)}
-	switch was := r.space.Swap(&space).IsShort(); {
-	case space.IsShort() && !was:
+	_, unflushed := r.load()
+	space := Space{int64(usage.TotalBytes), max(int64(usage.AvailBytes)-unflushed, 0)}
+	switch r.space.Store(&space); {
+	case space.IsShort() && !r.warned:
+		r.warned = true
 		r.logger.Error("the disk is nearly full: a partition takes no more data unless most of its replicas have room",
 			"free", space.Free, "wanted", space.Headroom())
-	case was && !space.IsShort():
+	case r.warned && space.Free > space.Headroom()*5/4:
+		r.warned = false
 		r.logger.Info("the disk has room again", "free", space.Free)
 	}
 	return space

@@ -17,6 +17,11 @@ type diskShare struct {
 	dueAt time.Duration
 }
 
+// DiskLoad is for folder.NewRoom.
+func (b *WaitingBudget) DiskLoad() (replicas, unflushed int64) {
+	return b.replicas.Load(), b.changed.Load() + b.flushing.Load()
+}
+
 // limitDisk tells the replica how much room it has.
 func (l *loop) limitDisk(now time.Duration) {
 	if l.cfg.Room == nil {
@@ -26,7 +31,6 @@ func (l *loop) limitDisk(now time.Duration) {
 	if space.Total == 0 || now < l.disk.dueAt && space.IsShort() == l.disk.short {
 		return
 	}
-	l.cfg.Room.NoteLoad(b.replicas.Load(), b.changed.Load()+b.flushing.Load())
 	log := l.partition.LimitDisk(diskLimits(space, b.replicas.Load(), b.logsOnDisk.Load(), l.disk.log))
 	b.logsOnDisk.Add(log - l.disk.log)
 	l.disk = diskShare{log, space.IsShort(), now + limitDiskEvery}

@@ -158,10 +158,11 @@ func New(cfg Config) *Set {
 		cfg: cfg, waiting: hosting.NewWaitingBudget(cfg.Memory),
 		blockCache: pebble.NewCache(int64(cfg.Memory.Scale(blockCacheBytes))), rowCache: store.NewRowCache(cfg.Memory.Scale(rowCacheBytes)),
 		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
-		recalled: map[uint32]bool{}, room: folder.NewRoom(cfg.Folder, cfg.Logger),
+		recalled: map[uint32]bool{},
 		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.
 		fileCache: store.NewFileCache(resources.OpenFiles() * 3 / 8), storeTurns: newTurns(cfg.Memory),
 	}
+	s.room = folder.NewRoom(cfg.Folder, s.waiting.DiskLoad, cfg.Logger)
 	s.startSharedLog()
 	return s
 }
