@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -190,5 +191,26 @@ func TestReadersOfALongStreamTakeTurnsAtTheBudget(t *testing.T) {
 	}()
 	if reading.Wait(); good.ctx.Err() != nil {
 		t.Error("some readers did not get the whole stream")
+	}
+}
+
+func TestALargeAnswerPassesWhileWaitsFillThePool(t *testing.T) {
+	t.Parallel()
+	cluster := startWithBudget(t, 12<<20)
+	good, value := connect(t, cluster.Addrs...), strings.Repeat("x", api.MaxValueBytes)
+	good.put("key", value)
+	var waitsOver <-chan struct{}
+	for range 8 {
+		var calls []*api.Call
+		for tag := range uint64(500) {
+			calls = append(calls, reading(1+tag, 30_000))
+		}
+		waitsOver = cmp.Or(waitsOver, sendAll(good.ctx, t, cluster.Addrs[0], calls))
+	}
+	good.expect(linearizable, "key", value)
+	select {
+	case <-waitsOver:
+		t.Fatal("the answer came only once the waits were over")
+	default:
 	}
 }

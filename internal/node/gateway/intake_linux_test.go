@@ -24,6 +24,12 @@ func (*grudgingMemory) Fits(int) bool { return true }
 func (*grudgingMemory) Scarce() bool  { return false }
 func (*grudgingMemory) Release(int)   {}
 
+func (*grudgingMemory) FitsAnswer(int) bool { return true }
+
+func (m *grudgingMemory) ReserveForMany(ctx context.Context, size int) error {
+	return m.Reserve(ctx, size)
+}
+
 func (m *grudgingMemory) TryReserve(int) bool {
 	if m.g.Clock.Clients.IsSweeping() && m.swept.Add(1)%2 == 0 {
 		m.refused.Store(true)

@@ -21,6 +21,10 @@ type Memory interface {
 	transport.Meter
 	// Fits tells whether TryReserve would succeed.
 	Fits(size int) bool
+	// FitsAnswer is Fits, but now and then true even if waiting calls have taken all room.
+	FitsAnswer(size int) bool
+	// ReserveForMany is Reserve for a batch of calls.
+	ReserveForMany(ctx context.Context, size int) error
 	// Release gives memory back, without counting that as progress by the client.
 	Release(size int)
 }
@@ -79,7 +83,7 @@ func (s *served) await(ctx context.Context, cost int, mayWait bool) error {
 		ctx, cancel = context.WithTimeout(ctx, memoryPatience)
 		defer cancel()
 	}
-	return s.Memory.Reserve(ctx, cost)
+	return s.Memory.ReserveForMany(ctx, cost)
 }
 
 // introduce tells OnNamespace of the first call that names one.
@@ -167,7 +171,7 @@ func (s *served) answer(answers []*api.Answer, writeNow bool) {
 	if s.Memory != nil {
 		size := 0
 		for _, answer := range answers {
-			if len(answer.Reply) > smallReplyBytes && !s.Memory.Fits(size+len(answer.Reply)) {
+			if len(answer.Reply) > smallReplyBytes && !s.Memory.FitsAnswer(size+len(answer.Reply)) {
 				withhold(answer)
 			}
 			size += len(answer.Reply)

@@ -54,6 +54,7 @@ func (l *Lobby) relieve() {
 		}
 		if l.short.Swap(false) || l.waiting.Load() > 0 {
 			calm = 0
+			l.lendToWaiter()
 			l.evictStuck()
 			l.endStalled()
 		}

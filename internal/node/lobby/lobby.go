@@ -1,7 +1,8 @@
 // Package lobby bounds the memory that all of a node's clients hold together.
 //
 // lobby.go keeps the accounts, reserve.go makes clients wait for memory, and evict.go closes those that will not
-// give it back. tenant.go keeps one token or namespace from shutting out another. socket.go and http.go apply all that
+// give it back. loan.go lets what is large through a pool full of waits.
+// tenant.go keeps one token or namespace from shutting out another. socket.go and http.go apply all that
 // to HTTP and gRPC requests, and stalled.go ends single requests.
 package lobby
 

@@ -13,9 +13,10 @@ type waiter struct {
 	guest *Guest
 	bytes int64
 	// total is what its guest would hold with those bytes, as of when it took its place in the line.
-	total   int64
-	since   time.Duration
-	granted chan struct{}
+	total     int64
+	since     time.Duration
+	granted   chan struct{}
+	mayBorrow bool
 }
 
 // fits tells whether the guest may have more. The caller holds g.mu.
@@ -60,11 +61,20 @@ func (g *Guest) TryReserve(bytes int) bool {
 
 // Reserve waits until there is room, and then holds the bytes. It fails if ctx ends or the guest leaves first.
 func (g *Guest) Reserve(ctx context.Context, bytes int) error {
+	return g.reserve(ctx, bytes, bytes >= leastLoan)
+}
+
+// ReserveForMany is Reserve for a batch of small calls. They may wait for long, and so get no loan.
+func (g *Guest) ReserveForMany(ctx context.Context, bytes int) error {
+	return g.reserve(ctx, bytes, false)
+}
+
+func (g *Guest) reserve(ctx context.Context, bytes int, mayBorrow bool) error {
 	l := g.lobby
 	if l.awaitBudget(); g.TryReserve(bytes) {
 		return nil
 	}
-	w := &waiter{guest: g, bytes: int64(bytes), since: time.Since(l.began), granted: make(chan struct{})}
+	w := &waiter{guest: g, bytes: int64(bytes), since: time.Since(l.began), granted: make(chan struct{}), mayBorrow: mayBorrow}
 	g.mu.Lock()
 	w.total = g.held + w.bytes
 	g.mu.Unlock()
@@ -94,6 +104,11 @@ func (g *Guest) Reserve(ctx context.Context, bytes int) error {
 func (l *Lobby) stopWaiting(w *waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.dequeue(w)
+}
+
+// dequeue reports whether the waiter was in line. The caller holds l.mu.
+func (l *Lobby) dequeue(w *waiter) bool {
 	t := w.guest.tenant
 	i := slices.Index(t.waiters, w)
 	if i >= 0 {

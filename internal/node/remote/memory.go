@@ -55,7 +55,9 @@ func (w *Worker) take(size int) (free func()) {
 
 // reserve reports false if there is no room. The worker then claims nothing until there is.
 func (w *Worker) reserve(size int) bool {
-	if !w.fits(size) || !w.link.Memory.TryReserve(size) {
+	if w.mayBorrow(size) {
+		w.link.Memory.Hold(size)
+	} else if !w.fits(size) || !w.link.Memory.TryReserve(size) {
 		w.lacked.Store(int64(size))
 		return false
 	}
@@ -68,8 +70,13 @@ func (w *Worker) release(size int) {
 	w.link.Memory.Hold(-size)
 }
 
+// mayBorrow lets a worker that has no run take one, even if other clients' waits have filled the pool.
+func (w *Worker) mayBorrow(size int) bool {
+	return w.taken.Load() == 0 && w.link.Memory.FitsAnswer(size)
+}
+
 func (w *Worker) fits(size int) bool {
-	return w.link.Memory.Fits(size + int(min(w.taken.Load(), maxSpareBytes)))
+	return w.mayBorrow(size) || w.link.Memory.Fits(size+int(min(w.taken.Load(), maxSpareBytes)))
 }
 
 // hasRoomAgain asks for some to spare. Otherwise each run that ends would let a whole claim in, only to be handed back.

@@ -1,0 +1,15 @@
+# LG3, OP7, KN31: plain appends filled the disks, and then not even a drain worked
+
+Found by independent tests of full disks and of the runbooks. KN31 was known from two disks of 8 GiB that 4.7 GB of logs had filled.
+
+**Cause.** Nothing looked at free room. Writes went on to the last byte, each log kept 640 MiB or more, and a replica cannot open without writing.
+
+**Fix.** Each node watches its disk, and keeps some headroom. Replicas tell their leader when that is used up, and a leader without a majority that has room refuses whatever adds data. The logs share a budget that shrinks with the free room, and so do their spare segments. A file of ballast is dropped when a replica meets a full disk even so. A snapshot that does not fit is not fetched, and a segment that could not be made is removed.
+
+**Costs.** Up to 1 GiB of headroom and half as much ballast are lost to data. On a small disk, followers need snapshots sooner.
+
+**What is left.** Placement does not look at free room. A program that keeps filling the disk takes the ballast's room too. Schedules go on starting runs.
+
+**Wrong guess.** At first only the file system's own count was used. The flush that the drain asked for then filled the disk, so changes that wait for a flush now count as taken.
+
+**Tests.** `TestNearlyFullDisksTakeNoDataButDeleteAndDrain`, `TestALoneReplicaLeavesADiskThatSomethingElseHasFilled` and `TestANodesLogsShareABudgetThatShrinksAsItsDiskFills`.
