@@ -202,8 +202,8 @@ func TestALargeAnswerPassesWhileWaitsFillThePool(t *testing.T) {
 	var waitsOver <-chan struct{}
 	for range 8 {
 		var calls []*api.Call
-		for tag := range uint64(500) {
-			calls = append(calls, reading(1+tag, 30_000))
+		for tag := range uint32(500) { // A few end now and then, so that their connection does not count as stalled.
+			calls = append(calls, reading(uint64(1+tag), min(30_000, (500-tag)*1000)))
 		}
 		waitsOver = cmp.Or(waitsOver, sendAll(good.ctx, t, cluster.Addrs[0], calls))
 	}

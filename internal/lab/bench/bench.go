@@ -54,6 +54,8 @@ type Options struct {
 	LeaderZones []string
 	// WorkerCommand starts a worker in place of `tidewell worker`, and is given the same flags.
 	WorkerCommand []string
+	// Drain takes the place of DrainLimit, for a run that is meant to fall behind.
+	Drain time.Duration
 	// PowerCut cuts the power of all nodes after the drain, so that the audit sees only what they had synced.
 	PowerCut bool
 	// Dir is where to make a folder for data and logs. The logs of a run that fails are kept.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -14,8 +15,8 @@ import (
 const (
 	// leadTime lets every part hear when the first phase starts before it does.
 	leadTime = 300 * time.Millisecond
-	// drainLimit is how long after the last deadline every booking must have ended.
-	drainLimit = 60 * time.Second
+	// DrainLimit is how long after the last deadline every booking must have ended, unless Options.Drain says otherwise.
+	DrainLimit = 60 * time.Second
 	// quietTime without a step, once nothing more is due, means that the rest was not observed.
 	quietTime = time.Second
 )
@@ -64,7 +65,7 @@ func (r *run) play(ctx context.Context) error {
 	r.drained = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	return r.audit.AwaitEnds(ctx, r.source, r.source.Start.Add(lastDue+drainLimit))
+	return r.audit.AwaitEnds(ctx, r.source, r.source.Start.Add(lastDue+r.drainLimit()))
 }
 
 // lastDue is the last deadline of a booking or a lease, or the end of the last phase or fault.
@@ -85,6 +86,8 @@ func (r *run) lastDue() time.Duration {
 	return last
 }
 
+func (r *run) drainLimit() time.Duration { return cmp.Or(r.Drain, DrainLimit) }
+
 func (r *run) now() time.Duration { return time.Since(r.source.Start) }
 
 func (r *run) sleepUntil(ctx context.Context, t time.Duration) error {
@@ -95,7 +98,7 @@ func (r *run) sleepUntil(ctx context.Context, t time.Duration) error {
 // drain returns when the observations say that all is done, or have stopped coming. The cluster has
 // the last word, but asking it while bookings still run would disturb their figures.
 func (r *run) drain(ctx context.Context, lastDue time.Duration) error {
-	for t := r.Workload.Length(); t < lastDue+drainLimit; t += 100 * time.Millisecond {
+	for t := r.Workload.Length(); t < lastDue+r.drainLimit(); t += 100 * time.Millisecond {
 		if err := r.sleepUntil(ctx, t); err != nil {
 			return err
 		}
@@ -106,6 +109,6 @@ func (r *run) drain(ctx context.Context, lastDue time.Duration) error {
 			return nil
 		}
 	}
-	r.say("The run has not drained %s after its last deadline. What is unfinished will fail the audit.", drainLimit)
+	r.say("The run has not drained %s after its last deadline. What is unfinished will fail the audit.", r.drainLimit())
 	return nil
 }
