@@ -162,7 +162,7 @@ groups:
 
       - alert: KeelsonDiskFilling
         expr: >
-          keelson_disk_free_bytes / keelson_disk_size_bytes < 0.1
+          keelson_disk_free_bytes / keelson_disk_size_bytes < 0.15
           or keelson_disk_free_bytes / keelson_disk_size_bytes < 0.4 and predict_linear(keelson_disk_free_bytes[1h], 4 * 3600) < 0
         for: 10m
         labels: {severity: critical}

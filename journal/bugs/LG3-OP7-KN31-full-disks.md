@@ -4,7 +4,7 @@ Found by independent tests of full disks and of the runbooks. KN31 was known fro
 
 **Cause.** Nothing looked at free room. Writes went on to the last byte, each log kept 640 MiB or more, and a replica cannot open without writing.
 
-**Fix.** Each node watches its disk, and keeps some headroom. Replicas tell their leader when that is used up, and a leader without a majority that has room refuses whatever adds data. The logs share a budget that shrinks with the free room, and so do their spare segments. A file of ballast is dropped when a replica meets a full disk even so. A snapshot that does not fit is not fetched, and a segment that could not be made is removed.
+**Fix.** Each node watches its disk, and keeps some headroom. Replicas tell their leader when that is used up, and a leader without a majority that has room refuses whatever adds data. The logs share a budget that shrinks with the free room, and so do their spare segments. A file of ballast is dropped when a replica meets a full disk even so. A snapshot that does not fit is not fetched, and a segment that could not be made is removed at the next opening.
 
 **Costs.** Up to 1 GiB of headroom and half as much ballast are lost to data. On a small disk, followers need snapshots sooner.
 

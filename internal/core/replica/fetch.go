@@ -93,7 +93,10 @@ func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 	if in := r.incoming; in != nil && offer.Id != in.offer.Id && offer.Term >= in.offer.Term {
 		r.chunks.ticks, in.superseded = 0, true // No more may come of the last offer, so it gets no extra time.
 	}
-	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || !wellFormedOffer(offer) || offer.Refusals != r.cfg.Refusals.count() {
+	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || offer.Refusals != r.cfg.Refusals.count() {
+		return
+	}
+	if offer = r.gatherPages(offer); offer == nil || !wellFormedOffer(offer) {
 		return
 	}
 	if offer.Id == r.badOffer {

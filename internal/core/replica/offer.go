@@ -141,9 +141,7 @@ func (r *Replica) offerSnapshots(progress []progress) {
 			r.withdrawSnapshot(p.peer)
 		case r.ticks >= s.nextOffer:
 			s.putOffOffer(r.ticks)
-			offer := &replicapb.Offer{Id: s.id, From: r.home.member, To: p.id, Term: r.term, State: s.state, Files: s.files}
-			offer.Roster, offer.Refusals = r.roster.known, r.cfg.Refusals.count()
-			r.send(nodeOf(p.id), &replicapb.Message{Offer: offer})
+			r.sendOffer(p.peer, 0)
 		}
 	}
 }
@@ -164,6 +162,12 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 	}
 	r.peers[i].heardAt, s.usedAt = r.ticks, r.ticks
 	s.putOffOffer(r.ticks)
+	if fetch.Page {
+		if len(r.progress()) > 0 { // An offer speaks for the leader of its term.
+			r.sendOffer(r.peers[i], fetch.File)
+		}
+		return
+	}
 	to, file, live := nodeOf(r.peers[i].id), s.files[fetch.File], r.store
 	sum, begun := s.sums[fetch.File]
 	if begun && sum == 0 { // It was asked for again during its check. An answer with nothing in it shows that work goes on.

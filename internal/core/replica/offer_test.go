@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/storage/store"
@@ -80,5 +81,45 @@ func TestSmallFilesAreSyncedSideBySideAndNotOfferedMeanwhile(t *testing.T) {
 	g.await("the snapshot", func() bool { return g.procs[3].loads > 1 })
 	if syncing < 32 || needless > 0 {
 		t.Errorf("%d files were synced at once, and %d offers came during the transfer", syncing, needless)
+	}
+}
+
+func TestASnapshotWithMoreFilesThanFitInAMessageComesInPages(t *testing.T) {
+	const most = 8
+	g := newGroup(t, 1, 3, smallLog, repeatable, func(cfg *replica.Config) { cfg.OfferFiles = most })
+	g.padding = 4 << 10
+	g.leaveBehind(400)
+	pages := 0
+	g.watch(func(_, _ uint32, m *replicapb.Message) (lost bool) {
+		if m.Offer.GetPage() != nil || m.Fetch.GetPage() {
+			pages++
+			lost = pages%15 == 0
+		}
+		return lost || len(m.Offer.GetFiles())+len(m.Offer.GetPage().GetFiles()) > most
+	})
+	g.start(3)
+	if !g.RunUntil(time.Minute, func() bool { return g.procs[3].count == len(g.history) }) || pages < 30 {
+		t.Fatalf("node 3 has %d of %d entries, after %d messages about pages", g.procs[3].count, len(g.history), pages)
+	}
+}
+
+func TestATransferGoesOnUnderANewLeader(t *testing.T) {
+	g := raised(newGroup(t, 1, 3, smallLog, repeatable))
+	g.leaveBehind(300)
+	g.Node(3).WorkTime = virtual.Span{Min: time.Second, Max: time.Second + time.Millisecond}
+	begun := false
+	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
+		begun = begun || len(m.Chunk.GetData()) > 0
+		return false
+	})
+	g.start(3)
+	g.await("the first chunk", func() bool { return begun })
+	g.procs[1].Do(func() { g.procs[1].r.HandOverTo(2) })
+	if g.awaitLeader(2); !strings.Contains(g.status(3).Waiting, " of ") {
+		t.Fatal("the transfer has ended already")
+	}
+	g.watch(func(_, to uint32, m *replicapb.Message) bool { return to == 2 && m.Fetch != nil })
+	if !g.RunUntil(3*time.Minute, func() bool { return g.procs[3].count == len(g.history) }) {
+		t.Fatal("the transfer from the old leader was given up")
 	}
 }

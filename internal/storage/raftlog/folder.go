@@ -146,7 +146,6 @@ func (f folder) createSegment(s segment) error {
 		_, err = file.WriteAt(zeros[:min(fillBytes, s.Size-offset)], offset)
 	}
 	if err := syncAndClose(file, err); err != nil {
-		_ = f.fs.Remove(f.path(segmentName(s.File))) // It may have the disk's last room. If it stays, it is recycled.
 		return err
 	}
 	return durable.SyncDir(f.fs, f.dir)

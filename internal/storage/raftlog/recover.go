@@ -64,6 +64,7 @@ func (d *disk) load(segments []segment) error {
 		return err
 	}
 	d.oldestKept = d.layout.oldestFile()
+	named := d.layout.needs()
 	lastWrite, err := d.replay()
 	if err != nil {
 		return err
@@ -82,7 +83,27 @@ func (d *disk) load(segments []segment) error {
 	if err := d.writeAgain(lastWrite); err != nil {
 		return err
 	}
-	return durable.SyncDir(d.fs, d.dir)
+	if err := durable.SyncDir(d.fs, d.dir); err != nil {
+		return err
+	}
+	return d.removeUnfinished(segments, named)
+}
+
+// removeUnfinished removes the segments that no manifest came to name, and that have no record. A full disk leaves one at each attempt.
+func (d *disk) removeUnfinished(segments []segment, needs map[uint64]int64) error {
+	for _, s := range segments {
+		if _, named := needs[s.File]; named {
+			continue
+		}
+		start, err := d.readFile(segmentName(s.File), 0, blockSize)
+		if err == nil && bytes.HasPrefix(zeros, start) {
+			err = d.fs.Remove(d.path(segmentName(s.File)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeAgain puts the last Write's bytes where they were read from, and syncs them.

@@ -1,9 +1,11 @@
 package raftlog
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -48,5 +50,27 @@ func TestOpeningAndScrubbingHoldNoWholeSegment(t *testing.T) {
 	must(t, log.Close())
 	if log.last != entries || fs.largest > 512<<10 {
 		t.Fatalf("it found %d entries, and read %d bytes at once", log.last, fs.largest)
+	}
+}
+
+func TestSegmentsThatAFullDiskCutShortDoNotPileUp(t *testing.T) {
+	t.Parallel()
+	full := false
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full && op.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	for range 5 {
+		full = false
+		log := open(t, fs, Options{})
+		log.Stage(nil, []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}})
+		if full = true; flush(log) == nil {
+			t.Fatal("the write succeeded")
+		}
+	}
+	if segments, err := (folder{fs, "log"}).segments(); err != nil || len(segments) > 1 {
+		t.Fatalf("there are %v: %v", segments, err)
 	}
 }
