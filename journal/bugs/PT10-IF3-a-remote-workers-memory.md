@@ -2,6 +2,6 @@
 
 Found by independent tests. Each result that was kept apart counted as 1 MiB, so a fan-out never fitted. A worker's own lanes did not count at all.
 
-**Fix.** Such results count as they are fetched. Workers share a third of the budget, and a further one is sent away. A run that really cannot fit is still handed back without end.
+**Fix.** Such results count as they are fetched. Workers share a third of the budget, and a further one is sent away. A run that could not fit even an idle node is blocked, and says so. A worker that has lacked room for a large run claims smaller ones again after 2 s.
 
-**Test.** `TestResultsThatAreKeptApartTakeOnlyTheirOwnSize`, `TestGuestsSettleInAThirdOfTheBudgetAndLeaveThePoolAlone`.
+**Test.** `TestResultsThatAreKeptApartTakeOnlyTheirOwnSize`, `TestGuestsSettleInAThirdOfTheBudgetAndLeaveThePoolAlone`, `TestARunThatCanNeverFitIsBlockedAndOthersGoOn`.

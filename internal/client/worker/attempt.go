@@ -150,6 +150,7 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 		policy.Timeout = policy.timeoutAfter(s.failures, s.dueFor().Round(time.Second))
 	}
 	e := &execution{step: s, policy: policy}
+	e.owner = e
 	e.parent, e.began, e.timeout, e.unlisted = s.beginAttempt(), time.Now(), policy.Timeout, !hasStrays.Load()
 	e.within, e.timerCanWait = s.callScope(), policy.Timeout >= surelyWatchedAfter
 	if !s.run.worker.executions.add(e) {

@@ -28,6 +28,7 @@ const (
 // A timer for each attempt would cost more than most attempts' code. So it is made only once somebody asks for the context's end,
 // and if that is far off, only once the attempt has a watcher.
 type attemptClock struct {
+	owner *execution
 	// parent has the context's values, and no deadline. The context ends with within, unless that is nil.
 	parent    context.Context
 	within    *scope.Scope

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -20,6 +21,8 @@ type Remote interface {
 	// Admit takes the memory for a run, and gives what frees that. It gives nil if there is no room.
 	// grow takes more, for a result that was kept apart, or reports false.
 	Admit(activation *api.Activation) (grow func(bytes int) bool, free func())
+	// NeverFits tells whether a run that has so much would be refused more even by a node with nothing else to do.
+	NeverFits(has, more int) bool
 }
 
 // RemotePanic is a cause for a panic that says all about itself. The stack of this process would be of no use.
@@ -33,10 +36,65 @@ func (w *worker) overdue() <-chan struct{} {
 }
 
 func (r *run) admit() (grow func(bytes int) bool, free func()) {
-	if grow, free = r.worker.Remote.Admit(r.Activation); free == nil {
+	more, free := r.worker.Remote.Admit(r.Activation)
+	if free == nil {
+		r.blockIfNeverFits(0, r.SizeVT())
 		r.leave(r.handBack())
 	}
-	return grow, free
+	return func(bytes int) bool {
+		fits := more(bytes)
+		if !fits {
+			r.blockIfNeverFits(r.SizeVT(), bytes)
+		}
+		return fits
+	}, free
+}
+
+// blockIfNeverFits is for a run that has found no room. If it were handed back, it would only come again at once.
+func (r *run) blockIfNeverFits(has, more int) {
+	if r.worker.Remote.NeverFits(has, more) {
+		r.leave(r.blocked(api.Failure_KIND_MISMATCH, fmt.Sprintf("the run needs at least %d KiB, and its worker's node can never spare "+
+			"that: it goes on with a worker in Go or TypeScript, or with one whose node has more --memory", (has+more)>>10)))
+	}
+}
+
+// BlockIfNeverFits is for a branch that has found no room for more. It returns only if there may be some later.
+func (b *Branch) BlockIfNeverFits(more int) {
+	b.recordPending()
+	b.run.blockIfNeverFits(b.run.SizeVT(), more)
+}
+
+// Detach gives nil unless the attempt that has ctx has been abandoned. Its goroutine must then return a late attempt, and so lets
+// go of the run. The remote code still counts as abandoned, and keeps its call's slot, until ended is called.
+func Detach(ctx context.Context) (ended func(result []byte, succeeded bool)) {
+	e := ctx.Value(clockKey{}).(*attemptClock).owner
+	w := e.step.run.worker
+	x, name, key, isCall := &w.executions, e.step.name, e.step.key, e.step.kind == api.StepKind_STEP_KIND_CALL
+	count := func(n int) {
+		x.totalAbandoned.Add(int64(n))
+		if x.abandoned[name] += n; x.abandoned[name] == 0 {
+			delete(x.abandoned, name)
+		}
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if e.replaced == nil {
+		return nil
+	}
+	if count(1); isCall { // The goroutine gives its own back.
+		w.calls.takeAnother(name)
+	}
+	return func(result []byte, succeeded bool) {
+		x.mu.Lock()
+		count(-1)
+		x.mu.Unlock()
+		if isCall && succeeded {
+			w.succeededLate(key, result)
+		}
+		if isCall {
+			w.calls.give(name)
+		}
+	}
 }
 
 // Recorded gives the events of the branch that its code has yet to ask for.

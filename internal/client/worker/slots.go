@@ -74,6 +74,14 @@ func (c *callSlots) takeLocked(name string) bool {
 	return true
 }
 
+// takeAnother is for a call that has a slot, and is about to give that back.
+func (c *callSlots) takeAnother(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.free--
+	c.used[name]++
+}
+
 // areScarce tells whether the calls of some name have half of the slots that they may take.
 func (c *callSlots) areScarce() bool {
 	c.mu.Lock()

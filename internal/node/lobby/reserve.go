@@ -45,6 +45,9 @@ func (g *Guest) Fits(bytes int) bool {
 	return g.fits(int64(bytes))
 }
 
+// Most is about how much a guest can reserve, bit by bit, if nobody else has any.
+func (g *Guest) Most() int { return int(lightBytes + g.lobby.pool - g.lobby.pool/4) }
+
 // Scarce tells whether memory has lately been short.
 func (g *Guest) Scarce() bool { return g.lobby.relieving.Load() }
 

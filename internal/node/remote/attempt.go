@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/contain"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/client/txread"
 	"keelson.dev/keelson/internal/client/worker"
@@ -80,7 +81,8 @@ func (a *attempt) lostTimeToLag() bool {
 	return (a.hasRead || a.requests.made.Load()) && errors.Is(a.ctx.Err(), context.DeadlineExceeded) && 10*lag >= time.Since(a.began)
 }
 
-// run returns only once the code has, or is sure never to begin. So, as in a Go worker, the run is not handed on before.
+// run returns only once the code has, is sure never to begin, or has been abandoned.
+// So, as in a Go worker, the run is not handed on before.
 func (a *attempt) run(key string) worker.Attempt {
 	w := a.worker
 	a.requests.chargeTo(a.ctx)
@@ -89,6 +91,7 @@ func (a *attempt) run(key string) worker.Attempt {
 	a.began, a.lagBeforeUs = time.Now(), w.lagUs.Load()
 	by := w.clear(a.LeaseLeft)
 	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key}}})
+	var overdue <-chan time.Time
 	for ended, hurried, jam := a.ctx.Done(), w.hurried.Done(), *w.jam.Load(); ; {
 		a.freeFrame()
 		select {
@@ -98,8 +101,13 @@ func (a *attempt) run(key string) worker.Attempt {
 				return made
 			}
 		case <-ended:
-			ended = nil
+			ended, overdue = nil, time.Tick(quietTime/4)
 			a.abort()
+		case <-overdue:
+			if ended := worker.Detach(a.ctx); ended != nil {
+				a.leaveBehind(ended)
+				return worker.Attempt{Late: true}
+			}
 		case <-jam:
 			jam = *w.jam.Load()
 			a.forThread.set(a.ctx, a.waitsForThread())
@@ -108,6 +116,38 @@ func (a *attempt) run(key string) worker.Attempt {
 			a.Stop()
 		case <-w.dead:
 			a.Leave()
+		}
+	}
+}
+
+// leaveBehind has a stand-in, which knows nothing of the run, wait for the result of code that has been abandoned.
+func (b *branch) leaveBehind(ended func(result []byte, succeeded bool)) {
+	w := b.worker
+	standIn := &branch{worker: w, tag: b.tag, inbox: b.inbox, gone: b.gone, free: func() {}}
+	b.markGone.Do(func() {})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.branches[b.tag] = standIn
+	go standIn.awaitResult(ended)
+}
+
+var errAbandoned = api.Errorf(api.Code_CODE_UNAVAILABLE, "the attempt has outlasted its time-out")
+
+func (b *branch) awaitResult(ended func(result []byte, succeeded bool)) {
+	defer contain.Panic(b.worker.link.HangUp)
+	defer b.evict()
+	for {
+		b.freeFrame()
+		select {
+		case frame := <-b.inbox:
+			b.free = frame.Free
+			if result := frame.GetResult(); frame.GetRead() == nil {
+				ended(result.GetResult(), result != nil && result.Failure == nil && !result.Late)
+				return
+			}
+			b.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: &api.Reply{Error: errAbandoned}}})
+		case <-b.worker.dead:
+			return
 		}
 	}
 }

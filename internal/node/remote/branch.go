@@ -235,9 +235,11 @@ func (b *branch) parallel(step *api.RemoteStep) worker.Outcome {
 	if b.Replaying() { // Such a step is not refused, however many it has now.
 		arms = min(arms, api.MaxBranches)
 	}
-	free := b.worker.take(min(arms, api.MaxBranches) * branchBytes)
+	size := min(arms, api.MaxBranches) * branchBytes
+	free := b.worker.take(size)
 	if free == nil {
 		b.evict()
+		b.BlockIfNeverFits(size)
 		b.StandDown()
 	}
 	defer free()

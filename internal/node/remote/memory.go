@@ -2,6 +2,7 @@ package remote
 
 import (
 	"sync/atomic"
+	"time"
 
 	"keelson.dev/keelson/api"
 )
@@ -15,6 +16,8 @@ const (
 	itemBytes = 384
 	// Runs and their reads leave as much free as they take, up to maxSpareBytes. They could not end if their results found no room.
 	maxSpareBytes = 5 * api.MaxCommandBytes
+	// After lackTime a worker claims again though there is still no room for what it lacked, since smaller runs may fit.
+	lackTime = 2 * time.Second
 )
 
 // room is what a worker's runs have of the node's memory for clients.
@@ -38,6 +41,15 @@ func (w *Worker) Admit(activation *api.Activation) (grow func(bytes int) bool, f
 		size += bytes
 		return true
 	}, func() { w.release(size) }
+}
+
+// NeverFits is for worker.Remote.
+func (w *Worker) NeverFits(has, more int) bool {
+	never := branchBytes+has+more+min(has, maxSpareBytes) > w.link.Memory.Most()
+	if never {
+		w.lacked.Store(0)
+	}
+	return never
 }
 
 // ownBytes is about what a worker takes before it has any run. Each partition has a lane, a lease, and claims that repeat the hello.
@@ -82,5 +94,7 @@ func (w *Worker) fits(size int) bool {
 // hasRoomAgain asks for some to spare. Otherwise each run that ends would let a whole claim in, only to be handed back.
 func (w *Worker) hasRoomAgain() bool {
 	size := w.lacked.Load()
-	return size == 0 || w.fits(int(size+w.taken.Load()/4)) && w.lacked.CompareAndSwap(size, 0)
+	return size == 0 || w.hasRoomFor(size) && w.lacked.CompareAndSwap(size, 0)
 }
+
+func (w *Worker) hasRoomFor(size int64) bool { return w.fits(int(size + w.taken.Load()/4)) }

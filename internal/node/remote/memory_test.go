@@ -1,8 +1,13 @@
 package remote_test
 
 import (
+	"fmt"
+	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+	"weak"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
@@ -79,5 +84,62 @@ func TestResultsThatAreKeptApartTakeOnlyTheirOwnSize(t *testing.T) {
 	}
 	if free(); memory.Usage().Held != idle {
 		t.Errorf("memory is still held: %+v", memory.Usage())
+	}
+}
+
+func TestARunThatCanNeverFitIsBlockedAndOthersGoOn(t *testing.T) {
+	t.Parallel()
+	p := startProcess(t, 1<<20)
+	p.memory.Enter(func() {}).Hold(300 << 10) // The pool is not empty.
+	_, err := flow.Start(t.Context(), p.client, "long", strings.Repeat("x", 900<<10))
+	check(t, err)
+	p.start("wide")
+	answer := func(tag uint64, message *api.ToWorker) {
+		if id := message.GetBegin().GetRunId(); id == "wide" {
+			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_JOIN, Arms: 100}))
+		} else if id != "" {
+			p.say(tag, finish())
+		}
+	}
+	for _, id := range []string{"long", "wide"} {
+		p.serveUntil(func() bool { return strings.Contains(fmt.Sprint(p.describe(id).Err), "--memory") }, answer)
+	}
+	p.start("small")
+	p.serveUntil(func() bool { return p.describe("small").Status == keelson.RunCompleted }, answer)
+}
+
+func TestAnAbandonedCallLetsGoOfItsRunAndItsLateSuccessCounts(t *testing.T) {
+	t.Parallel()
+	p := startProcess(t, 1<<30)
+	_, err := flow.Start(t.Context(), p.client, "r", strings.Repeat("x", 500<<10))
+	check(t, err)
+	var input weak.Pointer[byte]
+	var hung uint64
+	var outcome *api.Event
+	answer := func(tag uint64, message *api.ToWorker) {
+		switch begin := message.GetBegin(); {
+		case begin.GetRunId() != "":
+			if hung == 0 {
+				input = weak.Make(&begin.Input[0])
+			}
+			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_JOIN, Arms: 1}))
+		case begin != nil:
+			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_CALL, TimeoutMs: 1, FirstDelayMs: 200, MaxDelayMs: 200}))
+		case message.GetAttempt() != nil && hung == 0:
+			hung = tag
+		case message.GetAttempt() != nil:
+			p.say(tag, result(&api.RemoteResult{Failure: &api.Failure{Message: "busy"}}))
+		case message.GetOutcome() != nil:
+			outcome = message.GetOutcome().Event
+		}
+	}
+	p.serveUntil(func() bool {
+		p.say(0, &api.FromWorker{Kind: &api.FromWorker_Ping{Ping: &api.RemotePing{ClockUs: time.Now().UnixMicro()}}})
+		runtime.GC()
+		return hung != 0 && input.Value() == nil
+	}, answer)
+	p.say(hung, result(&api.RemoteResult{Result: []byte("late")}))
+	if p.serveUntil(func() bool { return outcome != nil }, answer); string(outcome.Result) != "late" {
+		t.Errorf("the outcome is %v", outcome)
 	}
 }

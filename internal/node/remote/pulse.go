@@ -126,7 +126,7 @@ func (w *Worker) maySend(effect *api.Effect, waited time.Duration) bool {
 	case silence > quietTime: // Its pings may lie in the socket.
 		return effect.GetRenew().GetLease() != 0 && !effect.GetRenew().GetGiveUp() && w.link.Unread()
 	case effect.GetClaim() != nil:
-		return w.blockedFor() < busyTime && w.hasRoomAgain()
+		return w.blockedFor() < busyTime && (w.hasRoomAgain() || waited > lackTime && w.hasRoomFor(branchBytes))
 	case effect.GetProbation().GetSurvived():
 		return silence < waited // The run may have killed the machine just now.
 	case effect.GetRenew().GetGiveUp(): // No code may begin after that.
