@@ -7,7 +7,7 @@ canceled, and a parent refunded while a fork of its child paid.
 and nor was a child whose start a recovery had taken from its parent.
 
 **Fix.** The first fork is refused. The others ask the parent for a place (`adoption.go`), and are paused if that comes too late.
-A fork that stands in gets the signals for its source's id. Children that were started before format 9 are still in no scope.
+A fork that stands in gets the signals for its source's id.
 
 **Tests.** `TestAForkCannotCountOnAChildThatItsSourceHasCanceled`, `TestAParentAdoptsTheForkOfItsChildOrElseThatIsPaused`,
 `TestAForkThatStandsInGetsTheChildsSignals`, `TestAParentAdoptsTheChildWhoseStartItHasLost`.

@@ -178,6 +178,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx.WatchForOutage(at, term, entry.CountedSinceTerm, entry.MayHaveSlept)
 	tx.Begin(at, term)
 	queue.ClearRetiredAfter(tx, lastFormat)
+	workflow.RecheckAfterRaise(tx, state.Time{Format: lastFormat})
 	if tx.LastLoss() != lastLoss && tx.Config().LayoutVersion != 0 {
 		tx.Enter("")
 		workflow.NoteVouch(tx)

@@ -14,9 +14,10 @@ import (
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
-// Two kinds of run do a child's work and are in no scope: a fork that does not stand in for its source, and a child whose
-// Member row a recovery has lost. Each asks the parent for a place in its scope, and the fork is not claimed before the answer.
-// If the parent has stopped its children by then, it may have compensated too, so the run is paused instead.
+// Three kinds of run do a child's work and are in no scope: a fork that does not stand in for its source, a child whose Member row a
+// recovery has lost, and a child from before format 9. Each asks the parent for a place in its scope, and the fork is not claimed before
+// the answer. If the parent has stopped its children by then, it may have compensated too, so the first two are paused instead.
+// The third has outlived its parent by the rule of its time, and goes on.
 
 // seekAdoption is for a new fork that does not stand in for its source.
 func (r *run) seekAdoption(source *run) {
@@ -27,13 +28,18 @@ func (r *run) seekAdoption(source *run) {
 	}
 }
 
+// isOlderChild tells whether a child was started before there were scopes.
+func (r *run) isOlderChild() bool {
+	return r.IsChild && !r.NamedOrigins && !r.Detached && r.Membership == nil && r.ParentsScope == 0
+}
+
 func guardianOf(parent *pb.Follower) *pb.Follower {
 	return &pb.Follower{RunId: parent.RunId, Incarnation: parent.Incarnation, ChildUid: parent.ChildUid}
 }
 
 // askForAdoption may be repeated, as after a recovery. It does nothing for a run that no compensation has to wait for.
 func (r *run) askForAdoption() {
-	if r.ended() || !r.AwaitsAdoption && !r.Membership.GetAwaited() {
+	if r.ended() || !r.AwaitsAdoption && !r.Membership.GetAwaited() && !r.isOlderChild() {
 		return
 	}
 	parent := cmp.Or(r.parent(), r.Guardian)
@@ -52,8 +58,8 @@ func takeAdopt(tx *state.Tx, ask *pb.Notice) []*pb.Message {
 	switch r := findParent(tx, ask.Follower, ask.GetAdopt()); {
 	case r == nil: // A fork goes on only if the parent is known to have undone nothing.
 		past, err := loadByUID(tx, ask.Follower.RunId, hex.EncodeToString(ask.Follower.Incarnation))
-		answer.TooLate = ask.Membership == nil && (err != nil || past.hasCanceledChildren())
-	case r.hasCanceledChildren() || r.placeLikeChild(member, ask.Follower.ChildUid):
+		answer.TooLate = ask.Membership == nil && (err != nil || past.hasCanceledChildren() || past.placeLikeChild(member, ask.Follower))
+	case r.hasCanceledChildren() || r.placeLikeChild(member, ask.Follower):
 		answer.TooLate = true
 	default:
 		answer.Membership = r.addMember(member, false)
@@ -65,14 +71,15 @@ func takeAdopt(tx *state.Tx, ask *pb.Notice) []*pb.Message {
 }
 
 // placeLikeChild gives a member the branch that has started a child, and tells whether that has lost a race since.
-func (r *run) placeLikeChild(member *pb.Member, uid string) (lost bool) {
+// Of a child of an earlier generation it knows only whether that is possible.
+func (r *run) placeLikeChild(member *pb.Member, parent *pb.Follower) (lost bool) {
 	events := r.events()
 	r.tx.Spend(len(events) * eventWork)
 	i := slices.IndexFunc(events, func(e *api.Event) bool {
-		return e.Kind == api.StepKind_STEP_KIND_CHILD && e.Failure == nil && e.Effects[len(e.Effects)-1].Uid == uid
+		return e.Kind == api.StepKind_STEP_KIND_CHILD && e.Failure == nil && e.Effects[len(e.Effects)-1].Uid == parent.ChildUid
 	})
 	if i < 0 {
-		return false
+		return r.Generation > 0 && r.HasRacedChildren && !bytes.Equal(parent.Incarnation, r.Incarnation)
 	}
 	member.Branch, member.Compensating = events[i].Place.Branch, events[i].Compensating
 	return slices.ContainsFunc(events[i:], func(e *api.Event) bool {
@@ -106,7 +113,8 @@ func (r *run) hasCanceledChildren() bool {
 // takeAdoption takes the answer, and returns the messages that it leads to.
 func takeAdoption(tx *state.Tx, notice *pb.Notice, answer *pb.Adoption) []*pb.Message {
 	r := load(tx, notice.RunId)
-	asks := r.AwaitsAdoption || r.Membership != nil && proto.Equal(r.Membership, notice.Membership)
+	isOlder := r.isOlderChild() && notice.Membership == nil
+	asks := r.AwaitsAdoption || isOlder || r.Membership != nil && proto.Equal(r.Membership, notice.Membership)
 	if r.uid() != notice.Uid || r.ended() || !asks {
 		if answer.Membership == nil {
 			return nil
@@ -118,7 +126,7 @@ func takeAdoption(tx *state.Tx, notice *pb.Notice, answer *pb.Adoption) []*pb.Me
 		r.outbox = append(r.outbox, s.endMembership()...)
 		s.save()
 	}
-	if answer.TooLate && !r.hasCanceledChildren() && !r.endDecided() {
+	if answer.TooLate && !isOlder && !r.hasCanceledChildren() && !r.endDecided() {
 		r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("the run does the work of a child of %q, which has stopped that child or is gone, "+
 			"and whose compensations have not waited for it: cancel this run, or resume it if its effects are to stand by themselves",
 			cmp.Or(r.parent(), r.Guardian).RunId)))

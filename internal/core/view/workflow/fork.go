@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
@@ -51,6 +52,9 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	if takesOver {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
 		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
+		if tx.Mended() {
+			r.Permits, source.Permits = limit.Withdraw(tx, source.Permits), nil
+		}
 		r.takeOverScope(source)
 		if (source.IsChild || tx.Mended() && source.isFollowed()) && !source.ended() {
 			r.standInFor(source)

@@ -12,8 +12,7 @@ import (
 
 // giveBackSignals is for a branch that has just learned that it has lost its race. The signals and updates that it has read and not
 // acted on go to the run's other waits, ahead of any that came later. A signal on which it may have acted is listed as in doubt.
-func (r *run) giveBackSignals(loser string) {
-	events := r.eventsWithin(loser)
+func (r *run) giveBackSignals(loser string, events []*api.Event) {
 	if !slices.ContainsFunc(events, isSignalOrUpdate) {
 		return
 	}

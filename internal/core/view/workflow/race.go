@@ -22,7 +22,10 @@ func (r *run) win(step *api.Step) *api.Event {
 		event.Result, event.Failure = nil, lostRace
 		r.record(event)
 		if r.tx.Mended() {
-			r.giveBackSignals(step.Place.Branch)
+			events := r.eventsWithin(step.Place.Branch)
+			isStart := func(e *api.Event) bool { return e.Kind == api.StepKind_STEP_KIND_CHILD && e.Failure == nil }
+			r.HasRacedChildren = r.HasRacedChildren || slices.ContainsFunc(events, isStart)
+			r.giveBackSignals(step.Place.Branch, events)
 		}
 		return event
 	}

@@ -111,9 +111,7 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 		case Members:
 			orderAgain(tx, key)
 		case Listed:
-			r := load(tx, indexedRunID(key))
-			r.askForAdoption()
-			sendNotice(tx, r.outbox...)
+			load(tx, indexedRunID(key)).findFamily()
 		default:
 			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
@@ -129,6 +127,28 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	tx.Reschedule(state.Deadlines, recheckKey, 0, recheck.ScheduledMs)
 	tx.Save(recheckKey, &recheck)
 	return rows
+}
+
+// RecheckAfterRaise has the runs from before format 10 catch up with its rules, by the last part of a recheck.
+func RecheckAfterRaise(tx *state.Tx, before state.Time) {
+	if before.Mended() || !tx.Mended() || tx.Config().LayoutVersion == 0 || tx.Owns(api.DirectorySlot) {
+		return
+	}
+	if tx.Enter(""); !tx.Load(recheckKey, new(pb.Recheck)) { // One that is under way has yet to come to that part.
+		tx.Save(recheckKey, &pb.Recheck{From: state.Key{byte(Listed)}, ScheduledMs: tx.Now})
+		tx.Reschedule(state.Deadlines, recheckKey, 0, tx.Now)
+	}
+}
+
+// findFamily has a child ask for its place in its parent's scope, and a run that is held begin to tell those who wait for it.
+func (r *run) findFamily() {
+	r.askForAdoption()
+	tells := r.TellHeldAtMs != 0
+	if r.planTellingHeld(); !tells && r.TellHeldAtMs != 0 {
+		r.save()
+	} else {
+		sendNotice(r.tx, r.outbox...)
+	}
 }
 
 func tableAfter(table state.Table) state.Key {

@@ -296,8 +296,10 @@ type Run struct {
 	HasFailedCompensation bool `protobuf:"varint,475,opt,name=has_failed_compensation,json=hasFailedCompensation,proto3" json:"has_failed_compensation,omitempty"`
 	// How many of its generations have continued as new with compensations.
 	DroppedCompensations uint32 `protobuf:"varint,476,opt,name=dropped_compensations,json=droppedCompensations,proto3" json:"dropped_compensations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In some generation a branch has lost a race after it had started a child.
+	HasRacedChildren bool `protobuf:"varint,477,opt,name=has_raced_children,json=hasRacedChildren,proto3" json:"has_raced_children,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1140,6 +1142,13 @@ func (x *Run) GetDroppedCompensations() uint32 {
 		return x.DroppedCompensations
 	}
 	return 0
+}
+
+func (x *Run) GetHasRacedChildren() bool {
+	if x != nil {
+		return x.HasRacedChildren
+	}
+	return false
 }
 
 // Pause is one reason for which a run is paused.
@@ -4030,7 +4039,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x9a&\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xc9&\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4160,7 +4169,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x10steps_when_asked\x18\xd9\x03 \x01(\rR\x0estepsWhenAsked\x12>\n" +
 	"\x11signals_at_cancel\x18\xda\x03 \x03(\v2\x11.keelson.v1.PlaceR\x0fsignalsAtCancel\x127\n" +
 	"\x17has_failed_compensation\x18\xdb\x03 \x01(\bR\x15hasFailedCompensation\x124\n" +
-	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensationsB\x10\n" +
+	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensations\x12-\n" +
+	"\x12has_raced_children\x18\xdd\x03 \x01(\bR\x10hasRacedChildrenB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"\xf7\x01\n" +
 	"\x05Pause\x125\n" +

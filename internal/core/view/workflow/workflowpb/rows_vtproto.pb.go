@@ -53,6 +53,18 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRacedChildren {
+		i--
+		if m.HasRacedChildren {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.DroppedCompensations != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedCompensations))
 		i--
@@ -4525,6 +4537,9 @@ func (m *Run) SizeVT() (n int) {
 	if m.DroppedCompensations != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedCompensations))
 	}
+	if m.HasRacedChildren {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8761,6 +8776,26 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 477:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRacedChildren", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRacedChildren = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18618,6 +18653,26 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 477:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRacedChildren", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRacedChildren = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

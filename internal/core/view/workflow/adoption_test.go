@@ -1,0 +1,68 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
+)
+
+func TestTheRaisePutsOlderChildrenInTheirParentsScopes(t *testing.T) {
+	c, kid, orphan := newCluster(t), in(site, "payment"), in(third, "orphan")
+	newest := c.at.Format
+	c.at.Format = format.Last
+	var parent *held
+	c.beforeTheRaise(func() {
+		w := c.worker(home, longLease)
+		parent = w.begin("b1")
+		parent.step("0", child(kid))
+		gone := w.begin("b2")
+		gone.step("0", child(orphan))
+		gone.fail()
+		c.settle()
+	})
+	c.at.Format = newest
+	c.letHeldRunsTell()
+	c.control(parent.id(), cancel)
+	want(t, "the refund is put off", parent.step("1", refund()).Yielded, true)
+	c.wantFate(kid, "cancel")
+	c.wantStatus(orphan, ready)
+}
+
+func TestAForkIsPausedAfterALostRaceThatItsParentsHistoryNoLongerShows(t *testing.T) {
+	for _, tc := range []struct{ lost, replaced bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		c, _, h := anotherStory(t)
+		kid, fork := c.startAndTake(h, "0.0/0", in(site, "payment")), in(site, "fork")
+		kid.fail()
+		c.settle()
+		for _, at := range map[bool][]string{true: {"0.1/0", "0.0/1"}, false: {"0.0/1", "0.1/0"}}[tc.lost] {
+			h.step(at, win())
+		}
+		if h.step("0", join()); tc.replaced {
+			h.finish("")
+			c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: replace})
+		} else {
+			h.continueAsNew("next")
+		}
+		c.do(&api.Fork{RunId: kid.id(), NewRunId: fork})
+		c.settle()
+		want(t, "the fork is paused", c.describe(fork).Status == paused, tc.lost)
+	}
+}
+
+func TestAForkKeepsItsJobsRoom(t *testing.T) {
+	c, fork := newCluster(t), in(home, "fork")
+	c.do(&api.Limit{Scope: &api.LimitScope{Queue: jobs}, Concurrency: 1})
+	c.do(&api.Push{Queue: jobs, RunId: in(home, "first")})
+	c.do(&api.Push{Queue: jobs, RunId: in(home, "second")})
+	c.letHeldRunsTell()
+	w := c.worker(home, longLease)
+	h := w.take()
+	h.step("0", call("reserve", ""))
+	c.control(h.id(), pause)
+	c.do(&api.Fork{RunId: h.id(), NewRunId: fork, FromStep: 1})
+	c.settle()
+	w.take().finish("")
+	c.settle()
+	w.take()
+}
