@@ -10,7 +10,10 @@ waits hands it over. Both go to the front of the gate's line first, so a limit o
 
 **Wrong guess.** Sparing parents that can go on brings WF11 back: nothing tells a loop of selects that will give up from one that will not.
 
-**Left.** A child that its worker keeps busy does not hand the room back. Nor does one whose parent stood aside by itself, as in one long
-select. A parent remembers 64 such children.
+**Later.** A busy child now hands the room back after one more step, and then asks for it in turn. A parent that stood aside by itself,
+as in one long select, asks too.
 
-**Test.** `TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent`.
+**Left.** A parent remembers 64 such children.
+
+**Tests.** `TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent`, `TestABusyChildHandsTheRoomBackBetweenItsSteps`,
+`TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting`.

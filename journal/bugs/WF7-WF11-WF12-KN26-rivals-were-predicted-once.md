@@ -7,9 +7,12 @@ in a loop of short selects, for an existing run, after a continue-as-new, or und
 
 **Fix.** A held run tells those who may wait for it, with a back-off from half a second to a minute, and each judges by its present
 state (`held.go`). Notes that expire find circles of limits (`jam.go`). A parent that its worker keeps is taken away between calls.
-The predictions stay, since they make room at once in the usual cases.
+Only the prediction for a run's own child stays. The others are in `format9.go`, which costs a wait through other runs half a second.
+A parent that waits for a signal with no deadline lends its room to its held child (`hand_back.go`).
 
-**Left.** A wait for a child's signal still keeps its room. A run that was held before the raise tells nobody until it is next changed.
+**Left.** A wait for a signal with a deadline keeps its room and times out, since a limit of one may be there to keep the two apart.
+A wait for a signal from a run further below still hangs.
 
-**Tests.** `TestAParentMakesRoomWhenAConcurrencyIsAddedLater`, `TestARunMakesRoomForAnExistingOneWithItsKey`,
+**Tests.** `TestAParentThatWaitsOnlyForASignalLendsItsRoomToItsChild`, `TestARunThatWasHeldBeforeTheRaiseTellsItsFollower`,
+`TestAParentMakesRoomWhenAConcurrencyIsAddedLater`, `TestARunMakesRoomForAnExistingOneWithItsKey`,
 `TestABusyParentMakesRoomBetweenItsCalls`, `TestTwoLimitsDoNotJamEachOther`.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 )
 
 func (c *cluster) limitKey(key string, concurrency uint32) {
@@ -115,4 +116,67 @@ func TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
 	wantRoomFor("")
 	want(t, "it is taken away for one that can go on", h.step("0.1/1", signalOr("tick", 200)).Yielded, true)
 	wantRoomFor(kid)
+}
+
+func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.step("0", childWithKey(kid, "a"))
+	h.step("1", yielding(wait("await", &api.Wait{ChildRunId: kid, ForMs: new(minute)})))
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(signalOr("stop", 60*minute)))
+	c.pass(minute)
+	c.letHeldRunsTell()
+	c.wantStatus(h.id(), ready)
+}
+
+func TestABusyChildHandsTheRoomBackBetweenItsSteps(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.startAndAwait(0, childWithKey(kid, "a"))
+	c.letHeldRunsTell()
+	h.step("0.1/0", signalOr("tick", 200))
+	c.letHeldRunsTell()
+	busy := c.takeAt(kid)
+	c.letHeldRunsTell()
+	want(t, "the child gets a step", busy.step("0", commit("poll")).Event != nil, true)
+	c.wantStatus(h.id(), waiting)
+	want(t, "it is taken away at the next", busy.step("1", commit("poll")).Yielded, true)
+	c.letHeldRunsTell()
+	c.wantStatus(h.id(), ready)
+	c.wantStatus(kid, waiting)
+}
+
+func TestAParentThatWaitsOnlyForASignalLendsItsRoomToItsChild(t *testing.T) {
+	c, kid, other := newCluster(t), in(site, "kid"), in(third, "other")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	c.do(&api.Start{RunId: other, Workflow: flow, FairnessKey: "a"})
+	c.settle()
+	h.step("0", childWithKey(kid, "a"))
+	h.step("1", yielding(wait("ready", &api.Wait{Signal: "ready"})))
+	c.letHeldRunsTell()
+	busy := c.takeAt(kid)
+	busy.step("0", sending(commit("tell"), &api.Signal{RunId: h.id(), Name: "ready"}))
+	busy.step("1", yielding(signalOr("go", 60*minute)))
+	c.letHeldRunsTell()
+	c.wantStatus(h.id(), ready)
+	c.wantStatus(other, waiting)
+}
+
+func TestARunThatWasHeldBeforeTheRaiseTellsItsFollower(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	newest := c.at.Format
+	c.at.Format = format.Last
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	c.do(&api.Start{RunId: kid, Workflow: flow, FairnessKey: "a"})
+	h.step("0", adopt(kid))
+	h.step("1", yielding(awaitChild(kid)))
+	c.letHeldRunsTell()
+	c.at.Format = newest
+	c.letHeldRunsTell()
+	c.wantStatus(kid, ready)
 }

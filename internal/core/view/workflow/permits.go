@@ -28,6 +28,12 @@ func (r *run) settlePermits() {
 		r.OwesRoom, r.StandsAside, r.Permits = false, true, limit.Withdraw(r.tx, r.Permits)
 	}
 	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
+	if r.StandsAside && r.tx.Mended() {
+		r.lendToAwaitedRivals()
+	}
+	if r.OwedBack != nil && r.Lease == 0 && (r.hasHadItsTurn() || !r.needsWorker()) {
+		r.handBackRoom()
+	}
 	r.AwaitsRoomBack = r.AwaitsRoomBack && !r.StandsAside && !r.ended()
 	switch {
 	case r.ended():
@@ -58,6 +64,16 @@ func (r *run) waitsForRival() bool {
 	}
 	isRival := func(s *api.Source) bool { return !r.child(s.ChildRunId, s.ChildUid).GetNeedsNoRoom() }
 	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return slices.ContainsFunc(awaitedChildren(o.Step), isRival) })
+}
+
+func (r *run) lendToAwaitedRivals() {
+	for _, o := range r.Open {
+		for _, s := range awaitedChildren(o.Step) {
+			if len(r.LentTo) < maxBorrowers && !r.child(s.ChildRunId, s.ChildUid).GetNeedsNoRoom() {
+				r.lendTo(s.ChildRunId)
+			}
+		}
+	}
 }
 
 // noteSharedLimit tells whether a child that is being started needs room under one of the run's limits.
