@@ -157,6 +157,9 @@ func (r *run) isFull() bool {
 // room is how many more bytes a step may add to the history.
 func (r *run) room(step *api.Step) int {
 	_, room := historyLimits(step)
+	if r.continuesFanOut(step) {
+		room = max(room, fanOutBytes)
+	}
 	room -= tapeSize(r.History)
 	for _, o := range r.Open {
 		room -= int(o.ReservedBytes)

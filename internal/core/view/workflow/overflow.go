@@ -18,7 +18,17 @@ const (
 	maxOverflowBytes = api.MaxBranches * api.MaxValueBytes
 	// overflowMargin is room for the events of all those calls, each with at most a result that is too small to be kept apart.
 	overflowMargin = api.MaxBranches * (2 * tailBytes)
+	// fanOutBytes lies a little above where the results in a history end, and leaves most of the margin.
+	fanOutBytes = api.MaxHistoryBytes + api.ReserveHistoryBytes/2 - overflowMargin*3/4
 )
+
+// continuesFanOut tells whether a branch starts a child, or begins to wait for one, whose end can be kept apart. It may do so in a
+// full history, or a fan-out would depend on the order in which its branches run.
+func (r *run) continuesFanOut(step *api.Step) bool {
+	forChild := step.Kind == api.StepKind_STEP_KIND_CHILD || step.Wait.GetChildRunId() != "" && step.Wait.Signal == ""
+	return forChild && step.Place.Branch != "" && r.tx.Mended() &&
+		r.Overflow.GetChunkBytes()+uint64(len(r.Open)+1)*api.MaxValueBytes <= maxOverflowBytes
+}
 
 // overflows tells whether a step is the outcome of a call whose result or failure is to be kept apart.
 func (r *run) overflows(step *api.Step) bool {

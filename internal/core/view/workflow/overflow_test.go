@@ -98,3 +98,17 @@ func TestASecondRoundOfCallsAfterALostWorkerIsRecorded(t *testing.T) {
 		w = c.worker(home, minute)
 	}
 }
+
+func TestAFanOutGoesOnIfSomeChildrenEndBeforeOthersBegin(t *testing.T) {
+	c, w, h := story(t)
+	for branch := range 14 {
+		id := in(home, fmt.Sprint("kid", branch))
+		h.step(fmt.Sprintf("0.%d/0", branch), child(id))
+		c.settle()
+		w.take().finish(largest)
+		c.settle()
+		want(t, "the result's size", len(h.step(fmt.Sprintf("0.%d/1", branch), awaitChild(id)).Event.GetResult()), len(largest))
+	}
+	want(t, "the join is recorded", h.step("0", join()).Event != nil, true)
+	c.refused(h.try("1", child(in(home, "more"))), api.Code_CODE_TOO_LARGE)
+}
