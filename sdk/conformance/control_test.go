@@ -26,27 +26,10 @@ func parallel(n int, steps string) string {
 	return `{"op": "parallel", "name": "all", "branches": [` + strings.Join(branches, ",") + `]}`
 }
 
-// releaseAwaitedKids lets the children of r end once it waits for them all. A wait that began in a full history would block it.
-func releaseAwaitedKids(t *testing.T, user client, kids int) {
-	t.Helper()
-	eventually(t, "the children to start", func() bool { return len(user.begin(`runs {}`).value().([]any)) > kids })
-	eventually(t, "the waits to begin", func() bool {
-		return strings.Count(fmt.Sprint(user.begin(`describe {"run": "r"}`).value().(object)["open"]), "wait kid") == kids
-	})
-	for i := range kids {
-		user.begin(`signal {"run": "kid %d", "value": "go"}`, i).value()
-	}
-	eventually(t, "the children to complete", func() bool {
-		completed, _ := user.begin(`runs {"status": "completed"}`).value().([]any)
-		return len(completed) == kids
-	})
-}
-
 func TestARunThatMeetsALimitIsCompensated(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
 	const nap = `{"op": "sleep", "name": "nap", "ms": 300}`
-	const kids = 20
 	deep := nap
 	for range api.MaxNameBytes / len("0.0/") {
 		deep = parallel(1, deep)
@@ -57,17 +40,13 @@ func TestARunThatMeetsALimitIsCompensated(t *testing.T) {
 			"branches":        parallel(api.MaxBranches+1, nap),
 			"nested branches": parallel(2, nap+","+parallel(api.MaxBranches-1, nap)),
 			"depth":           parallel(1, deep),
-			"large results": parallel(kids, fmt.Sprintf(
-				`{"op": "child", "name": "kid", "run": "kid NUMBER", "steps": [{"op": "wait"}, {"op": "large", "count": %d}]}`, api.MaxValueBytes-len(`"go "`))),
+			"large results": parallel(20, fmt.Sprintf(
+				`{"op": "child", "name": "kid", "run": "kid NUMBER", "steps": [{"op": "large", "count": %d}]}`, api.MaxValueBytes-2)),
 		} {
 			t.Run(name, func(t *testing.T) {
 				user := client{s, t, newPlace(c)}
 				worker := user.begin("work")
-				run := user.begin(`execute {"run": "r", "steps": [%s, %s]}`, undo, steps)
-				if name == "large results" {
-					releaseAwaitedKids(t, user, kids)
-				}
-				run.want(`error {"is": "too_large"}`)
+				user.begin(`execute {"run": "r", "steps": [%s, %s]}`, undo, steps).want(`error {"is": "too_large"}`)
 				user.begin(`get {"key": "undone"}`).want(`"1"`)
 				worker.stop()
 			})

@@ -19,12 +19,8 @@ func TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations(t *testing.T) {
 			c, w, h := story(t)
 			const children = 20
 			kid := func(i int) string { return in(site, fmt.Sprint("kid", i)) }
-			waits := children
-			if order == "the children end first" {
-				waits = fitting // No wait begins once the history is full.
-			}
 			waitForAll := func() {
-				for i := range waits {
+				for i := range children {
 					h.step(fmt.Sprintf("0.%d/1", i), awaitChild(kid(i)))
 				}
 			}
@@ -40,13 +36,10 @@ func TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations(t *testing.T) {
 			}
 			c.settle()
 			waitForAll()
-			if waits < children {
-				c.refused(h.try(fmt.Sprintf("0.%d/1", waits), awaitChild(kid(waits))), api.Code_CODE_TOO_LARGE)
-			}
 			c.ok(h.handBack())
 
 			h = w.take()
-			for i := range waits {
+			for i := range children {
 				want(t, "bytes in the result", len(c.ok(h.await(fmt.Sprintf("0.%d/1", i))).GetStep().Event.Result), len(largest))
 			}
 			h.step("0", join())
