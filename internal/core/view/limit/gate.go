@@ -80,10 +80,31 @@ func (g *gate) line() ready.Line {
 	return ready.Line{Base: lines, Name: "w" + g.Scope.Workflow, Lane: g.Scope.Key}
 }
 
-func (g *gate) ask(ask *viewpb.LimitMessage_Ask) {
-	if recovered := max(ask.Recovered, lossMark(g.tx)); recovered > g.Recovered {
+// unheardMs is how long a gate that counts afresh waits for the next word of its earlier permits, whose returns may be lost.
+const unheardMs = 10_000
+
+// catchUp counts afresh if there has been a loss.
+func (g *gate) catchUp(sendersMark uint64) {
+	if recovered := max(sendersMark, lossMark(g.tx)); recovered > g.Recovered {
+		if g.tx.Mended() && g.Out > 0 {
+			g.Unheard, g.UnheardUntilMs = g.Unheard+g.Out, g.tx.Steady+unheardMs
+		}
 		g.Recovered, g.Out, g.Unused = recovered, 0, 0
 	}
+}
+
+func (g *gate) kept(p *viewpb.Permit) *gate {
+	if g.catchUp(p.Recovered); p.Recovered == g.Recovered {
+		g.Unheard, g.UnheardUntilMs = g.Unheard-1, g.tx.Steady+unheardMs
+		if g.Out++; p.Unused {
+			g.Unused++
+		}
+	}
+	return g
+}
+
+func (g *gate) ask(ask *viewpb.LimitMessage_Ask) {
+	g.catchUp(ask.Recovered)
 	g.Version = max(g.Version, ask.Version)
 	turn := &viewpb.LimitMessage_Ask{Asker: ask.Asker, FairnessKey: ask.FairnessKey, Priority: ask.Priority}
 	if ask.Recalled {
@@ -113,6 +134,7 @@ func (g *gate) returned(p *viewpb.Permit) *gate {
 		g.RecallingSinceMs = 0
 	}
 	if p.Recovered != g.Recovered {
+		g.Unheard = max(g.Unheard-1, 0)
 		return g
 	}
 	g.Out--
@@ -137,7 +159,7 @@ func (g *gate) freePlaces() int64 {
 	case g.concurrency == 0:
 		return math.MaxInt64
 	}
-	return g.concurrency - g.Out
+	return g.concurrency - g.Out - g.Unheard
 }
 
 // freeTokens is how many more permits the rate allows.
@@ -151,6 +173,9 @@ func (g *gate) freeTokens() int64 {
 func (g *gate) save() (rows int) {
 	tx := g.tx
 	g.Out, g.Unused = max(g.Out, 0), max(g.Unused, 0) // After a recovery, it may hear of grants that it has lost.
+	if g.Unheard <= 0 || g.UnheardUntilMs <= tx.Steady {
+		g.Unheard, g.UnheardUntilMs = 0, 0
+	}
 	held := g.line().Len(tx)
 	rows = g.grant(int(min(g.freePlaces(), g.freeTokens(), int64(held), state.StepRows)))
 	held -= rows
@@ -162,10 +187,13 @@ func (g *gate) save() (rows int) {
 		g.RecallingSinceMs = 0
 	}
 	due := g.nextDue(held)
+	if at := tx.Now + g.UnheardUntilMs - tx.Steady; g.Unheard > 0 && (due == 0 || at < due) {
+		due = at
+	}
 	tx.Reschedule(state.Deadlines, g.key, g.DueMs, due)
 	g.DueMs = due
 	switch {
-	case held == 0 && g.Out == 0 && g.OwedNs == 0 && g.Idle == 0:
+	case held == 0 && g.Out == 0 && g.OwedNs == 0 && g.Idle == 0 && g.Unheard == 0:
 		if g.stored {
 			tx.Delete(g.key)
 		}

@@ -79,6 +79,8 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, reca
 		loadGate(tx, kind.Used.Scope).used(kind.Used).save()
 	case *viewpb.LimitMessage_Returned:
 		loadGate(tx, kind.Returned.Scope).returned(kind.Returned).save()
+	case *viewpb.LimitMessage_Kept:
+		loadGate(tx, kind.Kept.Scope).kept(kind.Kept).save()
 	case *viewpb.LimitMessage_Idle:
 		loadGate(tx, kind.Idle.Scope).idle(kind.Idle).save()
 	case *viewpb.LimitMessage_Recall:

@@ -8,6 +8,7 @@ import (
 // A partition that is recovered after losing its majority may have lost asks, grants and returns.
 // So every partition then repeats the asks that it has open, and a gate that is asked counts afresh.
 // A second grant is turned down like any that is no longer wanted.
+// Runs report the permits that they still have, and a gate keeps the room of its earlier ones for as long as such reports come.
 
 func askKey(tx *state.Tx, asker *viewpb.Asker) state.Key {
 	return tx.Key(asks).Uint(asker.Ask).In(asker.Slot)
@@ -19,20 +20,44 @@ func sendAsk(tx *state.Tx, ask *viewpb.LimitMessage_Ask) {
 }
 
 // AskAgain follows a recovery anywhere in the cluster.
-func AskAgain(tx *state.Tx) { scheduleReminders(tx, lossMark(tx), state.Key{byte(asks)}) }
+func AskAgain(tx *state.Tx) {
+	scheduleReminders(tx, lossMark(tx), state.Key{byte(asks)})
+	if tx.Mended() {
+		scheduleReminders(tx, lossMark(tx), state.Key{byte(Gates)})
+	}
+}
+
+// Recount has the gates count the permits that are from before the last loss, and tells whether it has changed any.
+func Recount(tx *state.Tx, permits []*viewpb.Permit) (changed bool) {
+	for _, p := range permits {
+		if p.Ask == 0 && p.Recovered < lossMark(tx) {
+			p.Recovered, changed = lossMark(tx), true
+			send(tx, gateSlot(tx, p.Scope), &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Kept{Kept: p}})
+		}
+	}
+	return changed
+}
 
 func scheduleReminders(tx *state.Tx, recovered uint64, from state.Key) {
 	row := tx.BareKey(Reminders).Name("").Uint(recovered).Bytes(from...).In(state.WholePartition)
 	tx.Reschedule(state.Deadlines, row, 0, tx.Now)
 }
 
-// remind repeats the next asks, whatever their namespaces, or tells the next slots how many messages they were sent.
+// remind repeats the next asks, whatever their namespaces, has the next gates count afresh,
+// or tells the next slots how many messages they were sent.
 func remind(tx *state.Tx, row state.Key) (rows int) {
 	parts := row.Parts()
 	recovered := parts.Uint()
 	rows, next := tx.Batch(state.Key(parts), state.Key(parts[:1]).End(), func(key state.Key) {
 		if key.Table() == sent {
 			probe(tx, key)
+			return
+		}
+		if key.Table() == Gates {
+			tx.Namespace = key.Namespace()
+			g := gateAt(tx, key)
+			g.catchUp(recovered)
+			g.save()
 			return
 		}
 		ask := new(viewpb.LimitMessage_Ask)

@@ -35,10 +35,10 @@ func ListUsage(tx *state.Tx, slots state.Slots, q *api.ListUsage) *api.ListUsage
 }
 
 func (g *gate) usage() *api.Usage {
-	usage := &api.Usage{Limit: shownLimit(g.tx, g.Scope), Active: uint64(g.Out), Held: uint64(g.line().Len(g.tx))}
+	usage := &api.Usage{Limit: shownLimit(g.tx, g.Scope), Active: uint64(g.Out + g.Unheard), Held: uint64(g.line().Len(g.tx))}
 	switch {
 	case usage.Held == 0:
-	case g.concurrency > 0 && g.Out >= g.concurrency:
+	case g.concurrency > 0 && g.Out+g.Unheard >= g.concurrency:
 		usage.Cause = api.Usage_CAUSE_CONCURRENCY
 	case g.freeTokens() <= 0:
 		usage.Cause = api.Usage_CAUSE_RATE

@@ -98,9 +98,12 @@ type Gate struct {
 	// The steady time of its first recall since its line was empty, or since work was last done in the usual way.
 	RecallingSinceMs int64 `protobuf:"varint,10,opt,name=recalling_since_ms,json=recallingSinceMs,proto3" json:"recalling_since_ms,omitempty"`
 	// A permit has come back that was selective.
-	Selective     bool `protobuf:"varint,11,opt,name=selective,proto3" json:"selective,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Selective bool `protobuf:"varint,11,opt,name=selective,proto3" json:"selective,omitempty"`
+	// The permits from before it last counted afresh of which it has not heard since, and the steady time at which it gives up on them.
+	Unheard        int64 `protobuf:"varint,12,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	UnheardUntilMs int64 `protobuf:"varint,13,opt,name=unheard_until_ms,json=unheardUntilMs,proto3" json:"unheard_until_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Gate) Reset() {
@@ -208,6 +211,20 @@ func (x *Gate) GetSelective() bool {
 		return x.Selective
 	}
 	return false
+}
+
+func (x *Gate) GetUnheard() int64 {
+	if x != nil {
+		return x.Unheard
+	}
+	return 0
+}
+
+func (x *Gate) GetUnheardUntilMs() int64 {
+	if x != nil {
+		return x.UnheardUntilMs
+	}
+	return 0
 }
 
 // Permit lies in the row of the job or run that has it, or has asked for it.
@@ -401,6 +418,7 @@ type LimitMessage struct {
 	//	*LimitMessage_Idle
 	//	*LimitMessage_Recall
 	//	*LimitMessage_Afresh
+	//	*LimitMessage_Kept
 	Kind isLimitMessage_Kind `protobuf_oneof:"kind"`
 	// Set if the message leaves its partition.
 	Count         *LimitMessage_Count `protobuf:"bytes,9,opt,name=count,proto3" json:"count,omitempty"`
@@ -517,6 +535,15 @@ func (x *LimitMessage) GetAfresh() uint64 {
 	return 0
 }
 
+func (x *LimitMessage) GetKept() *Permit {
+	if x != nil {
+		if x, ok := x.Kind.(*LimitMessage_Kept); ok {
+			return x.Kept
+		}
+	}
+	return nil
+}
+
 func (x *LimitMessage) GetCount() *LimitMessage_Count {
 	if x != nil {
 		return x.Count
@@ -561,6 +588,11 @@ type LimitMessage_Afresh struct {
 	Afresh uint64 `protobuf:"varint,8,opt,name=afresh,proto3,oneof"`
 }
 
+type LimitMessage_Kept struct {
+	// A run still has this permit, which it got before the gates counted afresh.
+	Kept *Permit `protobuf:"bytes,10,opt,name=kept,proto3,oneof"`
+}
+
 func (*LimitMessage_Change) isLimitMessage_Kind() {}
 
 func (*LimitMessage_Ask_) isLimitMessage_Kind() {}
@@ -576,6 +608,8 @@ func (*LimitMessage_Idle) isLimitMessage_Kind() {}
 func (*LimitMessage_Recall) isLimitMessage_Kind() {}
 
 func (*LimitMessage_Afresh) isLimitMessage_Kind() {}
+
+func (*LimitMessage_Kept) isLimitMessage_Kind() {}
 
 type LimitMessage_Ask struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +844,7 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	"&internal/core/view/viewpb/limits.proto\x12\fkeelson.view\x1a\x12api/fairness.proto\"I\n" +
 	"\x04Rule\x12'\n" +
 	"\x05limit\x18\x01 \x01(\v2\x11.keelson.v1.LimitR\x05limit\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc0\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x84\x03\n" +
 	"\x04Gate\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03out\x18\x02 \x01(\x03R\x03out\x12\x16\n" +
@@ -823,7 +857,9 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	"\x04idle\x18\t \x01(\x03R\x04idle\x12,\n" +
 	"\x12recalling_since_ms\x18\n" +
 	" \x01(\x03R\x10recallingSinceMs\x12\x1c\n" +
-	"\tselective\x18\v \x01(\bR\tselective\"\x89\x02\n" +
+	"\tselective\x18\v \x01(\bR\tselective\x12\x18\n" +
+	"\aunheard\x18\f \x01(\x03R\aunheard\x12(\n" +
+	"\x10unheard_until_ms\x18\r \x01(\x03R\x0eunheardUntilMs\"\x89\x02\n" +
 	"\x06Permit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03ask\x18\x02 \x01(\x04R\x03ask\x12\x16\n" +
@@ -837,7 +873,7 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xa2\a\n" +
+	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xce\a\n" +
 	"\fLimitMessage\x12,\n" +
 	"\x06change\x18\x01 \x01(\v2\x12.keelson.view.RuleH\x00R\x06change\x122\n" +
 	"\x03ask\x18\x02 \x01(\v2\x1e.keelson.view.LimitMessage.AskH\x00R\x03ask\x128\n" +
@@ -846,7 +882,9 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	"\breturned\x18\x05 \x01(\v2\x14.keelson.view.PermitH\x00R\breturned\x12*\n" +
 	"\x04idle\x18\x06 \x01(\v2\x14.keelson.view.PermitH\x00R\x04idle\x12-\n" +
 	"\x06recall\x18\a \x01(\v2\x13.keelson.view.AskerH\x00R\x06recall\x12\x18\n" +
-	"\x06afresh\x18\b \x01(\x04H\x00R\x06afresh\x126\n" +
+	"\x06afresh\x18\b \x01(\x04H\x00R\x06afresh\x12*\n" +
+	"\x04kept\x18\n" +
+	" \x01(\v2\x14.keelson.view.PermitH\x00R\x04kept\x126\n" +
 	"\x05count\x18\t \x01(\v2 .keelson.view.LimitMessage.CountR\x05count\x1a\x8d\x02\n" +
 	"\x03Ask\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12)\n" +
@@ -904,16 +942,17 @@ var file_internal_core_view_viewpb_limits_proto_depIdxs = []int32{
 	2,  // 8: keelson.view.LimitMessage.returned:type_name -> keelson.view.Permit
 	2,  // 9: keelson.view.LimitMessage.idle:type_name -> keelson.view.Permit
 	3,  // 10: keelson.view.LimitMessage.recall:type_name -> keelson.view.Asker
-	7,  // 11: keelson.view.LimitMessage.count:type_name -> keelson.view.LimitMessage.Count
-	9,  // 12: keelson.view.LimitMessage.Ask.scope:type_name -> keelson.v1.LimitScope
-	3,  // 13: keelson.view.LimitMessage.Ask.asker:type_name -> keelson.view.Asker
-	2,  // 14: keelson.view.LimitMessage.Grant.permit:type_name -> keelson.view.Permit
-	3,  // 15: keelson.view.LimitMessage.Grant.asker:type_name -> keelson.view.Asker
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 11: keelson.view.LimitMessage.kept:type_name -> keelson.view.Permit
+	7,  // 12: keelson.view.LimitMessage.count:type_name -> keelson.view.LimitMessage.Count
+	9,  // 13: keelson.view.LimitMessage.Ask.scope:type_name -> keelson.v1.LimitScope
+	3,  // 14: keelson.view.LimitMessage.Ask.asker:type_name -> keelson.view.Asker
+	2,  // 15: keelson.view.LimitMessage.Grant.permit:type_name -> keelson.view.Permit
+	3,  // 16: keelson.view.LimitMessage.Grant.asker:type_name -> keelson.view.Asker
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_viewpb_limits_proto_init() }
@@ -930,6 +969,7 @@ func file_internal_core_view_viewpb_limits_proto_init() {
 		(*LimitMessage_Idle)(nil),
 		(*LimitMessage_Recall)(nil),
 		(*LimitMessage_Afresh)(nil),
+		(*LimitMessage_Kept)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -180,3 +180,22 @@ func TestARunThatWasHeldBeforeTheRaiseTellsItsFollower(t *testing.T) {
 	c.letHeldRunsTell()
 	c.wantStatus(kid, ready)
 }
+
+func TestALimitStillCountsItsRunsAfterARecovery(t *testing.T) {
+	for recovered := range partitionCount {
+		c, next := newCluster(t), in(site, "next")
+		c.limitKey("a", 1)
+		h := c.beginWithKey(in(home, "first"), "a")
+		h.step("0", yielding(sleep(60*minute)))
+		c.do(&api.Start{RunId: next, Workflow: flow, FairnessKey: "a"})
+		c.settle()
+		c.survivor(recovered)()
+		c.letHeldRunsTell()
+		c.pass(minute)
+		c.letHeldRunsTell()
+		c.wantStatus(next, waiting)
+		c.control(h.id(), terminate)
+		c.settle()
+		c.wantStatus(next, ready)
+	}
+}

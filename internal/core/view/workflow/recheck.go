@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/relay"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -111,7 +112,7 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 		case Members:
 			orderAgain(tx, key)
 		case Listed:
-			load(tx, indexedRunID(key)).findFamily()
+			load(tx, indexedRunID(key)).reportIn()
 		default:
 			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
@@ -140,11 +141,11 @@ func RecheckAfterRaise(tx *state.Tx, before state.Time) {
 	}
 }
 
-// findFamily has a child ask for its place in its parent's scope, and a run that is held begin to tell those who wait for it.
-func (r *run) findFamily() {
+// reportIn has the run ask for its place in its parent's scope, report its permits, and, if it is held, tell those who wait for it.
+func (r *run) reportIn() {
 	r.askForAdoption()
 	tells := r.TellHeldAtMs != 0
-	if r.planTellingHeld(); !tells && r.TellHeldAtMs != 0 {
+	if r.planTellingHeld(); limit.Recount(r.tx, r.Permits) || !tells && r.TellHeldAtMs != 0 {
 		r.save()
 	} else {
 		sendNotice(r.tx, r.outbox...)

@@ -1,0 +1,12 @@
+# KN50: after a recovery, a limit forgot all work that was under way
+
+Found by a review of the known issues. The recovery of any partition let a second run into every limit of one.
+
+**Cause.** Returns of permits may have been lost, so each gate began again from zero.
+
+**Fix.** A gate keeps its old count as unheard. The recheck has each run report its permits, and what nobody reports for ten seconds is freed.
+
+**Left.** Popped jobs do not report. Nor do runs after a vouch, if the gap is found behind the recheck. A gate that has lost a grant
+may grant again before the report comes. Work from before a limit was set is still not counted.
+
+**Test.** `TestALimitStillCountsItsRunsAfterARecovery`.
