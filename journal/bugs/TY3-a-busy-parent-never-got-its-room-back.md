@@ -10,10 +10,6 @@ waits hands it over. Both go to the front of the gate's line first, so a limit o
 
 **Wrong guess.** Sparing parents that can go on brings WF11 back: nothing tells a loop of selects that will give up from one that will not.
 
-**Later.** A busy child now hands the room back after one more step, and then asks for it in turn. A parent that stood aside by itself,
-as in one long select, asks too.
+[Two later finds](PR3-PR4-when-a-child-hands-the-room-back.md) changed which children hand it back. A parent remembers 64 of them.
 
-**Left.** A parent remembers 64 such children.
-
-**Tests.** `TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent`, `TestABusyChildHandsTheRoomBackBetweenItsSteps`,
-`TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting`.
+**Test.** `TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent`.

@@ -8,11 +8,10 @@ in a loop of short selects, for an existing run, after a continue-as-new, or und
 **Fix.** A held run tells those who may wait for it, with a back-off from half a second to a minute, and each judges by its present
 state (`held.go`). Notes that expire find circles of limits (`jam.go`). A parent that its worker keeps is taken away between calls.
 Only the prediction for a run's own child stays. The others are in `format9.go`, which costs a wait through other runs half a second.
-A parent that waits for a signal with no deadline lends its room to its held child (`hand_back.go`).
 
-**Left.** A wait for a signal with a deadline keeps its room and times out, since a limit of one may be there to keep the two apart.
-A wait for a signal from a run further below still hangs.
+**Left.** A wait for a held child's signal keeps its room, since it names no sender.
+[To lend it was unsafe](PR3-PR4-when-a-child-hands-the-room-back.md).
 
-**Tests.** `TestAParentThatWaitsOnlyForASignalLendsItsRoomToItsChild`, `TestARunThatWasHeldBeforeTheRaiseTellsItsFollower`,
+**Tests.** `TestARunThatWasHeldBeforeTheRaiseTellsItsFollower`,
 `TestAParentMakesRoomWhenAConcurrencyIsAddedLater`, `TestARunMakesRoomForAnExistingOneWithItsKey`,
 `TestABusyParentMakesRoomBetweenItsCalls`, `TestTwoLimitsDoNotJamEachOther`.

@@ -3,17 +3,18 @@ package workflow
 import (
 	"slices"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // A run that was made to give up its room may be what the borrower waits for, to signal or cancel it. So while the lender is held, it
-// asks for the room back, and a borrower that only waits hands it over. Both go to the front of the gate's line before the permit
-// is returned, so that no third run gets in while the borrower is half done. The lender repeats this, so any notice may be lost.
+// asks for the room back, and a borrower that waits for a signal hands it over.
+// Both go to the front of the gate's line before the permit is returned, so that no third run gets in while the borrower is half done.
+// The lender repeats this, so any notice may be lost.
 //
-// A busy borrower hands the room over after one more step, and then asks for it in turn, so two runs that need each other both get on.
-// A parent that waits for a signal with no deadline offers its room to its held child in the same way.
+// The limit may be what keeps the two apart, so a borrower that will go on by itself, as from a sleep or a call, keeps the room.
 
 const (
 	// Other runs ask with priority 0.
@@ -46,28 +47,6 @@ func (r *run) permitFor(room *pb.Room) int {
 	return slices.IndexFunc(r.Permits, func(p *viewpb.Permit) bool { return p.Scope.Workflow == room.Workflow && p.Scope.Key == room.Key })
 }
 
-func (r *run) hasRoom(room *pb.Room) bool {
-	i := r.permitFor(room)
-	return i >= 0 && r.Permits[i].Ask == 0 && r.Begun && !r.StandsAside
-}
-
-// mayWaitForEverFor tells whether nothing but a signal, which may have to come from this child, can let the run go on.
-func (r *run) mayWaitForEverFor(child *pb.Child) bool {
-	isOther := func(o *pb.Open) bool { return !awaitsAnySignal(o.Step) || o.Step.WakeAtMs != 0 }
-	return child != nil && !child.Detached && r.onlyWaits() && len(r.Open) > 0 && !slices.ContainsFunc(r.Open, isOther)
-}
-
-// handBackRoom gives up the room that is owed, if the run still has it, and puts the run next in line.
-func (r *run) handBackRoom() {
-	if i := r.permitFor(r.OwedBack); r.hasRoom(r.OwedBack) && !r.ended() {
-		spared := r.Permits[i:]
-		r.Permits, r.AwaitsRoomBack = slices.Clone(r.Permits[:i]), true
-		r.askForPermit(borrowerPriority)
-		limit.Return(r.tx, spared)
-	}
-	r.OwedBack, r.StepsWhenAsked = nil, 0
-}
-
 func (r *run) handBackMessages(stage pb.Held_HandBack, room *pb.Room, to ...string) (messages []*pb.Message) {
 	for _, id := range to {
 		held := &pb.Held{Room: room, RunId: r.id, HandBack: stage}
@@ -76,15 +55,31 @@ func (r *run) handBackMessages(stage pb.Held_HandBack, room *pb.Room, to ...stri
 	return messages
 }
 
-func (r *run) onlyWaits() bool {
-	return r.Begun && !r.StandsAside && (r.Lease == 0 || r.stays()) && !r.needsWorker() && !r.hasRemoteStep()
+// canSpare tells whether the run has a room, and does nothing but wait for signals, with no deadline or again and again.
+func (r *run) canSpare(room *pb.Room) bool {
+	if i := r.permitFor(room); i < 0 || r.Permits[i].Ask != 0 || !r.Begun || r.StandsAside || len(r.Open) == 0 || r.needsWorker() {
+		return false
+	}
+	if o := r.Open[0]; o.Step.Place.Branch == "" {
+		return awaitsAnySignal(o.Step) && (o.Step.WakeAtMs == 0 || r.followsItsOwnTimeout(o.Step))
+	}
+	endsByItself := func(o *pb.Open) bool { return !awaitsAnySignal(o.Step) || o.Step.WakeAtMs != 0 }
+	return (r.Lease == 0 || r.stays()) && !slices.ContainsFunc(r.Open, endsByItself)
+}
+
+func (r *run) followsItsOwnTimeout(wait *api.OpenStep) bool {
+	if wait.Place.Number == 0 {
+		return false
+	}
+	last := r.eventAt(&api.Place{Number: wait.Place.Number - 1})
+	return last.GetName() == wait.Name && last.Kind == wait.Kind && last.Failure.GetKind() == api.Failure_KIND_TIMEOUT
 }
 
 // takeHandBack plays either part, and returns the answer.
 func (r *run) takeHandBack(held *pb.Held) []*pb.Message {
 	switch held.HandBack {
 	case pb.Held_HAND_BACK_WANTED:
-		if r.hasRoom(held.Room) {
+		if r.canSpare(held.Room) {
 			return r.handBackMessages(pb.Held_HAND_BACK_OFFERED, held.Room, held.RunId)
 		}
 		if !r.started() || r.ended() {
@@ -98,11 +93,12 @@ func (r *run) takeHandBack(held *pb.Held) []*pb.Message {
 			return r.handBackMessages(pb.Held_HAND_BACK_ACCEPTED, held.Room, held.RunId)
 		}
 	case pb.Held_HAND_BACK_ACCEPTED:
-		if r.hasRoom(held.Room) {
-			if r.lendTo(held.RunId); r.OwedBack == nil {
-				r.OwedBack, r.StepsWhenAsked = held.Room, r.Steps
-			}
-			if r.onlyWaits() && r.Lease != 0 {
+		if i := r.permitFor(held.Room); r.canSpare(held.Room) {
+			spared := r.Permits[i:]
+			r.Permits, r.AwaitsRoomBack = slices.Clone(r.Permits[:i]), true
+			r.askForPermit(borrowerPriority)
+			limit.Return(r.tx, spared)
+			if r.lendTo(held.RunId); r.Lease != 0 {
 				r.release(r.Wanted)
 			}
 			r.save()
@@ -115,6 +111,3 @@ func (r *run) takeHandBack(held *pb.Held) []*pb.Message {
 	}
 	return nil
 }
-
-// hasHadItsTurn tells whether a run that owes its room back has taken a step since it was asked.
-func (r *run) hasHadItsTurn() bool { return r.OwedBack != nil && r.Steps != r.StepsWhenAsked }

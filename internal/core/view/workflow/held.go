@@ -96,9 +96,6 @@ func takeHeld(tx *state.Tx, notice *pb.Notice, held *pb.Held) []*pb.Message {
 		if slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return slices.ContainsFunc(awaitedChildren(o.Step), isSender) }) {
 			return r.waitForHeld(held)
 		}
-		if r.hasRoom(held.Room) && held.RunId != "" && r.mayWaitForEverFor(r.child(notice.RunId, notice.Follower.ChildUid)) {
-			return r.handBackMessages(pb.Held_HAND_BACK_OFFERED, held.Room, held.RunId)
-		}
 	default:
 		if r := load(tx, notice.RunId); limit.Asking(r.Permits) {
 			return r.heldMessages(held)
@@ -135,8 +132,7 @@ func (r *run) waitForHeld(held *pb.Held) (further []*pb.Message) {
 
 // yieldIfOwesRoom takes the run from a worker that keeps it busy, as in a loop of short waits. It does so between calls.
 func (r *run) yieldIfOwesRoom(step *api.Step) *api.StepOutcome {
-	if !r.OwesRoom && !r.hasHadItsTurn() || r.openAt(step.Place) != nil ||
-		!onlyOpens(step) && step.Wait == nil && step.Kind != api.StepKind_STEP_KIND_COMMIT ||
+	if !r.OwesRoom || r.openAt(step.Place) != nil || !onlyOpens(step) && step.Wait == nil && step.Kind != api.StepKind_STEP_KIND_COMMIT ||
 		slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Remote || !pending(o) }) {
 		return nil
 	}

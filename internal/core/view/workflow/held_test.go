@@ -106,7 +106,7 @@ func TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
 	wantRoomFor(kid)
 	busy := c.takeAt(kid)
 	wantRoomFor("")
-	busy.step("0", yielding(signalOr("stop", 60*minute)))
+	busy.step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
 	wantRoomFor(h.id())
 
 	h = c.takeAt(h.id())
@@ -125,45 +125,10 @@ func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
 	h.step("0", childWithKey(kid, "a"))
 	h.step("1", yielding(wait("await", &api.Wait{ChildRunId: kid, ForMs: new(minute)})))
 	c.letHeldRunsTell()
-	c.takeAt(kid).step("0", yielding(signalOr("stop", 60*minute)))
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
 	c.pass(minute)
 	c.letHeldRunsTell()
 	c.wantStatus(h.id(), ready)
-}
-
-func TestABusyChildHandsTheRoomBackBetweenItsSteps(t *testing.T) {
-	c, kid := newCluster(t), in(site, "kid")
-	c.limitKey("a", 1)
-	h := c.beginWithKey(in(home, "parent"), "a")
-	h.startAndAwait(0, childWithKey(kid, "a"))
-	c.letHeldRunsTell()
-	h.step("0.1/0", signalOr("tick", 200))
-	c.letHeldRunsTell()
-	busy := c.takeAt(kid)
-	c.letHeldRunsTell()
-	want(t, "the child gets a step", busy.step("0", commit("poll")).Event != nil, true)
-	c.wantStatus(h.id(), waiting)
-	want(t, "it is taken away at the next", busy.step("1", commit("poll")).Yielded, true)
-	c.letHeldRunsTell()
-	c.wantStatus(h.id(), ready)
-	c.wantStatus(kid, waiting)
-}
-
-func TestAParentThatWaitsOnlyForASignalLendsItsRoomToItsChild(t *testing.T) {
-	c, kid, other := newCluster(t), in(site, "kid"), in(third, "other")
-	c.limitKey("a", 1)
-	h := c.beginWithKey(in(home, "parent"), "a")
-	c.do(&api.Start{RunId: other, Workflow: flow, FairnessKey: "a"})
-	c.settle()
-	h.step("0", childWithKey(kid, "a"))
-	h.step("1", yielding(wait("ready", &api.Wait{Signal: "ready"})))
-	c.letHeldRunsTell()
-	busy := c.takeAt(kid)
-	busy.step("0", sending(commit("tell"), &api.Signal{RunId: h.id(), Name: "ready"}))
-	busy.step("1", yielding(signalOr("go", 60*minute)))
-	c.letHeldRunsTell()
-	c.wantStatus(h.id(), ready)
-	c.wantStatus(other, waiting)
 }
 
 func TestARunThatWasHeldBeforeTheRaiseTellsItsFollower(t *testing.T) {
@@ -197,5 +162,36 @@ func TestALimitStillCountsItsRunsAfterARecovery(t *testing.T) {
 		c.control(h.id(), terminate)
 		c.settle()
 		c.wantStatus(next, ready)
+	}
+}
+
+// lendRoom has a busy parent make room for its child, and want it back.
+func lendRoom(t *testing.T) (c *cluster, parent, kid *held) {
+	c = newCluster(t)
+	c.limitKey("a", 1)
+	parent = c.beginWithKey(in(home, "parent"), "a")
+	parent.startAndAwait(0, childWithKey(in(site, "kid"), "a"))
+	c.letHeldRunsTell()
+	parent.step("0.1/0", signalOr("tick", 200))
+	c.letHeldRunsTell()
+	return c, parent, c.takeAt(in(site, "kid"))
+}
+
+func TestAChildThatPollsForASignalHandsTheRoomBack(t *testing.T) {
+	c, parent, kid := lendRoom(t)
+	kid.step("0", signalOr("stop", 200))
+	c.pass(200)
+	kid.step("1", signalOr("stop", minute))
+	c.letHeldRunsTell()
+	c.wantStatus(parent.id(), ready)
+	c.wantStatus(kid.id(), waiting)
+}
+
+func TestAChildThatWillGoOnByItselfKeepsTheRoom(t *testing.T) {
+	for _, cmd := range []*api.Command{sleep(minute), retry("write", minute), signalOr("approval", minute)} {
+		c, parent, kid := lendRoom(t)
+		kid.step("0", yielding(cmd))
+		c.letHeldRunsTell()
+		c.wantStatus(parent.id(), waiting)
 	}
 }

@@ -31,9 +31,6 @@ func (r *run) settlePermits() {
 	if r.StandsAside && r.tx.Mended() {
 		r.lendToAwaitedRivals()
 	}
-	if r.OwedBack != nil && r.Lease == 0 && (r.hasHadItsTurn() || !r.needsWorker()) {
-		r.handBackRoom()
-	}
 	r.AwaitsRoomBack = r.AwaitsRoomBack && !r.StandsAside && !r.ended()
 	switch {
 	case r.ended():

@@ -287,9 +287,6 @@ type Run struct {
 	LentTo []string `protobuf:"bytes,470,rep,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`
 	// It has handed its room back for as long as it only waits, and is next in line for it.
 	AwaitsRoomBack bool `protobuf:"varint,471,opt,name=awaits_room_back,json=awaitsRoomBack,proto3" json:"awaits_room_back,omitempty"`
-	// It was busy when it agreed to hand this room back, and had so many steps then.
-	OwedBack       *Room  `protobuf:"bytes,472,opt,name=owed_back,json=owedBack,proto3" json:"owed_back,omitempty"`
-	StepsWhenAsked uint32 `protobuf:"varint,473,opt,name=steps_when_asked,json=stepsWhenAsked,proto3" json:"steps_when_asked,omitempty"`
 	// The waits whose signals no step had followed when it was canceled. See give_back.go.
 	SignalsAtCancel []*api.Place `protobuf:"bytes,474,rep,name=signals_at_cancel,json=signalsAtCancel,proto3" json:"signals_at_cancel,omitempty"`
 	// A compensating step in its history has failed. See failed_compensation.go.
@@ -1107,20 +1104,6 @@ func (x *Run) GetAwaitsRoomBack() bool {
 		return x.AwaitsRoomBack
 	}
 	return false
-}
-
-func (x *Run) GetOwedBack() *Room {
-	if x != nil {
-		return x.OwedBack
-	}
-	return nil
-}
-
-func (x *Run) GetStepsWhenAsked() uint32 {
-	if x != nil {
-		return x.StepsWhenAsked
-	}
-	return 0
 }
 
 func (x *Run) GetSignalsAtCancel() []*api.Place {
@@ -4039,7 +4022,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xc9&\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xe3%\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4164,9 +4147,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tpassed_on\x18\xac\x03 \x03(\v2\x1f.keelson.view.workflow.PassedOnR\bpassedOn\x12\x1c\n" +
 	"\towes_room\x18\xad\x03 \x01(\bR\bowesRoom\x12\x18\n" +
 	"\alent_to\x18\xd6\x03 \x03(\tR\x06lentTo\x12)\n" +
-	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBack\x129\n" +
-	"\towed_back\x18\xd8\x03 \x01(\v2\x1b.keelson.view.workflow.RoomR\bowedBack\x12)\n" +
-	"\x10steps_when_asked\x18\xd9\x03 \x01(\rR\x0estepsWhenAsked\x12>\n" +
+	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBack\x12>\n" +
 	"\x11signals_at_cancel\x18\xda\x03 \x03(\v2\x11.keelson.v1.PlaceR\x0fsignalsAtCancel\x127\n" +
 	"\x17has_failed_compensation\x18\xdb\x03 \x01(\bR\x15hasFailedCompensation\x124\n" +
 	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensations\x12-\n" +
@@ -4532,51 +4513,50 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	4,  // 27: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
 	27, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
 	21, // 29: keelson.view.workflow.Run.passed_on:type_name -> keelson.view.workflow.PassedOn
-	22, // 30: keelson.view.workflow.Run.owed_back:type_name -> keelson.view.workflow.Room
-	41, // 31: keelson.view.workflow.Run.signals_at_cancel:type_name -> keelson.v1.Place
-	0,  // 32: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
-	36, // 33: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
-	35, // 34: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
-	42, // 35: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	41, // 36: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	35, // 37: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	41, // 38: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	13, // 39: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	43, // 40: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	44, // 41: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	39, // 42: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	27, // 43: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	45, // 44: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	1,  // 45: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	26, // 46: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	46, // 47: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	47, // 48: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	35, // 49: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	43, // 50: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	36, // 51: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	36, // 52: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	39, // 53: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	18, // 54: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
-	13, // 55: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	20, // 56: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	22, // 57: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	22, // 58: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
-	26, // 59: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	24, // 60: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
-	48, // 61: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	4,  // 62: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
-	18, // 63: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
-	29, // 64: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	49, // 65: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	30, // 66: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
-	50, // 67: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	31, // 68: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	51, // 69: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	41, // 30: keelson.view.workflow.Run.signals_at_cancel:type_name -> keelson.v1.Place
+	0,  // 31: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
+	36, // 32: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
+	35, // 33: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	42, // 34: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	41, // 35: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	35, // 36: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	41, // 37: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	13, // 38: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	43, // 39: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	44, // 40: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	39, // 41: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	27, // 42: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	45, // 43: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	1,  // 44: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	26, // 45: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	46, // 46: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	47, // 47: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	35, // 48: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	43, // 49: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	36, // 50: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	36, // 51: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	39, // 52: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	18, // 53: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
+	13, // 54: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	20, // 55: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	22, // 56: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	22, // 57: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
+	26, // 58: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	24, // 59: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	48, // 60: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	4,  // 61: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	18, // 62: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
+	29, // 63: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	49, // 64: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	30, // 65: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
+	50, // 66: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	31, // 67: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	51, // 68: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }

@@ -110,25 +110,6 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
-	if m.StepsWhenAsked != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StepsWhenAsked))
-		i--
-		dAtA[i] = 0x1d
-		i--
-		dAtA[i] = 0xc8
-	}
-	if m.OwedBack != nil {
-		size, err := m.OwedBack.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1d
-		i--
-		dAtA[i] = 0xc2
-	}
 	if m.AwaitsRoomBack {
 		i--
 		if m.AwaitsRoomBack {
@@ -4512,13 +4493,6 @@ func (m *Run) SizeVT() (n int) {
 	if m.AwaitsRoomBack {
 		n += 3
 	}
-	if m.OwedBack != nil {
-		l = m.OwedBack.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.StepsWhenAsked != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StepsWhenAsked))
-	}
 	if len(m.SignalsAtCancel) > 0 {
 		for _, e := range m.SignalsAtCancel {
 			if size, ok := interface{}(e).(interface {
@@ -8640,61 +8614,6 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRoomBack = bool(v != 0)
-		case 472:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OwedBack", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.OwedBack == nil {
-				m.OwedBack = &Room{}
-			}
-			if err := m.OwedBack.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 473:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StepsWhenAsked", wireType)
-			}
-			m.StepsWhenAsked = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StepsWhenAsked |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 474:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SignalsAtCancel", wireType)
@@ -18517,61 +18436,6 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRoomBack = bool(v != 0)
-		case 472:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OwedBack", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.OwedBack == nil {
-				m.OwedBack = &Room{}
-			}
-			if err := m.OwedBack.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 473:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StepsWhenAsked", wireType)
-			}
-			m.StepsWhenAsked = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StepsWhenAsked |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 474:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SignalsAtCancel", wireType)
