@@ -7,47 +7,71 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // giveBackSignals is for a branch that has just learned that it has lost its race. The signals and updates that it has read and not
-// acted on go to the run's other waits, ahead of any that came later. A signal on which it may have acted is listed as in doubt.
+// acted on go to the run's other waits, each in its old turn. A signal on which it may have acted is listed as in doubt.
 func (r *run) giveBackSignals(loser string, events []*api.Event) {
 	if !slices.ContainsFunc(events, isSignalOrUpdate) {
 		return
 	}
 	unused, waitedOn, doubtful := unusedSignals(events, loser, r.beatenAtMs(loser))
 	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
-	unused = slices.DeleteFunc(unused, func(wait *api.Event) bool {
-		return wait.UpdateId != "" && !r.untakeUpdate(signalOf(wait), wait.UpdateId)
-	})
 	if len(unused) == 0 {
 		return
 	}
 	r.fireTimers()
-	below := r.tx.Next()
-	for _, wait := range unused {
-		if first := r.olderSignal(signalOf(wait), unreadSignal{}); first.mailbox != nil {
-			below = min(below, first.number)
+	receipts := r.receipts()
+	numberOf := func(wait *api.Event) uint64 { return receipts[placeName(wait.Place)].GetNumber() }
+	slices.SortStableFunc(unused, func(a, b *api.Event) int { return cmp.Compare(numberOf(a), numberOf(b)) })
+	for i, wait := range unused {
+		signal, receipt := r.signalIn(wait), receipts[placeName(wait.Place)]
+		if receipt == nil { // It was read before format 10, and its turn is not known.
+			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_UNREAD, afterLostRace)
+			continue
+		}
+		if signal.UpdateId != "" && !r.untakeUpdate(signal.Name, signal.UpdateId) {
+			continue
+		}
+		mark := r.keptMark(signal.Name, signal.Key)
+		if r.forgetKey(signal.Name, signal.Key); !r.endWait(signal, receipt, mark) {
+			r.tx.Next()
+			r.noteGivenBack(signal, r.putSignal(signal, receipt, mark), receipt.Number)
 		}
 	}
-	for i, wait := range unused {
-		signal, behind := r.signalIn(wait), uint64(len(unused)-i)
-		mark := r.keptMark(signal.Name, signal.Key)
-		r.forgetKey(signal.Name, signal.Key)
-		switch {
-		case r.endWait(signal, mark):
-		case behind < below:
-			r.tx.Next()
-			r.putSignal(signal, below-behind, mark)
-			r.noteGivenBack(signal, below-behind)
-		case signal.UpdateId != "":
-			number := r.tx.Next()
-			r.putSignal(signal, number, mark)
-			r.noteGivenBack(signal, number)
-		default: // No number is left that would keep the order.
-			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_UNREAD, afterLostRace)
-		}
+}
+
+// keepReceipt is for a signal that has just ended a branch's wait. Beyond the size of a mailbox it drops the start.
+func (r *run) keepReceipt(place *api.Place, receipt *pb.Receipt) {
+	r.Receipts = cmp.Or(r.Receipts, new(pb.Tape))
+	if receipt.Place = place; tapeSize(r.Receipts) > api.MaxUnreadSignalBytes {
+		receipt.Start = nil
+	}
+	if receipt.Number == 0 {
+		receipt.Number = r.tx.Next()
+	}
+	r.extendTape(r.Receipts, r.tx.Encode(&pb.Receipts{Receipts: []*pb.Receipt{receipt}}))
+}
+
+// receipts gives them by the names of their places.
+func (r *run) receipts() map[string]*pb.Receipt {
+	all, byPlace := new(pb.Receipts), map[string]*pb.Receipt{}
+	if r.Receipts != nil {
+		state.Decode(r.readTape(r.Receipts), all)
+	}
+	for _, receipt := range all.Receipts {
+		byPlace[placeName(receipt.Place)] = receipt
+	}
+	r.tx.Spend(len(byPlace) * eventWork)
+	return byPlace
+}
+
+func (r *run) dropReceipts() {
+	if r.Receipts != nil {
+		r.eraseTape(r.Receipts)
+		r.Receipts = nil
 	}
 }
 

@@ -30,6 +30,9 @@ func (r *run) record(event *api.Event) {
 	r.noteIfCompensationFails(event)
 	r.forgetRefusal(place)
 	r.extendHistory(event)
+	if place.Branch == "" {
+		r.dropReceipts()
+	}
 	if place.Branch == "" && r.Lease != 0 {
 		r.Unsettled = false // The holder has got past every place at which a former one may have begun a call.
 	}

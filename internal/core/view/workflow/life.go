@@ -120,6 +120,7 @@ func (r *run) conclude() {
 	if r.tx.Mended() {
 		r.listSignalsAtCancel()
 		r.listUndoneWork()
+		r.dropReceipts()
 	}
 	r.Open, r.Branches, r.Winners, r.RefusedPlaces = nil, nil, nil, nil
 	r.closeMailbox(&r.TakenUpdates)

@@ -291,3 +291,36 @@ func TestCompensationsThatAContinueDroppedAreListedIfTheRunFails(t *testing.T) {
 		want(t, "they are listed", c.letters() == "compensation_failed:third", tc.dropped && tc.fails)
 	}
 }
+
+func TestSignalsThatAreGivenBackKeepTheirTurns(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0.0/0", signalOr("approve", minute))
+	c.signal(h.id(), "approve", "first")
+	c.signal(h.id(), "approve", "second")
+	h.step("0.1/0", signalOr("approve", minute))
+	c.signal(h.id(), "reject", "third")
+	for _, at := range []string{"0.2/0", "0.0/1", "0.1/1"} {
+		h.step(at, win())
+	}
+	h.step("0", join())
+	either := func(at string) *api.Event {
+		return h.step(at, wait("s", &api.Wait{Sources: []*api.Source{{Signal: "reject"}, {Signal: "approve"}}})).Event
+	}
+	want(t, "the next waits", show(either("1"), either("2"), either("3")), "1:s=first 2:s=second 3:s=third")
+}
+
+func TestASignalThatIsGivenBackKeepsItsStartAndStartsOneRun(t *testing.T) {
+	c, w, h := story(t)
+	c.send(withStart(h.id(), "item"))
+	for _, letters := range []string{"", "unread:item"} {
+		h.read("0.0/0")
+		h.step("0.1/0", win())
+		h.step("0.0/1", win())
+		h.step("0", join())
+		h.finish("")
+		if want(t, "letters", c.letters(), letters); letters == "" {
+			h = w.take()
+		}
+	}
+	w.findsNothing()
+}

@@ -56,9 +56,9 @@ func (r *run) unread() (count uint32, size uint64) {
 
 // putSignal keeps a signal for a later wait. Those with lower numbers are read first.
 // The caller has just drawn a number from the counter, which names the mailbox if that is new.
-func (r *run) putSignal(s *api.Signal, number uint64, mark []byte) {
-	tx, field := r.tx, &r.Signals
-	if s.Start != nil {
+func (r *run) putSignal(s *api.Signal, receipt *pb.Receipt, mark []byte) *pb.Mailbox {
+	tx, field, number, start := r.tx, &r.Signals, receipt.Number, receipt.Start
+	if start != nil {
 		field = &r.SignalsWithStart
 	}
 	if *field == nil {
@@ -66,14 +66,13 @@ func (r *run) putSignal(s *api.Signal, number uint64, mark []byte) {
 	}
 	m := *field
 	arrival := state.Borrow[pb.Arrival](tx)
-	*arrival = pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key, UpdateId: s.UpdateId}
+	*arrival = pb.Arrival{TimeMs: receipt.TimeMs, Result: s.Payload, Trace: tx.Trace, Key: s.Key, UpdateId: s.UpdateId}
 	if tx.Uncertain() {
 		arrival.UncertainUpToMs, arrival.AgingMs = tx.UncertainUpTo(), tx.Aging()
 		arrival.NearLogTime = tx.HasSmallLag()
 	}
 	tx.Create(signalKey(tx, m.Number, s.Name, number, r.slot), arrival)
-	if s.Start != nil {
-		start := r.pendingStart(s.Start)
+	if start != nil {
 		start.Signal = s.Name
 		tx.Create(signalStartKey(tx, m.Number, number, r.slot), start)
 	}
@@ -81,8 +80,31 @@ func (r *run) putSignal(s *api.Signal, number uint64, mark []byte) {
 	if s.UpdateId != "" {
 		m.Updates++
 	}
-	m.UnreadBytes += uint64(len(s.Payload) + len(s.Start.GetInput()))
+	m.UnreadBytes += uint64(len(s.Payload) + len(start.GetStart().GetInput()))
 	r.rememberKey(m.Keys, s.Name, s.Key, mark)
+	return m
+}
+
+// newReceipt is for a signal that is arriving. The number may be left for later.
+func (r *run) newReceipt(s *api.Signal, number uint64) *pb.Receipt {
+	receipt := state.Borrow[pb.Receipt](r.tx)
+	if receipt.Number, receipt.TimeMs = number, r.tx.Now; s.Start != nil {
+		receipt.Start = r.pendingStart(s.Start)
+	}
+	return receipt
+}
+
+// receiptOf is for a signal that a wait is about to take from its mailbox. It gives nil if the wait could never give that back.
+func (r *run) receiptOf(s unreadSignal, wait *pb.Open) *pb.Receipt {
+	if wait.Step.Place.Branch == "" || !r.tx.Mended() {
+		return nil
+	}
+	receipt := &pb.Receipt{Number: s.number, TimeMs: s.TimeMs}
+	if s.mailbox == r.SignalsWithStart {
+		receipt.Start = new(pb.PendingStart)
+		r.tx.Load(signalStartKey(r.tx, s.mailbox.Number, s.number, r.slot), receipt.Start)
+	}
+	return receipt
 }
 
 // olderSignal gives the first unread signal of a name, without its Arrival, if that is older than the oldest so far.

@@ -66,10 +66,10 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 		r.acceptUpdate(s)
 	}
 	r.fireTimers()
-	if mark := r.markOf(s); !r.endWait(s, mark) {
-		number := r.tx.Next()
-		if r.putSignal(s, number, mark); result.Started {
-			r.StartedBySignal = number
+	if receipt, mark := r.newReceipt(s, 0), r.markOf(s); !r.endWait(s, receipt, mark) {
+		receipt.Number = r.tx.Next()
+		if r.putSignal(s, receipt, mark); result.Started {
+			r.StartedBySignal = receipt.Number
 		}
 	}
 	if !r.started() {
@@ -109,7 +109,7 @@ func (r *run) nextReader() string {
 
 // endWait gives a signal to the first wait that is open for it, and tells whether one has read it.
 // It passes over a wait whose deadline may really be over, which decideWait will look at.
-func (r *run) endWait(s *api.Signal, mark []byte) (read bool) {
+func (r *run) endWait(s *api.Signal, receipt *pb.Receipt, mark []byte) (read bool) {
 	for _, o := range r.Open {
 		if awaitsSignal(o.Step, s.Name) && r.goesByWallClocks(o) && r.tx.UncertainUpTo() >= o.Step.WakeAtMs {
 			o.UndecidedUntilMs = r.tx.Now + uncertainPauseMs
@@ -120,7 +120,7 @@ func (r *run) endWait(s *api.Signal, mark []byte) (read bool) {
 		if i < 0 {
 			return false
 		}
-		_, read = r.recordSignal(r.Open[i], s.Name, &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key, UpdateId: s.UpdateId}, mark)
+		_, read = r.recordSignal(r.Open[i], s.Name, &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key, UpdateId: s.UpdateId}, receipt, mark)
 		r.addNews()
 	}
 	return true
@@ -128,7 +128,7 @@ func (r *run) endWait(s *api.Signal, mark []byte) (read bool) {
 
 // recordSignal ends a wait with a signal. If the history has no room, the signal stays unread, and the wait is withdrawn,
 // or in a compensation fails.
-func (r *run) recordSignal(o *pb.Open, name string, signal *pb.Arrival, mark []byte) (event *api.Event, read bool) {
+func (r *run) recordSignal(o *pb.Open, name string, signal *pb.Arrival, receipt *pb.Receipt, mark []byte) (event *api.Event, read bool) {
 	if !o.Compensating && !r.fits(o, signal) {
 		r.withdraw(o)
 		return nil, false
@@ -144,6 +144,9 @@ func (r *run) recordSignal(o *pb.Open, name string, signal *pb.Arrival, mark []b
 		}
 		if signal.UpdateId != "" {
 			r.takeUpdate(name, signal.UpdateId)
+		}
+		if o.Step.Place.Branch != "" && r.tx.Mended() {
+			r.keepReceipt(o.Step.Place, receipt)
 		}
 		if o.Relative {
 			event.DeadlineMs = max(o.Step.WakeAtMs, o.Doubt.GetLogMs())

@@ -80,7 +80,7 @@ func (r *run) succeedBySignal(s *api.Signal) (started bool) {
 		r.acceptUpdate(s)
 	}
 	own := r.tx.Next()
-	r.putSignal(s, own, r.markOf(s))
+	r.putSignal(s, r.newReceipt(s, own), r.markOf(s))
 	next, oldest := r.oldestSignalStart()
 	next.Meanwhile = &pb.Run{StartedBySignal: oldest}
 	r.takeID(next)

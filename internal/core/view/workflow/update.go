@@ -101,6 +101,9 @@ func (r *run) settleUpdate(name, id string, outcome *api.UpdateOutcome) {
 	case u.liesIn(r.Signals):
 		r.removeSignal(r.loadSignal(r.Signals, name, u.Number))
 		u.conclude(outcome)
+	case u.liesIn(r.SignalsWithStart):
+		r.removeSignal(r.loadSignal(r.SignalsWithStart, name, u.Number))
+		u.conclude(outcome)
 	}
 }
 
@@ -119,10 +122,10 @@ func (r *run) untakeUpdate(name, id string) (undone bool) {
 }
 
 // noteGivenBack says where an update lies that has just gone back among the unread signals.
-func (r *run) noteGivenBack(s *api.Signal, number uint64) {
+func (r *run) noteGivenBack(s *api.Signal, m *pb.Mailbox, number uint64) {
 	if s.UpdateId != "" {
 		u := loadUpdate(r.tx, r.id, s.Name, s.UpdateId)
-		u.Mailbox, u.Number = r.Signals.Number, number
+		u.Mailbox, u.Number = m.Number, number
 		r.tx.Save(u.key, &u.Update)
 	}
 }

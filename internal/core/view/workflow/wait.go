@@ -56,7 +56,7 @@ func (r *run) wait(step *api.Step) *api.Event {
 
 // readSignal ends a wait with a signal from a mailbox, if the history has room.
 func (r *run) readSignal(o *pb.Open, signal unreadSignal) *api.Event {
-	event, read := r.recordSignal(o, signal.name, signal.Arrival, r.keptMark(signal.name, signal.Key))
+	event, read := r.recordSignal(o, signal.name, signal.Arrival, r.receiptOf(signal, o), r.keptMark(signal.name, signal.Key))
 	if read {
 		r.removeSignal(signal)
 	}

@@ -295,8 +295,10 @@ type Run struct {
 	DroppedCompensations uint32 `protobuf:"varint,476,opt,name=dropped_compensations,json=droppedCompensations,proto3" json:"dropped_compensations,omitempty"`
 	// In some generation a branch has lost a race after it had started a child.
 	HasRacedChildren bool `protobuf:"varint,477,opt,name=has_raced_children,json=hasRacedChildren,proto3" json:"has_raced_children,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Encoded Receipts, until the main line goes on.
+	Receipts      *Tape `protobuf:"bytes,478,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1132,6 +1134,13 @@ func (x *Run) GetHasRacedChildren() bool {
 		return x.HasRacedChildren
 	}
 	return false
+}
+
+func (x *Run) GetReceipts() *Tape {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
 }
 
 // Pause is one reason for which a run is paused.
@@ -2471,6 +2480,119 @@ func (x *Arrival) GetAftermath() *Aftermath {
 	return nil
 }
 
+// Receipt has what a wait's event lacks of a signal that a branch has read, and may give back.
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Place         *api.Place             `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Start         *PendingStart          `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Receipt) GetPlace() *api.Place {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *Receipt) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Receipt) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Receipt) GetStart() *PendingStart {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+type Receipts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipts      []*Receipt             `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipts) Reset() {
+	*x = Receipts{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipts) ProtoMessage() {}
+
+func (x *Receipts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
+func (*Receipts) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Receipts) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 // Aftermath is the work of an ended run that may still take effect. See remnant.go.
 type Aftermath struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2486,7 +2608,7 @@ type Aftermath struct {
 
 func (x *Aftermath) Reset() {
 	*x = Aftermath{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2620,7 @@ func (x *Aftermath) String() string {
 func (*Aftermath) ProtoMessage() {}
 
 func (x *Aftermath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2633,7 @@ func (x *Aftermath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aftermath.ProtoReflect.Descriptor instead.
 func (*Aftermath) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Aftermath) GetSlot() uint32 {
@@ -2566,7 +2688,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2700,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2713,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -2662,7 +2784,7 @@ type Rooms struct {
 
 func (x *Rooms) Reset() {
 	*x = Rooms{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2796,7 @@ func (x *Rooms) String() string {
 func (*Rooms) ProtoMessage() {}
 
 func (x *Rooms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2809,7 @@ func (x *Rooms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rooms.ProtoReflect.Descriptor instead.
 func (*Rooms) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rooms) GetRooms() []*Room {
@@ -2715,7 +2837,7 @@ type PassedOn struct {
 
 func (x *PassedOn) Reset() {
 	*x = PassedOn{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2849,7 @@ func (x *PassedOn) String() string {
 func (*PassedOn) ProtoMessage() {}
 
 func (x *PassedOn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2862,7 @@ func (x *PassedOn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedOn.ProtoReflect.Descriptor instead.
 func (*PassedOn) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PassedOn) GetRoom() *Room {
@@ -2768,7 +2890,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2902,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2915,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Room) GetWorkflow() string {
@@ -2840,7 +2962,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2974,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2987,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Scope) GetRunId() string {
@@ -2956,7 +3078,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3090,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3103,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Race) GetWinner() string {
@@ -3029,7 +3151,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3163,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3176,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Member) GetRunId() string {
@@ -3169,7 +3291,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3303,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3316,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Membership) GetSlot() uint32 {
@@ -3251,7 +3373,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3385,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3398,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Follower) GetRunId() string {
@@ -3375,7 +3497,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3509,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3522,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lease) GetWorker() string {
@@ -3498,7 +3620,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3632,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3645,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -3566,7 +3688,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3700,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[29]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3713,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -3681,7 +3803,7 @@ type BulkOrder struct {
 
 func (x *BulkOrder) Reset() {
 	*x = BulkOrder{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3815,7 @@ func (x *BulkOrder) String() string {
 func (*BulkOrder) ProtoMessage() {}
 
 func (x *BulkOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[30]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3828,7 @@ func (x *BulkOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BulkOrder.ProtoReflect.Descriptor instead.
 func (*BulkOrder) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BulkOrder) GetBulk() *api.Bulk {
@@ -3773,7 +3895,7 @@ type Bulk struct {
 
 func (x *Bulk) Reset() {
 	*x = Bulk{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3907,7 @@ func (x *Bulk) String() string {
 func (*Bulk) ProtoMessage() {}
 
 func (x *Bulk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[31]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3920,7 @@ func (x *Bulk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulk.ProtoReflect.Descriptor instead.
 func (*Bulk) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Bulk) GetOrder() *BulkOrder {
@@ -3906,7 +4028,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +4040,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[32]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4053,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -3969,7 +4091,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[33]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4103,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[33]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4116,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -4022,7 +4144,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xe3%\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x9d&\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4151,7 +4273,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x11signals_at_cancel\x18\xda\x03 \x03(\v2\x11.keelson.v1.PlaceR\x0fsignalsAtCancel\x127\n" +
 	"\x17has_failed_compensation\x18\xdb\x03 \x01(\bR\x15hasFailedCompensation\x124\n" +
 	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensations\x12-\n" +
-	"\x12has_raced_children\x18\xdd\x03 \x01(\bR\x10hasRacedChildrenB\x10\n" +
+	"\x12has_raced_children\x18\xdd\x03 \x01(\bR\x10hasRacedChildren\x128\n" +
+	"\breceipts\x18\xde\x03 \x01(\v2\x1b.keelson.view.workflow.TapeR\breceiptsB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"\xf7\x01\n" +
 	"\x05Pause\x125\n" +
@@ -4272,7 +4395,14 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
 	"\baging_ms\x18= \x01(\x03R\aagingMs\x12\"\n" +
 	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\x12>\n" +
-	"\taftermath\x18? \x01(\v2 .keelson.view.workflow.AftermathR\taftermath\"}\n" +
+	"\taftermath\x18? \x01(\v2 .keelson.view.workflow.AftermathR\taftermath\"\x9e\x01\n" +
+	"\aReceipt\x12'\n" +
+	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x129\n" +
+	"\x05start\x18\x04 \x01(\v2#.keelson.view.workflow.PendingStartR\x05start\"F\n" +
+	"\bReceipts\x12:\n" +
+	"\breceipts\x18\x01 \x03(\v2\x1e.keelson.view.workflow.ReceiptR\breceipts\"}\n" +
 	"\tAftermath\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\x04R\x05scope\x12#\n" +
@@ -4427,7 +4557,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte
 }
 
 var file_internal_core_view_workflow_workflowpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(Pause_Kind)(0),               // 0: keelson.view.workflow.Pause.Kind
 	(*Run)(nil),                   // 1: keelson.view.workflow.Run
@@ -4447,40 +4577,42 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Open)(nil),                  // 15: keelson.view.workflow.Open
 	(*Ending)(nil),                // 16: keelson.view.workflow.Ending
 	(*Arrival)(nil),               // 17: keelson.view.workflow.Arrival
-	(*Aftermath)(nil),             // 18: keelson.view.workflow.Aftermath
-	(*Child)(nil),                 // 19: keelson.view.workflow.Child
-	(*Rooms)(nil),                 // 20: keelson.view.workflow.Rooms
-	(*PassedOn)(nil),              // 21: keelson.view.workflow.PassedOn
-	(*Room)(nil),                  // 22: keelson.view.workflow.Room
-	(*Scope)(nil),                 // 23: keelson.view.workflow.Scope
-	(*Race)(nil),                  // 24: keelson.view.workflow.Race
-	(*Member)(nil),                // 25: keelson.view.workflow.Member
-	(*Membership)(nil),            // 26: keelson.view.workflow.Membership
-	(*Follower)(nil),              // 27: keelson.view.workflow.Follower
-	(*Lease)(nil),                 // 28: keelson.view.workflow.Lease
-	(*Cursor)(nil),                // 29: keelson.view.workflow.Cursor
-	(*Schedule)(nil),              // 30: keelson.view.workflow.Schedule
-	(*BulkOrder)(nil),             // 31: keelson.view.workflow.BulkOrder
-	(*Bulk)(nil),                  // 32: keelson.view.workflow.Bulk
-	(*Recheck)(nil),               // 33: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 34: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 35: keelson.view.Doubt
-	(*api.Failure)(nil),           // 36: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 37: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 38: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 39: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 40: keelson.view.Loss
-	(*api.Place)(nil),             // 41: keelson.v1.Place
-	(*api.UpdateOutcome)(nil),     // 42: keelson.v1.UpdateOutcome
-	(api.RunStatus)(0),            // 43: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 44: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 45: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 46: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 47: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 48: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 49: keelson.v1.Schedule
-	(*api.Bulk)(nil),              // 50: keelson.v1.Bulk
-	(*api.ReleaseRunsResult)(nil), // 51: keelson.v1.ReleaseRunsResult
+	(*Receipt)(nil),               // 18: keelson.view.workflow.Receipt
+	(*Receipts)(nil),              // 19: keelson.view.workflow.Receipts
+	(*Aftermath)(nil),             // 20: keelson.view.workflow.Aftermath
+	(*Child)(nil),                 // 21: keelson.view.workflow.Child
+	(*Rooms)(nil),                 // 22: keelson.view.workflow.Rooms
+	(*PassedOn)(nil),              // 23: keelson.view.workflow.PassedOn
+	(*Room)(nil),                  // 24: keelson.view.workflow.Room
+	(*Scope)(nil),                 // 25: keelson.view.workflow.Scope
+	(*Race)(nil),                  // 26: keelson.view.workflow.Race
+	(*Member)(nil),                // 27: keelson.view.workflow.Member
+	(*Membership)(nil),            // 28: keelson.view.workflow.Membership
+	(*Follower)(nil),              // 29: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 30: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 31: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 32: keelson.view.workflow.Schedule
+	(*BulkOrder)(nil),             // 33: keelson.view.workflow.BulkOrder
+	(*Bulk)(nil),                  // 34: keelson.view.workflow.Bulk
+	(*Recheck)(nil),               // 35: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 36: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 37: keelson.view.Doubt
+	(*api.Failure)(nil),           // 38: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 39: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 40: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 41: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 42: keelson.view.Loss
+	(*api.Place)(nil),             // 43: keelson.v1.Place
+	(*api.UpdateOutcome)(nil),     // 44: keelson.v1.UpdateOutcome
+	(api.RunStatus)(0),            // 45: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 46: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 47: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 48: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 49: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 50: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 51: keelson.v1.Schedule
+	(*api.Bulk)(nil),              // 52: keelson.v1.Bulk
+	(*api.ReleaseRunsResult)(nil), // 53: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	13, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -4490,73 +4622,77 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	9,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
 	9,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
 	14, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	27, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	35, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	29, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	37, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
 	7,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
 	2,  // 10: keelson.view.workflow.Run.pauses:type_name -> keelson.view.workflow.Pause
-	36, // 11: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	36, // 12: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	38, // 11: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	38, // 12: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	16, // 13: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	37, // 14: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	38, // 15: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	39, // 16: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	39, // 14: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	40, // 15: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	41, // 16: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	12, // 17: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	8,  // 18: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	40, // 19: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	42, // 19: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
 	13, // 20: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
 	6,  // 21: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	26, // 22: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
+	28, // 22: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
 	13, // 23: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
 	9,  // 24: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
 	3,  // 25: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
-	25, // 26: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
+	27, // 26: keelson.view.workflow.Run.sent:type_name -> keelson.view.workflow.Member
 	4,  // 27: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
-	27, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
-	21, // 29: keelson.view.workflow.Run.passed_on:type_name -> keelson.view.workflow.PassedOn
-	41, // 30: keelson.view.workflow.Run.signals_at_cancel:type_name -> keelson.v1.Place
-	0,  // 31: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
-	36, // 32: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
-	35, // 33: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
-	42, // 34: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	41, // 35: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	35, // 36: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	41, // 37: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	13, // 38: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	43, // 39: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	44, // 40: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	39, // 41: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	27, // 42: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	45, // 43: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	1,  // 44: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	26, // 45: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	46, // 46: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	47, // 47: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	35, // 48: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	43, // 49: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	36, // 50: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	36, // 51: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	39, // 52: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	18, // 53: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
-	13, // 54: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	20, // 55: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	22, // 56: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	22, // 57: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
-	26, // 58: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	24, // 59: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
-	48, // 60: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	4,  // 61: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
-	18, // 62: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
-	29, // 63: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	49, // 64: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	30, // 65: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
-	50, // 66: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	31, // 67: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	51, // 68: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	29, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
+	23, // 29: keelson.view.workflow.Run.passed_on:type_name -> keelson.view.workflow.PassedOn
+	43, // 30: keelson.view.workflow.Run.signals_at_cancel:type_name -> keelson.v1.Place
+	13, // 31: keelson.view.workflow.Run.receipts:type_name -> keelson.view.workflow.Tape
+	0,  // 32: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
+	38, // 33: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
+	37, // 34: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	44, // 35: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	43, // 36: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	37, // 37: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	43, // 38: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	13, // 39: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	45, // 40: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	46, // 41: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	41, // 42: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	29, // 43: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	47, // 44: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	1,  // 45: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	28, // 46: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	48, // 47: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	49, // 48: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	37, // 49: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	45, // 50: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	38, // 51: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	38, // 52: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	41, // 53: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	20, // 54: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
+	43, // 55: keelson.view.workflow.Receipt.place:type_name -> keelson.v1.Place
+	12, // 56: keelson.view.workflow.Receipt.start:type_name -> keelson.view.workflow.PendingStart
+	18, // 57: keelson.view.workflow.Receipts.receipts:type_name -> keelson.view.workflow.Receipt
+	13, // 58: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	22, // 59: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	24, // 60: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	24, // 61: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
+	28, // 62: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	26, // 63: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	50, // 64: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	4,  // 65: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	20, // 66: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
+	31, // 67: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	51, // 68: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	32, // 69: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
+	52, // 70: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	33, // 71: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	53, // 72: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
@@ -4571,7 +4707,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
