@@ -63,6 +63,9 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 	}}
 	if push.RunId != "" || tx.Mended() {
 		j.Repetition = tx.Repetition
+		if j.Repetition != nil && j.RunId == "" && tx.Mended() { // Its run would be named by its number, which a lost history had otherwise.
+			j.Repetition = state.Either(j.Repetition, &viewpb.Repetition{MayHaveMoved: true})
+		}
 	}
 	j.delay(tx, push.DelayMs)
 	if j.PayloadBytes <= inlineBytes {

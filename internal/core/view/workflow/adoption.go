@@ -58,7 +58,8 @@ func takeAdopt(tx *state.Tx, ask *pb.Notice) []*pb.Message {
 	switch r := findParent(tx, ask.Follower, ask.GetAdopt()); {
 	case r == nil: // A fork goes on only if the parent is known to have undone nothing.
 		past, err := loadByUID(tx, ask.Follower.RunId, hex.EncodeToString(ask.Follower.Incarnation))
-		answer.TooLate = ask.Membership == nil && (err != nil || past.hasCanceledChildren() || past.placeLikeChild(member, ask.Follower))
+		answer.TooLate = ask.Membership == nil &&
+			(err != nil || past.Heir != "" || past.hasCanceledChildren() || past.placeLikeChild(member, ask.Follower))
 	case r.hasCanceledChildren() || r.placeLikeChild(member, ask.Follower):
 		answer.TooLate = true
 	default:

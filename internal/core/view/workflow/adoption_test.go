@@ -66,3 +66,17 @@ func TestAForkKeepsItsJobsRoom(t *testing.T) {
 	c.settle()
 	w.take()
 }
+
+func TestAForkIsPausedIfItsParentsHeirIsGone(t *testing.T) {
+	c, w, h := story(t)
+	kid, heir := c.startAndTake(h, "0", in(site, "payment")), in(home, "heir")
+	c.control(h.id(), pause)
+	c.do(&api.Fork{RunId: h.id(), NewRunId: heir, FromStep: 1})
+	w.take().fail()
+	c.settle()
+	kid.fail()
+	c.do(&api.Start{RunId: heir, Workflow: flow, IfEnded: replace})
+	c.do(&api.Fork{RunId: kid.id(), NewRunId: in(site, "fork")})
+	c.settle()
+	c.wantStatus(in(site, "fork"), paused)
+}

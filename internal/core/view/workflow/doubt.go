@@ -44,6 +44,10 @@ func (r *run) noteOutcome(event *api.Event) {
 // pauseIfKeyInDoubt looks at a step that is about to be taken. The caller answers as after pauseIfPastLostStep.
 func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
 	r.obeyRelease()
+	// Only its own pause ends the doubt that a loop passes on to its jobs.
+	if r.KeysMayBeNew && r.Generation > 0 && pushesJob(cmd) && r.pauseIfKeyMayBeNew(cmd) {
+		return true
+	}
 	if (r.KeysMayBeNew || r.mayHaveLeftLostPath()) && usesKeys(cmd) && r.pauseIfKeyMayBeNew(cmd) {
 		return true
 	}

@@ -47,7 +47,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		}
 	}
 	// A fork is the remedy for a key in doubt, so the source must not use that key later.
-	remedies := tx.Mended() && source.isPaused(overKeyInDoubt)
+	remedies := tx.Mended() && (source.isPaused(overKeyInDoubt) || source.isPaused(overNewKey))
 	takesOver := slices.ContainsFunc(events, couldBeUndone) || remedies && !slices.ContainsFunc(source.events(), couldBeUndone)
 	if takesOver {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"fmt"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/queue"
@@ -54,7 +55,13 @@ func (r *run) startsByNumber(cmd *api.Command) bool {
 	return len(marks) > 0 && len(r.startedIDs(func(mark uint64) bool { return mark>>32 == marks[0]>>32 })) > maxStartedBefore
 }
 
+func pushesJob(cmd *api.Command) bool {
+	isPush := func(effect *api.Effect) bool { return effect.GetPush() != nil }
+	return slices.ContainsFunc(cmd.Effects, isPush) || slices.ContainsFunc(cmd.Step.Sent, isPush)
+}
+
 // jobRepetition is for a job that becomes a run. One that was pushed again after a loss has a new number.
+// From format 10 on, its row says so itself.
 func jobRepetition(tx *state.Tx, job *queue.Taken) *viewpb.Repetition {
 	if job.Repetition != nil && job.RunID == "" && job.Number > tx.LastLoss() && tx.Mended() {
 		return moved(job.Repetition)

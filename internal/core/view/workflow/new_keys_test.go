@@ -95,3 +95,38 @@ func TestTheAdviceToContinueAsNewPutsNoKeyInDoubt(t *testing.T) {
 	h.continueAsNew("")
 	want(t, "the call may begin", w.take().step("0", opening("charge")).RetryNow, true)
 }
+
+func TestALoopThatPushesJobsIsPausedOnceAndItsLaterJobsAreNot(t *testing.T) {
+	c, w, h := afterLoss(t)
+	c.releaseRuns("")
+	h.step("0", commit("tidy"))
+	h.continueAsNew("")
+	h = w.take()
+	h.step("0", commit("order", add(in(home, "n")), &api.Push{Queue: jobs}))
+	c.wantNewKey(h.id(), true)
+	c.ok(h.handBack())
+	c.control(h.id(), resume)
+	w.take().step("0", commit("order", add(in(home, "n")), &api.Push{Queue: jobs}))
+	want(t, "the job's call may begin", w.take().step("0", opening("charge")).RetryNow, true)
+}
+
+func TestAForkEndsASourceWhoseKeyMayBeNew(t *testing.T) {
+	c, w, h := afterLoss(t)
+	h.step("0", commit("tidy"))
+	h.continueAsNew("")
+	w.take().step("0", opening("charge"))
+	c.wantNewKey(h.id(), true)
+	c.do(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork")})
+	c.wantStatus(h.id(), terminated)
+}
+
+func TestASecondLossDoesNotHideThatAJobsKeysAreNew(t *testing.T) {
+	c, _, h := afterLoss(t)
+	h.step("0", commit("order", add(in(home, "n")), &api.Push{Queue: jobs}))
+	h.finish("")
+	c.survivor(home)()
+	c.releaseRuns("")
+	h = c.worker(home, longLease).take()
+	h.step("0", opening("charge"))
+	c.wantNewKey(h.id(), true)
+}
