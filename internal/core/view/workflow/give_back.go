@@ -164,6 +164,7 @@ func (r *run) noteSignalsAtCancel() {
 }
 
 // listSignalsAtCancel is for a run that ends. One that completes or continues as new may have put its signals in its result.
+// They are in doubt and keep their keys, since the code has seen them, and the history shows them as read.
 func (r *run) listSignalsAtCancel() {
 	places := r.SignalsAtCancel
 	if r.SignalsAtCancel = nil; len(places) == 0 || r.Ending.Failure == nil {
@@ -176,8 +177,7 @@ func (r *run) listSignalsAtCancel() {
 		return e == events[0] || !slices.ContainsFunc(places, func(p *api.Place) bool { return samePlace(p, e.Place) })
 	}
 	unused, _, doubtful := unusedSignals(events, "", 0)
-	r.listReadSignals(slices.DeleteFunc(doubtful, isOther), api.Undelivered_REASON_IN_DOUBT, afterCancel)
-	r.listReadSignals(slices.DeleteFunc(unused, isOther), api.Undelivered_REASON_UNREAD, afterCancel)
+	r.listReadSignals(slices.DeleteFunc(append(unused, doubtful...), isOther), api.Undelivered_REASON_IN_DOUBT, afterCancel)
 }
 
 // eventsWithin gives the events of a live branch and of those within it, the newest first. It stops at the main line's last.

@@ -180,7 +180,7 @@ func lendRoom(t *testing.T) (c *cluster, parent, kid *held) {
 func TestAChildThatPollsForASignalHandsTheRoomBack(t *testing.T) {
 	c, parent, kid := lendRoom(t)
 	kid.step("0", signalOr("stop", 200))
-	c.pass(200)
+	c.pass(second)
 	kid.step("1", signalOr("stop", minute))
 	c.letHeldRunsTell()
 	c.wantStatus(parent.id(), ready)

@@ -196,7 +196,7 @@ func TestATerminateListsALosersSignalOnce(t *testing.T) {
 }
 
 func TestACancelListsTheSignalThatItKeptTheRunFromActingOn(t *testing.T) {
-	for letters, next := range map[string]*api.Command{"unread:100": commit("book"), "in_doubt:100": canceledCall(), "": call("book", "")} {
+	for next, letters := range map[*api.Command]string{commit("book"): "in_doubt:100", canceledCall(): "in_doubt:100", call("book", ""): ""} {
 		c, _, h := anotherStory(t)
 		c.signal(h.id(), "pay", "earlier")
 		h.step("0", signalOr("pay", minute))
