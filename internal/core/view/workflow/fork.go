@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
@@ -46,11 +47,14 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		}
 	}
 	// A fork is the remedy for a key in doubt, so the source must not use that key later.
-	remedies := tx.Mended() && source.isPaused(overKeyInDoubt)
+	remedies := tx.Mended() && (source.isPaused(overKeyInDoubt) || source.isPaused(overNewKey))
 	takesOver := slices.ContainsFunc(events, couldBeUndone) || remedies && !slices.ContainsFunc(source.events(), couldBeUndone)
 	if takesOver {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
 		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
+		if tx.Mended() {
+			r.Permits, source.Permits = limit.Withdraw(tx, source.Permits), nil
+		}
 		r.takeOverScope(source)
 		if (source.IsChild || tx.Mended() && source.isFollowed()) && !source.ended() {
 			r.standInFor(source)

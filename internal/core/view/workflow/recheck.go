@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/relay"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -111,9 +112,7 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 		case Members:
 			orderAgain(tx, key)
 		case Listed:
-			r := load(tx, indexedRunID(key))
-			r.askForAdoption()
-			sendNotice(tx, r.outbox...)
+			load(tx, indexedRunID(key)).reportIn()
 		default:
 			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
@@ -129,6 +128,28 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	tx.Reschedule(state.Deadlines, recheckKey, 0, recheck.ScheduledMs)
 	tx.Save(recheckKey, &recheck)
 	return rows
+}
+
+// RecheckAfterRaise has the runs from before format 10 catch up with its rules, by the last part of a recheck.
+func RecheckAfterRaise(tx *state.Tx, before state.Time) {
+	if before.Mended() || !tx.Mended() || tx.Config().LayoutVersion == 0 || tx.Owns(api.DirectorySlot) {
+		return
+	}
+	if tx.Enter(""); !tx.Load(recheckKey, new(pb.Recheck)) { // One that is under way has yet to come to that part.
+		tx.Save(recheckKey, &pb.Recheck{From: state.Key{byte(Listed)}, ScheduledMs: tx.Now})
+		tx.Reschedule(state.Deadlines, recheckKey, 0, tx.Now)
+	}
+}
+
+// reportIn has the run ask for its place in its parent's scope, report its permits, and, if it is held, tell those who wait for it.
+func (r *run) reportIn() {
+	r.askForAdoption()
+	tells := r.TellHeldAtMs != 0
+	if r.planTellingHeld(); limit.Recount(r.tx, r.Permits) || !tells && r.TellHeldAtMs != 0 {
+		r.save()
+	} else {
+		sendNotice(r.tx, r.outbox...)
+	}
 }
 
 func tableAfter(table state.Table) state.Key {
