@@ -1,16 +1,19 @@
 # KN1, TY4: signals that were read and not acted on were neither given back nor listed
 
 Found by independent tests of workflows and of [the first fix](KN1-a-race-swallowed-signals.md). A loser kept a payment while it waited
-for an approval, or an update whose caller then hung. A cancel, or a terminate in the middle of a race, swallowed a signal. A fork
+for an approval, or an update whose caller then hung. A terminate in the middle of a race swallowed a signal. A fork
 called a signal that had been given back a duplicate.
 
 **Cause.** Only a loser's own WIN step looked for unused signals, and it left no mark for a fork.
 
-**Fix.** One function judges them for a loser, a terminate, a cancel and a fork (`give_back.go`). A signal after which a loser only waited
+**Fix.** One function judges them for a loser, a terminate and a fork (`give_back.go`). A signal after which a loser only waited
 is listed as in doubt. An update goes back, and code that has kept it can still answer it.
 
 **Left.** A signal without a key is not listed if the loser waited for its name more than once. Nothing tells the first of two
 such payments from a heartbeat, and to list every heartbeat would flood the dead letters.
 
+**Tried and taken back.** A signal was also listed if a cancel stopped the step after it. But the history shows it as read, and the
+audits demand that such a signal is not listed too.
+
 **Tests.** `TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat`, `TestAForkTakesTheSignalThatALoserHasNotActedOn`,
-`TestATerminateListsALosersSignalOnce`, `TestACancelListsTheSignalThatItKeptTheRunFromActingOn`, `TestALoserGivesBackItsUpdate`.
+`TestATerminateListsALosersSignalOnce`, `TestALoserGivesBackItsUpdate`.

@@ -50,9 +50,6 @@ func (r *run) terminate(why string, copied int) {
 	if r.tx.Mended() {
 		r.listLosersSignals()
 	}
-	if copied == int(r.Steps) { // The fork goes on from its signals.
-		r.SignalsAtCancel = nil
-	}
 	if r.Lease != 0 {
 		r.noteStrayCalls()
 	}
@@ -85,9 +82,6 @@ func (r *run) cancel(why *api.Failure) {
 	r.endPauses(byOperator, asPrecaution)
 	r.endPauseIfReleased()
 	r.fireTimers()
-	if r.tx.Mended() {
-		r.noteSignalsAtCancel()
-	}
 	r.Cancel, r.WakeAtMs = why, 0
 	r.stopChildren(api.Failure_KIND_CANCELED, why.Message)
 	r.endCanceledSteps()

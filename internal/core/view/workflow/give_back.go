@@ -18,7 +18,7 @@ func (r *run) giveBackSignals(loser string, events []*api.Event) {
 		return
 	}
 	unused, waitedOn, doubtful := unusedSignals(events, loser, r.beatenAtMs(loser))
-	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
+	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT)
 	if len(unused) == 0 {
 		return
 	}
@@ -29,7 +29,7 @@ func (r *run) giveBackSignals(loser string, events []*api.Event) {
 	for i, wait := range unused {
 		signal, receipt := r.signalIn(wait), receipts[placeName(wait.Place)]
 		if receipt == nil { // It was read before format 10, and its turn is not known.
-			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_UNREAD, afterLostRace)
+			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_UNREAD)
 			continue
 		}
 		if signal.UpdateId != "" && !r.untakeUpdate(signal.Name, signal.UpdateId) {
@@ -96,10 +96,8 @@ func (r *run) signalIn(wait *api.Event) *api.Signal {
 	return &api.Signal{RunId: r.id, Name: signalOf(wait), Key: wait.SignalKey, Payload: wait.Result, UpdateId: wait.UpdateId}
 }
 
-const afterLostRace, afterCancel = "its branch lost a race", "was canceled"
-
 // listReadSignals leaves out updates, whose callers hear of the run's end.
-func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason, then string) {
+func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason) {
 	for _, wait := range waits {
 		if wait.UpdateId != "" {
 			continue
@@ -109,7 +107,7 @@ func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason,
 		}
 		r.UndeliveredSignals++
 		undeliveredSignal(r.tx, r.signalIn(wait), reason,
-			fmt.Sprintf("run %q read the signal %q, and %s before a call, a commit or a start had succeeded", r.id, signalOf(wait), then))
+			fmt.Sprintf("run %q read the signal %q, and its branch lost a race before a call, a commit or a start had succeeded", r.id, signalOf(wait)))
 	}
 }
 
@@ -128,9 +126,8 @@ func (r *run) listLosersSignals() {
 		if r.Lease != 0 || r.Unsettled || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return strings.HasPrefix(o.Step.Place.Branch, loser) }) {
 			unused, doubtful = nil, append(doubtful, unused...)
 		}
-		r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
-		r.listReadSignals(unused, api.Undelivered_REASON_UNREAD, afterLostRace)
-		r.SignalsAtCancel = slices.DeleteFunc(r.SignalsAtCancel, func(p *api.Place) bool { return strings.HasPrefix(p.Branch, loser) })
+		r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT)
+		r.listReadSignals(unused, api.Undelivered_REASON_UNREAD)
 	}
 }
 
@@ -142,42 +139,6 @@ func (r *run) outermostLoser(branch string) (arm string) {
 		}
 	}
 	return ""
-}
-
-// noteSignalsAtCancel finds the signals that a cancel may keep the code from acting on. Only the run's end shows whether it has.
-func (r *run) noteSignalsAtCancel() {
-	idle := map[string]bool{}
-	for _, b := range r.Branches {
-		idle[b.Name] = true
-	}
-	for piece := range r.piecesBackward(r.History) {
-		for _, data := range slices.Backward(slices.Collect(encodedEvents(piece))) {
-			e := decodeEvent(data)
-			if r.tx.Spend(eventWork); (idle[e.Place.Branch] || e.Place.Branch == "") && !e.Compensating && r.isUnusedSignal(e) {
-				r.SignalsAtCancel = append(r.SignalsAtCancel, e.Place)
-			}
-			if delete(idle, e.Place.Branch); e.Place.Branch == "" || len(idle) == 0 {
-				return
-			}
-		}
-	}
-}
-
-// listSignalsAtCancel is for a run that ends. One that completes or continues as new may have put its signals in its result.
-// They are in doubt and keep their keys, since the code has seen them, and the history shows them as read.
-func (r *run) listSignalsAtCancel() {
-	places := r.SignalsAtCancel
-	if r.SignalsAtCancel = nil; len(places) == 0 || r.Ending.Failure == nil {
-		return
-	}
-	events := r.events()
-	r.tx.Spend(len(events) * eventWork)
-	slices.Reverse(events)
-	isOther := func(e *api.Event) bool { // After the last event, the cancel has stopped no step.
-		return e == events[0] || !slices.ContainsFunc(places, func(p *api.Place) bool { return samePlace(p, e.Place) })
-	}
-	unused, _, doubtful := unusedSignals(events, "", 0)
-	r.listReadSignals(slices.DeleteFunc(append(unused, doubtful...), isOther), api.Undelivered_REASON_IN_DOUBT, afterCancel)
 }
 
 // eventsWithin gives the events of a live branch and of those within it, the newest first. It stops at the main line's last.

@@ -118,7 +118,6 @@ func (r *run) conclude() {
 		return
 	}
 	if r.tx.Mended() {
-		r.listSignalsAtCancel()
 		r.listUndoneWork()
 		r.dropReceipts()
 	}

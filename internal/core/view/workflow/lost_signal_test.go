@@ -195,20 +195,6 @@ func TestATerminateListsALosersSignalOnce(t *testing.T) {
 	}
 }
 
-func TestACancelListsTheSignalThatItKeptTheRunFromActingOn(t *testing.T) {
-	for next, letters := range map[*api.Command]string{commit("book"): "in_doubt:100", canceledCall(): "in_doubt:100", call("book", ""): ""} {
-		c, _, h := anotherStory(t)
-		c.signal(h.id(), "pay", "earlier")
-		h.step("0", signalOr("pay", minute))
-		h.step("1", signalOr("pay", minute))
-		c.pay(h.id(), "k")
-		c.control(h.id(), cancel)
-		h.step("2", next)
-		h.fail()
-		want(t, "letters", c.letters(), letters)
-	}
-}
-
 func TestALoserGivesBackItsUpdate(t *testing.T) {
 	for _, then := range []string{"waits", "answers", "answers elsewhere", "ends"} {
 		c, _, h := anotherStory(t)

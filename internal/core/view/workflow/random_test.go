@@ -479,12 +479,7 @@ func (s *simulation) auditSignals() {
 		fates[payload] = append(fates[payload], "read at "+at)
 	}
 	for _, letter := range s.undelivered() {
-		if letter.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT && strings.Contains(letter.LastError, "was canceled") {
-			// Its history must show it as read, and the letter takes the place of that fate.
-			fate := fates[string(letter.Payload)]
-			want(s.t, letter.LastError+", and it was read", len(fate) == 1 && strings.HasPrefix(fate[0], "read at "), true)
-			fate[0] = letter.LastError
-		} else if letter.Undelivered.Kind == "signal" {
+		if letter.Undelivered.Kind == "signal" {
 			fates[string(letter.Payload)] = append(fates[string(letter.Payload)], letter.LastError)
 		}
 	}

@@ -287,8 +287,6 @@ type Run struct {
 	LentTo []string `protobuf:"bytes,470,rep,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`
 	// It has handed its room back for as long as it only waits, and is next in line for it.
 	AwaitsRoomBack bool `protobuf:"varint,471,opt,name=awaits_room_back,json=awaitsRoomBack,proto3" json:"awaits_room_back,omitempty"`
-	// The waits whose signals no step had followed when it was canceled. See give_back.go.
-	SignalsAtCancel []*api.Place `protobuf:"bytes,474,rep,name=signals_at_cancel,json=signalsAtCancel,proto3" json:"signals_at_cancel,omitempty"`
 	// A compensating step in its history has failed. See failed_compensation.go.
 	HasFailedCompensation bool `protobuf:"varint,475,opt,name=has_failed_compensation,json=hasFailedCompensation,proto3" json:"has_failed_compensation,omitempty"`
 	// How many of its generations have continued as new with compensations.
@@ -1106,13 +1104,6 @@ func (x *Run) GetAwaitsRoomBack() bool {
 		return x.AwaitsRoomBack
 	}
 	return false
-}
-
-func (x *Run) GetSignalsAtCancel() []*api.Place {
-	if x != nil {
-		return x.SignalsAtCancel
-	}
-	return nil
 }
 
 func (x *Run) GetHasFailedCompensation() bool {
@@ -4144,7 +4135,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\x9d&\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xdd%\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4269,8 +4260,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tpassed_on\x18\xac\x03 \x03(\v2\x1f.keelson.view.workflow.PassedOnR\bpassedOn\x12\x1c\n" +
 	"\towes_room\x18\xad\x03 \x01(\bR\bowesRoom\x12\x18\n" +
 	"\alent_to\x18\xd6\x03 \x03(\tR\x06lentTo\x12)\n" +
-	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBack\x12>\n" +
-	"\x11signals_at_cancel\x18\xda\x03 \x03(\v2\x11.keelson.v1.PlaceR\x0fsignalsAtCancel\x127\n" +
+	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBack\x127\n" +
 	"\x17has_failed_compensation\x18\xdb\x03 \x01(\bR\x15hasFailedCompensation\x124\n" +
 	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensations\x12-\n" +
 	"\x12has_raced_children\x18\xdd\x03 \x01(\bR\x10hasRacedChildren\x128\n" +
@@ -4602,8 +4592,8 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*viewpb.OrderPlace)(nil),     // 40: keelson.view.OrderPlace
 	(*api.Trace)(nil),             // 41: keelson.v1.Trace
 	(*viewpb.Loss)(nil),           // 42: keelson.view.Loss
-	(*api.Place)(nil),             // 43: keelson.v1.Place
-	(*api.UpdateOutcome)(nil),     // 44: keelson.v1.UpdateOutcome
+	(*api.UpdateOutcome)(nil),     // 43: keelson.v1.UpdateOutcome
+	(*api.Place)(nil),             // 44: keelson.v1.Place
 	(api.RunStatus)(0),            // 45: keelson.v1.RunStatus
 	(*api.Start)(nil),             // 46: keelson.v1.Start
 	(*viewpb.Repetition)(nil),     // 47: keelson.view.Repetition
@@ -4645,54 +4635,53 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	4,  // 27: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
 	29, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
 	23, // 29: keelson.view.workflow.Run.passed_on:type_name -> keelson.view.workflow.PassedOn
-	43, // 30: keelson.view.workflow.Run.signals_at_cancel:type_name -> keelson.v1.Place
-	13, // 31: keelson.view.workflow.Run.receipts:type_name -> keelson.view.workflow.Tape
-	0,  // 32: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
-	38, // 33: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
-	37, // 34: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
-	44, // 35: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	43, // 36: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	37, // 37: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	43, // 38: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	13, // 39: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	45, // 40: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	46, // 41: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	41, // 42: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	29, // 43: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	47, // 44: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	1,  // 45: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	28, // 46: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	48, // 47: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	49, // 48: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	37, // 49: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	45, // 50: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	38, // 51: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	38, // 52: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	41, // 53: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	20, // 54: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
-	43, // 55: keelson.view.workflow.Receipt.place:type_name -> keelson.v1.Place
-	12, // 56: keelson.view.workflow.Receipt.start:type_name -> keelson.view.workflow.PendingStart
-	18, // 57: keelson.view.workflow.Receipts.receipts:type_name -> keelson.view.workflow.Receipt
-	13, // 58: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	22, // 59: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	24, // 60: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	24, // 61: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
-	28, // 62: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	26, // 63: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
-	50, // 64: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	4,  // 65: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
-	20, // 66: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
-	31, // 67: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	51, // 68: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	32, // 69: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
-	52, // 70: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	33, // 71: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	53, // 72: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	13, // 30: keelson.view.workflow.Run.receipts:type_name -> keelson.view.workflow.Tape
+	0,  // 31: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
+	38, // 32: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
+	37, // 33: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	43, // 34: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	44, // 35: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	37, // 36: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	44, // 37: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	13, // 38: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	45, // 39: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	46, // 40: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	41, // 41: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	29, // 42: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	47, // 43: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	1,  // 44: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	28, // 45: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	48, // 46: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	49, // 47: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	37, // 48: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	45, // 49: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	38, // 50: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	38, // 51: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	41, // 52: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	20, // 53: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
+	44, // 54: keelson.view.workflow.Receipt.place:type_name -> keelson.v1.Place
+	12, // 55: keelson.view.workflow.Receipt.start:type_name -> keelson.view.workflow.PendingStart
+	18, // 56: keelson.view.workflow.Receipts.receipts:type_name -> keelson.view.workflow.Receipt
+	13, // 57: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	22, // 58: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	24, // 59: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	24, // 60: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
+	28, // 61: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	26, // 62: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	50, // 63: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	4,  // 64: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	20, // 65: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
+	31, // 66: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	51, // 67: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	32, // 68: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
+	52, // 69: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	33, // 70: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	53, // 71: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }

@@ -96,32 +96,6 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
-	if len(m.SignalsAtCancel) > 0 {
-		for iNdEx := len(m.SignalsAtCancel) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.SignalsAtCancel[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.SignalsAtCancel[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x1d
-			i--
-			dAtA[i] = 0xd2
-		}
-	}
 	if m.AwaitsRoomBack {
 		i--
 		if m.AwaitsRoomBack {
@@ -4625,18 +4599,6 @@ func (m *Run) SizeVT() (n int) {
 	if m.AwaitsRoomBack {
 		n += 3
 	}
-	if len(m.SignalsAtCancel) > 0 {
-		for _, e := range m.SignalsAtCancel {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.HasFailedCompensation {
 		n += 3
 	}
@@ -8796,48 +8758,6 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRoomBack = bool(v != 0)
-		case 474:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignalsAtCancel", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SignalsAtCancel = append(m.SignalsAtCancel, &api.Place{})
-			if unmarshal, ok := interface{}(m.SignalsAtCancel[len(m.SignalsAtCancel)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SignalsAtCancel[len(m.SignalsAtCancel)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		case 475:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedCompensation", wireType)
@@ -18908,48 +18828,6 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRoomBack = bool(v != 0)
-		case 474:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignalsAtCancel", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SignalsAtCancel = append(m.SignalsAtCancel, &api.Place{})
-			if unmarshal, ok := interface{}(m.SignalsAtCancel[len(m.SignalsAtCancel)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SignalsAtCancel[len(m.SignalsAtCancel)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		case 475:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedCompensation", wireType)
