@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"slices"
 	"strings"
@@ -92,7 +93,10 @@ func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 	if in := r.incoming; in != nil && offer.Id != in.offer.Id && offer.Term >= in.offer.Term {
 		r.chunks.ticks, in.superseded = 0, true // No more may come of the last offer, so it gets no extra time.
 	}
-	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || !wellFormedOffer(offer) || offer.Refusals != r.cfg.Refusals.count() {
+	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || offer.Refusals != r.cfg.Refusals.count() {
+		return
+	}
+	if offer = r.gatherPages(offer); offer == nil || !wellFormedOffer(offer) {
 		return
 	}
 	if offer.Id == r.badOffer {
@@ -142,6 +146,10 @@ func (r *Replica) wantsOffer(offer *replicapb.Offer) bool {
 }
 
 func (r *Replica) startIncoming(offer *replicapb.Offer) {
+	if size := totalSize(offer.Files); size > r.disk.Snapshot && r.partial.removeAt == 0 { // It would stop the node's other replicas too.
+		r.Fail(fmt.Errorf("the disk is too full for a snapshot of %d bytes", size))
+		return
+	}
 	in, f := &incoming{offer: offer, busy: true, have: map[int]uint64{}}, r.folder()
 	r.incoming, r.partial = in, partial{}
 	var missing []int
