@@ -2,6 +2,7 @@ package remote
 
 import (
 	"sync/atomic"
+	"time"
 
 	"keelson.dev/keelson/api"
 )
@@ -15,6 +16,8 @@ const (
 	itemBytes = 384
 	// Runs and their reads leave as much free as they take, up to maxSpareBytes. They could not end if their results found no room.
 	maxSpareBytes = 5 * api.MaxCommandBytes
+	// After lackTime a worker claims again though there is still no room for what it lacked, since smaller runs may fit.
+	lackTime = 2 * time.Second
 )
 
 // room is what a worker's runs have of the node's memory for clients.
@@ -40,6 +43,15 @@ func (w *Worker) Admit(activation *api.Activation) (grow func(bytes int) bool, f
 	}, func() { w.release(size) }
 }
 
+// NeverFits is for worker.Remote.
+func (w *Worker) NeverFits(has, more int) bool {
+	never := branchBytes+has+more+min(has, maxSpareBytes) > w.link.Memory.Most()
+	if never {
+		w.lacked.Store(0)
+	}
+	return never
+}
+
 // ownBytes is about what a worker takes before it has any run. Each partition has a lane, a lease, and claims that repeat the hello.
 func ownBytes(hello *api.RemoteHello, layout *api.Layout) int {
 	return len(layout.DataPartitions()) * (laneBytes + claimsPerLane*hello.SizeVT())
@@ -55,7 +67,9 @@ func (w *Worker) take(size int) (free func()) {
 
 // reserve reports false if there is no room. The worker then claims nothing until there is.
 func (w *Worker) reserve(size int) bool {
-	if !w.fits(size) || !w.link.Memory.TryReserve(size) {
+	if w.mayBorrow(size) {
+		w.link.Memory.Hold(size)
+	} else if !w.fits(size) || !w.link.Memory.TryReserve(size) {
 		w.lacked.Store(int64(size))
 		return false
 	}
@@ -68,12 +82,19 @@ func (w *Worker) release(size int) {
 	w.link.Memory.Hold(-size)
 }
 
+// mayBorrow lets a worker that has no run take one, even if other clients' waits have filled the pool.
+func (w *Worker) mayBorrow(size int) bool {
+	return w.taken.Load() == 0 && w.link.Memory.FitsAnswer(size)
+}
+
 func (w *Worker) fits(size int) bool {
-	return w.link.Memory.Fits(size + int(min(w.taken.Load(), maxSpareBytes)))
+	return w.mayBorrow(size) || w.link.Memory.Fits(size+int(min(w.taken.Load(), maxSpareBytes)))
 }
 
 // hasRoomAgain asks for some to spare. Otherwise each run that ends would let a whole claim in, only to be handed back.
 func (w *Worker) hasRoomAgain() bool {
 	size := w.lacked.Load()
-	return size == 0 || w.fits(int(size+w.taken.Load()/4)) && w.lacked.CompareAndSwap(size, 0)
+	return size == 0 || w.hasRoomFor(size) && w.lacked.CompareAndSwap(size, 0)
 }
+
+func (w *Worker) hasRoomFor(size int64) bool { return w.fits(int(size + w.taken.Load()/4)) }

@@ -136,6 +136,7 @@ type Set struct {
 	waiting    *hosting.WaitingBudget
 	scrubPace  scrub.Pace
 	log        sharedLog
+	room       *folder.Room
 
 	// turn is full during a turn.
 	turn      chan struct{}
@@ -161,6 +162,7 @@ func New(cfg Config) *Set {
 		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.
 		fileCache: store.NewFileCache(resources.OpenFiles() * 3 / 8), storeTurns: newTurns(cfg.Memory),
 	}
+	s.room = folder.NewRoom(cfg.Folder, s.waiting.DiskLoad, cfg.Logger)
 	s.startSharedLog()
 	return s
 }
@@ -239,7 +241,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	}
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Mesh: s.cfg.Mesh, Waiting: s.waiting, Deliver: s.deliver,
-		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer,
+		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer, Room: s.room,
 		PauseLoneVoter: s.cfg.PauseLoneVoter,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)

@@ -118,8 +118,8 @@ func (r *run) conclude() {
 		return
 	}
 	if r.tx.Mended() {
-		r.listSignalsAtCancel()
 		r.listUndoneWork()
+		r.dropReceipts()
 	}
 	r.Open, r.Branches, r.Winners, r.RefusedPlaces = nil, nil, nil, nil
 	r.closeMailbox(&r.TakenUpdates)
