@@ -137,3 +137,19 @@ func TestAPopInATransactionIsNotEmptyBecauseAnEarlierScanGaveUp(t *testing.T) {
 		t.Fatalf("with jobs left, the second pop gives %v and the error %v", reply.Results[2], reply.Error)
 	}
 }
+
+func TestAnUnseenJobThatHasDiedComesBackUnlessItWouldBreakItsOrder(t *testing.T) {
+	for orderKey, want := range map[string]int{"": 1, "r": 0} {
+		p := newPartition(t)
+		p.many(2, func(int) proto.Message { return &api.Push{Queue: "q", Route: "r", OrderKey: orderKey, MaxAttempts: 1} })
+		unseen := p.pop(1)[0]
+		p.pass(2 * api.DefaultJobLease.Milliseconds())
+		p.settle()
+		p.do(effect(&api.Ack{Lease: p.pop(1)[0].Lease}))
+		p.send(&api.Command{Effects: []*api.Effect{effect(&api.Release{Lease: unseen.Lease, Unseen: true})}})
+		dead, _ := p.ask(query(&api.ListDead{Queue: "q"}))
+		if back := len(p.pop(1)); back != want || len(dead.GetListDead().Jobs) != 1-want {
+			t.Errorf("with the order key %q, %d jobs came back, and the dead letters are %v", orderKey, back, dead)
+		}
+	}
+}

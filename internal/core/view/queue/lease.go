@@ -212,6 +212,9 @@ func loadLapsed(tx *state.Tx, lease string) *job {
 	if !ok || j.Route != route || j.Secret != shown || shown == 0 || j.Attempts == 0 {
 		return nil
 	}
+	if j.State == stateDead && j.OrderKey != "" { // Later jobs have gone ahead, so only an operator may bring it back.
+		return nil
+	}
 	return j
 }
 
