@@ -141,14 +141,15 @@ func TestAPopInATransactionIsNotEmptyBecauseAnEarlierScanGaveUp(t *testing.T) {
 func TestAnUnseenJobThatHasDiedComesBackUnlessItWouldBreakItsOrder(t *testing.T) {
 	for orderKey, want := range map[string]int{"": 1, "r": 0} {
 		p := newPartition(t)
+		pop := func() []*api.Job { return p.do(effect(&api.Pop{Queue: "q"})).GetPop().Jobs }
 		p.many(2, func(int) proto.Message { return &api.Push{Queue: "q", Route: "r", OrderKey: orderKey, MaxAttempts: 1} })
-		unseen := p.pop(1)[0]
+		unseen := pop()[0]
 		p.pass(2 * api.DefaultJobLease.Milliseconds())
 		p.settle()
-		p.do(effect(&api.Ack{Lease: p.pop(1)[0].Lease}))
+		p.do(effect(&api.Ack{Lease: pop()[0].Lease}))
 		p.send(&api.Command{Effects: []*api.Effect{effect(&api.Release{Lease: unseen.Lease, Unseen: true})}})
 		dead, _ := p.ask(query(&api.ListDead{Queue: "q"}))
-		if back := len(p.pop(1)); back != want || len(dead.GetListDead().Jobs) != 1-want {
+		if back := len(pop()); back != want || len(dead.GetListDead().Jobs) != 1-want {
 			t.Errorf("with the order key %q, %d jobs came back, and the dead letters are %v", orderKey, back, dead)
 		}
 	}
