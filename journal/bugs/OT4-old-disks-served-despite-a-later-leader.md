@@ -5,3 +5,5 @@ Found by an independent test of operations. When all replicas answered, other pa
 **Fix.** They are asked about every best log of a group without a leader, and a recovery accepts a group that is held for that. Left: only the homes of unconfirmed steps are waited for, and only 16 other nodes are asked. The cost: one more round of calls after a power cut, which a silent node delays by seconds.
 
 **Test.** `TestALogThatIsAllConfirmedIsHeldToo` and `TestAGroupThatWaitsSinceItWasOvertakenIsAskedAbout`. The first try held the group, but a recovery still refused it.
+
+**Later.** Since one call asks about all logs (OP3), every node is asked. A partition whose replicas are mostly still opening is waited for, up to 30 s: `TestALogWaitsAWhileForAPartitionThatIsOpening`. One that is down is still not, since the loss of any partition would then stop all others after a power cut.

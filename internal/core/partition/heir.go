@@ -14,34 +14,27 @@ const searchedBacklog = 64
 // Counter is the last number that this replica's state has given out.
 func (p *Partition) Counter() uint64 { return p.views.Counter() }
 
-// Recollection is a replica's answer to whether another partition has had a later leader.
+// Recollection says whether a replica has told all that it knows of other partitions' later leaders.
 type Recollection int
 
 // A replica cannot tell yet while it opens or has much to apply, and cannot tell at all if it has stopped.
 const (
 	CannotTell Recollection = iota
 	CannotTellYet
-	NotHeard
-	Heard
+	ToldAll
 )
 
-// HeardAfter looks, in this replica's state and its log, for a message that shows another partition to have gone on from a standpoint.
-func (p *Partition) HeardAfter(at view.Standpoint) Recollection {
-	if p.views.HeardAfter(at) {
-		return Heard
-	}
-	if p.Committed() > p.Applied()+searchedBacklog {
-		return CannotTellYet
-	}
-	heard := false
-	whole := p.ReadAfter(p.Applied(), func(e replica.Entry) { heard = heard || view.HasMessageAfter(e.Data, at) })
+// HeardAfter looks, in this replica's state and its log, for messages that show other partitions to have gone on from standpoints.
+func (p *Partition) HeardAfter(asked view.Standpoints) (view.Overtaken, Recollection) {
+	found := view.Overtaken{}
+	p.views.HeardAfter(asked, found)
 	switch {
-	case heard:
-		return Heard
-	case whole:
-		return NotHeard
+	case p.Committed() > p.Applied()+searchedBacklog:
+		return found, CannotTellYet
+	case p.ReadAfter(p.Applied(), func(e replica.Entry) { view.FindMessagesAfter(e.Data, asked, found) }):
+		return found, ToldAll
 	}
-	return CannotTell
+	return found, CannotTell
 }
 
 // Tail describes the end of the log. It is nil if that cannot be read.

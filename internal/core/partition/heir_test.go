@@ -22,14 +22,14 @@ func TestAMessageTellsOfALaterLeaderBeforeItIsApplied(t *testing.T) {
 			d.submit(&api.Call{Relay: api.Encode(batch)})
 			want(t, "unconfirmed entries", d.p.Holding().Unconfirmed, 1)
 			for _, when := range []string{"in the log", "applied"} {
-				for at, wanted := range map[view.Standpoint]partition.Recollection{
-					{Partition: 9, Term: 4, Counter: 99}:  partition.Heard,
-					{Partition: 9, Term: 3, Counter: 99}:  partition.Heard,
-					{Partition: 9, Term: 5, Counter: 99}:  partition.NotHeard,
-					{Partition: 9, Term: 4, Counter: 100}: partition.NotHeard,
-					{Partition: 8, Term: 4, Counter: 99}:  partition.NotHeard,
+				for at, wanted := range map[view.Standpoint]bool{
+					{Partition: 9, Term: 4, Counter: 99}:  true,
+					{Partition: 9, Term: 3, Counter: 99}:  true,
+					{Partition: 9, Term: 5, Counter: 99}:  false,
+					{Partition: 9, Term: 4, Counter: 100}: false,
+					{Partition: 8, Term: 4, Counter: 99}:  false,
 				} {
-					if got := d.p.HeardAfter(at); got != wanted {
+					if got, told := d.p.HeardAfter(view.Standpoints{at.Partition: {at}}); got[at] != wanted || told != partition.ToldAll {
 						t.Errorf("%s, the answer for %+v is %v, and not %v", when, at, got, wanted)
 					}
 				}

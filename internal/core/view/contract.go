@@ -44,7 +44,7 @@ type StateMachine interface {
 	Scout() (work func() error, sweepTo []byte)
 	Recount() (work func() error, next *viewpb.Deductions)
 	Counter() uint64
-	HeardAfter(Standpoint) bool
+	HeardAfter(asked Standpoints, found Overtaken)
 	NextTimer(namespace, queue string) int64
 	Overdue() (deadline, chore time.Duration)
 	TakeCensus(c *Census, at state.Time) (more bool)

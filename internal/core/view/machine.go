@@ -15,7 +15,6 @@ package view
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/prefetch"
@@ -321,19 +320,29 @@ func (m *Machine) Counter() uint64 { return m.tx.Last() }
 // Standpoint is how far a copy of another partition has come.
 type Standpoint = relay.Standpoint
 
+// Standpoints and Overtaken are the question and the answer of HeardAfter.
+type (
+	Standpoints = relay.Standpoints
+	Overtaken   = relay.Overtaken
+)
+
 // HeardAfter is relay.HeardAfter.
-func (m *Machine) HeardAfter(at Standpoint) bool {
+func (m *Machine) HeardAfter(asked relay.Standpoints, found relay.Overtaken) {
 	m.tx.Enter("")
-	return relay.HeardAfter(m.tx, at)
+	relay.HeardAfter(m.tx, asked, found)
 }
 
-// HasMessageAfter is HeardAfter for an entry that has not been applied. What cannot be decoded shows nothing.
-func HasMessageAfter(data []byte, at Standpoint) bool {
+// FindMessagesAfter is HeardAfter for an entry that has not been applied. What cannot be decoded shows nothing.
+func FindMessagesAfter(data []byte, asked relay.Standpoints, found relay.Overtaken) {
 	var entry viewpb.Entry
-	return entry.UnmarshalVTUnsafe(data) == nil && slices.ContainsFunc(entry.Relayed, func(data []byte) bool {
-		batch := new(viewpb.RelayBatch)
-		return batch.UnmarshalVTUnsafe(data) == nil && relay.SentAfter(batch, at)
-	})
+	if entry.UnmarshalVTUnsafe(data) != nil {
+		return
+	}
+	for _, data := range entry.Relayed {
+		if batch := new(viewpb.RelayBatch); batch.UnmarshalVTUnsafe(data) == nil {
+			relay.SentAfter(batch, asked, found)
+		}
+	}
 }
 
 // Unsent yields the outbox above a number, in order.

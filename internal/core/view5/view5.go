@@ -19,4 +19,6 @@ type (
 )
 
 // HeardAfter only reads, and a recovery must judge by the newest rules whatever the format is.
-func (m *Machine) HeardAfter(at view.Standpoint) bool { return view.New(m.store).HeardAfter(at) }
+func (m *Machine) HeardAfter(asked view.Standpoints, found view.Overtaken) {
+	view.New(m.store).HeardAfter(asked, found)
+}

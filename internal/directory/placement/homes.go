@@ -44,11 +44,21 @@ type Denials map[uint32][]uint32
 // SilentHomes lists those of a log's Homes that may have heard of a later leader on replicas which have not answered.
 // Replicas answer without a leader, so no two groups wait for each other.
 func (end LogEnd) SilentHomes(layout *api.Layout, statuses Statuses, denials Denials) []uint32 {
-	if len(end.Homes) == 0 {
-		return nil
+	return denials.SilentAmong(layout, statuses)(end.Homes)
+}
+
+// SilentAmong is SilentHomes for the homes of many logs.
+func (denials Denials) SilentAmong(layout *api.Layout, statuses Statuses) func(homes []uint32) []uint32 {
+	var s *survey
+	return func(homes []uint32) []uint32 {
+		if len(homes) == 0 {
+			return nil
+		}
+		if s == nil {
+			s = newSurvey(layout, denials.narrow(statuses))
+		}
+		return slices.DeleteFunc(slices.Clone(homes), func(id uint32) bool { return s.hasDenied(s.group(id)) })
 	}
-	s := newSurvey(layout, denials.narrow(statuses))
-	return slices.DeleteFunc(slices.Clone(end.Homes), func(id uint32) bool { return s.hasDenied(s.group(id)) })
 }
 
 // narrow gives statuses in which a node that has not denied is silent, and such a replica is stopped.

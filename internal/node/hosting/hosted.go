@@ -241,15 +241,18 @@ func (h *Hosted) NextTimer(ctx context.Context, namespace, queue string) (int64,
 }
 
 // HeardAfter is partition.Partition's, also for a replica that is closed or does not answer.
-func (h *Hosted) HeardAfter(ctx context.Context, at view.Standpoint) partition.Recollection {
-	answer := make(chan partition.Recollection, 1)
-	switch err := h.call(ctx, func(l *loop) { answer <- l.partition.HeardAfter(at) }); {
+func (h *Hosted) HeardAfter(ctx context.Context, asked view.Standpoints) (view.Overtaken, partition.Recollection) {
+	var (
+		found view.Overtaken
+		told  partition.Recollection
+	)
+	switch err := h.call(ctx, func(l *loop) { found, told = l.partition.HeardAfter(asked) }); {
 	case errors.Is(err, errStarting):
-		return partition.CannotTellYet
+		return nil, partition.CannotTellYet
 	case err != nil:
-		return partition.CannotTell
+		return nil, partition.CannotTell
 	}
-	return <-answer
+	return found, told
 }
 
 // WillFork tells whether the replica has yet to make the new half that begins at a slot. It fails unless that answers at once.

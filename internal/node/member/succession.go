@@ -65,9 +65,9 @@ func (m *Member) decideTail(ctx context.Context, partition uint32, h *api.Holdin
 		return ordered, true
 	}
 	end := placement.EndOf(layout, partition, h)
-	answer := m.askAbout(ctx, layout.Nodes, end, time.Now().Add(recallTimeout))
-	if answer.overtaken || len(end.Homes) == 0 {
-		return answer.overtaken, true
+	answer := m.askAbout(ctx, layout.Nodes, []placement.LogEnd{end}, time.Now().Add(recallTimeout))
+	if answer.overtakes(end) || len(end.Homes) == 0 {
+		return answer.overtakes(end), true
 	}
 	silent := end.SilentHomes(layout, m.AskAll(ctx, layout), answer.denials)
 	if len(silent) > 0 {

@@ -12,18 +12,12 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/node/peers"
 )
 
 // A group whose replicas all answer after a reboot needs no vouch. But its best log may hold a step that a later
 // leader has refused, so each node puts the same question to the steps' homes as a vouch does (recall.go).
 
-const (
-	// tailsAtOnce is small, since each question goes to all replicas of a node, and after a power cut every group has one.
-	tailsAtOnce    = 4
-	maxOthersAsked = 16
-	askingHomes    = "waiting to learn whether the group has had a later leader"
-)
+const askingHomes = "waiting to learn whether the group has had a later leader"
 
 // tails has a hearing for each partition whose replica has asked for one.
 type tails struct {
@@ -41,6 +35,7 @@ type hearing struct {
 	// why is what the replica waits for, and asked says that it has done so since the last round.
 	why   string
 	asked bool
+	began time.Time
 }
 
 func (h hearing) isOf(tail replica.Tail) bool {
@@ -57,16 +52,16 @@ func (m *Member) holdTail(partition uint32, tail replica.Tail) string {
 	defer t.mu.Unlock()
 	h := t.hearings[partition]
 	if !h.isOf(tail) {
-		h.why = askingHomes
+		h.why, h.began = askingHomes, time.Now()
 	}
 	if h.why != "" {
-		t.hearings[partition] = hearing{partition, tail, h.why, true}
+		t.hearings[partition] = hearing{partition, tail, h.why, true, h.began}
 		signal(t.wanted)
 	}
 	return h.why
 }
 
-// hearTails asks only the nodes that have the logs, and those of their homes.
+// hearTails asks each node once about all logs. It needs statuses only of the nodes that have the logs, and of their homes.
 func (m *Member) hearTails(ctx context.Context) {
 	for receive(ctx, m.tails.wanted) {
 		layout, open := m.Layout(), m.tails.open()
@@ -83,48 +78,52 @@ func (m *Member) hearTails(ctx context.Context) {
 					end.Homes = nil
 				}
 				ends[h.partition] = end
-				hosts = append(hosts, nodesToAsk(layout, ends[h.partition])...)
+				for _, home := range end.Homes {
+					hosts = append(hosts, layout.Partition(home).Hosts()...)
+				}
 			}
 		}
 		maps.Copy(statuses, m.AskSome(ctx, layout, slices.DeleteFunc(hosts, func(id uint32) bool { return statuses[id] != nil })))
-		for some := range slices.Chunk(open, tailsAtOnce) {
-			m.tails.settle(peers.Survey(some, func(h hearing) hearing {
-				if end, known := ends[h.partition]; known {
-					h.why = m.objection(ctx, layout, statuses, end)
-				} else if h.why = ""; !h.tail.Confirmed {
-					h.why = fmt.Sprintf("waiting for node %d to describe the end of its log", h.tail.Node)
-				}
-				return h
-			}))
+		answering := slices.DeleteFunc(slices.Clone(layout.Nodes), func(n *api.Node) bool { return statuses[n.Id].GetError() != "" })
+		answer := m.askAbout(ctx, answering, slices.Collect(maps.Values(ends)), time.Now())
+		silentAmong, opening := answer.denials.SilentAmong(layout, statuses), answer.mostlyOpening(layout)
+		for i, h := range open {
+			if end, known := ends[h.partition]; known {
+				open[i].why = m.tails.objection(h, end, answer, silentAmong(end.Homes), opening)
+			} else if open[i].why = ""; !h.tail.Confirmed {
+				open[i].why = fmt.Sprintf("waiting for node %d to describe the end of its log", h.tail.Node)
+			}
 		}
+		m.tails.settle(open)
 		receive(ctx, time.After(askAgain))
 	}
 }
 
-// objection says why a log must not be elected yet, or is empty.
-func (m *Member) objection(ctx context.Context, layout *api.Layout, statuses placement.Statuses, end placement.LogEnd) string {
-	hosts := nodesToAsk(layout, end)
-	nodes := slices.DeleteFunc(slices.Clone(layout.Nodes), func(n *api.Node) bool { return !slices.Contains(hosts, n.Id) || statuses[n.Id].GetError() != "" })
-	answer := m.askAbout(ctx, nodes, end, time.Now())
-	if answer.overtaken {
+// objection says why a log must not be elected yet, or is empty. Any partition may know of a later leader. But one that is down
+// is waited for only if it is a home, or its loss would stop all others.
+func (t *tails) objection(h hearing, end placement.LogEnd, answer recollections, silentHomes, opening []uint32) string {
+	switch {
+	case answer.overtakes(end):
 		return placement.Overtaken
-	}
-	if silent := end.SilentHomes(layout, statuses, answer.denials); len(silent) > 0 && !m.tails.isSalvaged(end) {
-		return fmt.Sprintf("waiting for a majority of partitions %v, which may know of a later leader: start their nodes, or see `keelson cluster recover`", silent)
+	case len(silentHomes) > 0 && !t.isSalvaged(end):
+		return fmt.Sprintf("waiting for a majority of partitions %v, which may know of a later leader: start their nodes, or see `keelson cluster recover`", silentHomes)
+	case time.Since(h.began) < recallTimeout && slices.ContainsFunc(opening, func(id uint32) bool { return id != end.Partition }):
+		return askingHomes
 	}
 	return ""
 }
 
-// nodesToAsk are the hosts of the homes that must answer. Any other partition may know of a later leader too, but is not waited for.
-func nodesToAsk(layout *api.Layout, end placement.LogEnd) (hosts []uint32) {
-	for i := range min(len(layout.Nodes), maxOthersAsked) { // Each partition has its own, or a few would be asked by all.
-		hosts = append(hosts, layout.Nodes[(int(end.Partition)+i)%len(layout.Nodes)].Id)
-	}
-	for _, home := range end.Homes {
-		hosts = append(hosts, layout.Partition(home).Hosts()...)
-	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts)
+// mostlyOpening lists the partitions for which no majority has answered yet, but soon may.
+func (r recollections) mostlyOpening(layout *api.Layout) []uint32 {
+	return slices.DeleteFunc(slices.Clone(r.opening), func(id uint32) bool {
+		hosts, denied := layout.Partition(id).Hosts(), 0
+		for _, host := range hosts {
+			if silent, answered := r.denials[host]; answered && !slices.Contains(silent, id) {
+				denied++
+			}
+		}
+		return id == directory.ID || 2*denied > len(hosts)
+	})
 }
 
 func (t *tails) open() []hearing {

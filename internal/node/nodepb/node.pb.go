@@ -495,7 +495,9 @@ type Standpoint struct {
 	// The term of its last entry.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The last number that its state has given out.
-	Counter       uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	Counter uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	// Further standpoints to ask about, which have neither a cluster nor more. A node of format 9 ignores them.
+	More          []*Standpoint `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,13 +560,22 @@ func (x *Standpoint) GetCounter() uint64 {
 	return 0
 }
 
+func (x *Standpoint) GetMore() []*Standpoint {
+	if x != nil {
+		return x.More
+	}
+	return nil
+}
+
 type Recollection struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Overtaken bool                   `protobuf:"varint,1,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// A replica is still opening, or has much to apply, so it may soon know more.
 	Pending bool `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
 	// The partitions whose replicas could not be asked, or could not read their logs.
-	Silent        []uint32 `protobuf:"varint,3,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	Silent []uint32 `protobuf:"varint,3,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	// The same as overtaken, for each of Standpoint.more.
+	MoreOvertaken []bool `protobuf:"varint,4,rep,packed,name=more_overtaken,json=moreOvertaken,proto3" json:"more_overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +627,13 @@ func (x *Recollection) GetPending() bool {
 func (x *Recollection) GetSilent() []uint32 {
 	if x != nil {
 		return x.Silent
+	}
+	return nil
+}
+
+func (x *Recollection) GetMoreOvertaken() []bool {
+	if x != nil {
+		return x.MoreOvertaken
 	}
 	return nil
 }
@@ -742,18 +760,20 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\rworst_sync_us\x18\x05 \x01(\x03R\vworstSyncUs\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\x12\x18\n" +
 	"\adetours\x18\x03 \x01(\rR\adetours\x12\x18\n" +
-	"\ayielded\x18\x04 \x01(\bR\ayielded\"}\n" +
+	"\ayielded\x18\x04 \x01(\bR\ayielded\"\xab\x01\n" +
 	"\n" +
 	"Standpoint\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
-	"\acounter\x18\x04 \x01(\x04R\acounterJ\x04\b\x05\x10\x06\"^\n" +
+	"\acounter\x18\x04 \x01(\x04R\acounter\x12,\n" +
+	"\x04more\x18\x06 \x03(\v2\x18.keelson.node.StandpointR\x04moreJ\x04\b\x05\x10\x06\"\x85\x01\n" +
 	"\fRecollection\x12\x1c\n" +
 	"\tovertaken\x18\x01 \x01(\bR\tovertaken\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x16\n" +
-	"\x06silent\x18\x03 \x03(\rR\x06silent\"\xd5\x01\n" +
+	"\x06silent\x18\x03 \x03(\rR\x06silent\x12%\n" +
+	"\x0emore_overtaken\x18\x04 \x03(\bR\rmoreOvertaken\"\xd5\x01\n" +
 	"\aBequest\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +
@@ -808,31 +828,32 @@ var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	10, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
 	3,  // 1: keelson.node.Comparison.version:type_name -> keelson.node.Version
 	10, // 2: keelson.node.Comparison.layout:type_name -> keelson.v1.Layout
-	10, // 3: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
-	11, // 4: keelson.node.Bequest.survivors:type_name -> keelson.v1.Survivor
-	0,  // 5: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
-	0,  // 6: keelson.node.Founding.Found:input_type -> keelson.node.Identity
-	2,  // 7: keelson.node.Admission.Admit:input_type -> keelson.node.Application
-	3,  // 8: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
-	3,  // 9: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
-	12, // 10: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
-	5,  // 11: keelson.node.Fitness.Measure:input_type -> keelson.node.Group
-	9,  // 12: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
-	7,  // 13: keelson.node.Succession.Recall:input_type -> keelson.node.Standpoint
-	1,  // 14: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
-	12, // 15: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	10, // 16: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	4,  // 17: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
-	12, // 18: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
-	12, // 19: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
-	6,  // 20: keelson.node.Fitness.Measure:output_type -> keelson.node.Measurement
-	12, // 21: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
-	8,  // 22: keelson.node.Succession.Recall:output_type -> keelson.node.Recollection
-	14, // [14:23] is the sub-list for method output_type
-	5,  // [5:14] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	7,  // 3: keelson.node.Standpoint.more:type_name -> keelson.node.Standpoint
+	10, // 4: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
+	11, // 5: keelson.node.Bequest.survivors:type_name -> keelson.v1.Survivor
+	0,  // 6: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
+	0,  // 7: keelson.node.Founding.Found:input_type -> keelson.node.Identity
+	2,  // 8: keelson.node.Admission.Admit:input_type -> keelson.node.Application
+	3,  // 9: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
+	3,  // 10: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
+	12, // 11: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
+	5,  // 12: keelson.node.Fitness.Measure:input_type -> keelson.node.Group
+	9,  // 13: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
+	7,  // 14: keelson.node.Succession.Recall:input_type -> keelson.node.Standpoint
+	1,  // 15: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
+	12, // 16: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	10, // 17: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	4,  // 18: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
+	12, // 19: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
+	12, // 20: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
+	6,  // 21: keelson.node.Fitness.Measure:output_type -> keelson.node.Measurement
+	12, // 22: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
+	8,  // 23: keelson.node.Succession.Recall:output_type -> keelson.node.Recollection
+	15, // [15:24] is the sub-list for method output_type
+	6,  // [6:15] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }

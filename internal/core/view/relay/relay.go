@@ -18,7 +18,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -119,31 +118,42 @@ type Standpoint struct {
 	Term, Counter uint64
 }
 
-func (at Standpoint) isPassedBy(partition uint32, term, number uint64) bool {
-	return partition == at.Partition && term > at.Term && number > at.Counter
+// Standpoints are by partition. After a power cut there is one for each, so they are all looked for in one pass.
+type Standpoints map[uint32][]Standpoint
+
+// Overtaken is a set of standpoints from which their partitions are known to have gone on.
+type Overtaken map[Standpoint]bool
+
+func (found Overtaken) note(asked Standpoints, partition uint32, term, number uint64) {
+	for _, at := range asked[partition] {
+		if term > at.Term && number > at.Counter {
+			found[at] = true
+		}
+	}
 }
 
-// HeardAfter tells whether a message has been applied that a partition sent in a later term than a standpoint's, with a number above its counter.
+// HeardAfter finds each standpoint whose partition has sent a message, which was applied, in a later term and with a number above its counter.
 // The number leaves out the terms of a majority that an earlier recovery has given up, since the counter has leapt past theirs.
 //
 // A split counts as such a message once a batch of either half has come. The new half's own terms would prove nothing,
 // since they are later than the split's even if the old half has kept its leader.
-func HeardAfter(tx *state.Tx, at Standpoint) bool {
-	for _, from := range []sender{sender(at.Partition), splitOf(at.Partition)} {
-		end := tx.BareKey(state.Inbox).Uint(uint64(from)).End()
-		for _, value := range tx.Scan(inboxKey(tx, from, at.Term+1), end) {
-			if binary.BigEndian.Uint64(value) > at.Counter {
-				return true
-			}
-		}
+func HeardAfter(tx *state.Tx, asked Standpoints, found Overtaken) {
+	inbox := tx.BareKey(state.Inbox)
+	for key, value := range tx.Scan(inbox, inbox.End()) {
+		parts := state.Parts(key[len(inbox):])
+		from, term := parts.Uint(), parts.Uint()
+		found.note(asked, uint32(from), term, binary.BigEndian.Uint64(value)) // That undoes splitOf.
 	}
-	return false
 }
 
 // SentAfter is HeardAfter for a batch that has not been applied. It need never be, since a batch is sent only from committed entries.
-func SentAfter(batch *viewpb.RelayBatch, at Standpoint) bool {
-	return slices.ContainsFunc(batch.Messages, func(m *viewpb.RelayMessage) bool { return at.isPassedBy(m.From, m.Term, m.Number) }) ||
-		slices.ContainsFunc(batch.Splits, func(s *viewpb.SplitPoint) bool { return at.isPassedBy(s.Partition, s.Term, s.Number) })
+func SentAfter(batch *viewpb.RelayBatch, asked Standpoints, found Overtaken) {
+	for _, m := range batch.Messages {
+		found.note(asked, m.From, m.Term, m.Number)
+	}
+	for _, s := range batch.Splits {
+		found.note(asked, s.Partition, s.Term, s.Number)
+	}
 }
 
 // sender is whose marks a row of the inbox has: a partition's id, or splitOf that.

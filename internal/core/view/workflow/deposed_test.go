@@ -93,7 +93,7 @@ func TestAStepThatIsTriedAgainAtAnotherSiteIsNotAppliedTwice(t *testing.T) {
 }
 
 func (c *cluster) heardAfter(term, counter uint64) bool {
-	return c.partitions[home].machine.HeardAfter(view.Standpoint{Partition: c.partitions[site].config.Partition, Term: term, Counter: counter})
+	return isOvertakenAt(c.partitions[home].machine, view.Standpoint{Partition: c.partitions[site].config.Partition, Term: term, Counter: counter})
 }
 
 // If no survivor has heard from the majority, as when home has lost entries too, both attempts have effects. At least nobody must miss that.
@@ -189,8 +189,14 @@ func TestTheTermsOfANewHalfDoNotOvertakeTheOldOnesHeir(t *testing.T) {
 	c.carry(home, site)
 	c.pass(2 * second)
 	c.receive(c.unsent(site, home))
-	want(t, "the new half was heard", c.partitions[home].machine.HeardAfter(view.Standpoint{Partition: 99, Term: term, Counter: counter}), true)
+	want(t, "the new half was heard", isOvertakenAt(c.partitions[home].machine, view.Standpoint{Partition: 99, Term: term, Counter: counter}), true)
 	want(t, "overtaken in the split's term", c.heardAfter(term, counter), false)
 	want(t, "overtaken in the term before", c.heardAfter(term-1, counter), true)
 	want(t, "overtaken with a counter past the split's", c.heardAfter(term-1, c.partitions[site].machine.Counter()), false)
+}
+
+func isOvertakenAt(m *view.Machine, at view.Standpoint) bool {
+	found := view.Overtaken{}
+	m.HeardAfter(view.Standpoints{at.Partition: {at}}, found)
+	return found[at]
 }
