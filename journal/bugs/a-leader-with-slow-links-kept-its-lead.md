@@ -10,5 +10,6 @@ between, the 60 ms were measured as 2 to 7 ms, where a verdict needs 15 ms, and 
 between it passed. The first failure logged no measurements, so only its stalls tie it to these. A wrong guess: the usual commit
 time was not inflated for long.
 
-**Not fixed.** Counting the stalls would have starved leaders hand over for no gain. The test is unchanged, and can still fail
-in a process that is stopped for nearly all of a minute.
+**Fix.** Each ping is followed by an echo through a pipe, which meets the same stalls and no link. The round trip is at least the
+shortest whole ping less the shortest echo. With the same stops, the unchanged test now passes in about ten seconds, where it failed
+without the fix. `TestStallsNeitherHideASlowLinkNorPassForOne` has both sides.

@@ -3,6 +3,8 @@ package member
 import (
 	"context"
 	"fmt"
+	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +19,7 @@ import (
 const (
 	pingsPerRoundTrip = 5
 	promptPing        = time.Millisecond
+	echoesPerPing     = 8
 	// awakeTick is how often a ping's timer looks whether the process runs.
 	awakeTick = time.Millisecond
 )
@@ -55,22 +58,58 @@ func (m measured) RoundTrip(ctx context.Context, partition uint32) (longest time
 }
 
 // shortestPing is 0 if the node does not answer.
-func (m measured) shortestPing(ctx context.Context, node uint32) (shortest time.Duration) {
+func (m measured) shortestPing(ctx context.Context, node uint32) time.Duration {
 	client := m.cfg.Peers.HTTP(1)
 	defer client.CloseIdleConnections()
-	for i := 0; i < pingsPerRoundTrip && (i == 0 || shortest > promptPing); i++ {
+	var times pingTimes
+	for i := 0; i < pingsPerRoundTrip && (i == 0 || times.whole > promptPing); i++ {
 		var err error
-		took := timeAwake(func() { _, err = m.pingWith(ctx, client, node, nil) })
+		began := time.Now()
+		awake := timeAwake(func() { _, err = m.pingWith(ctx, client, node, nil) })
 		switch {
 		case err != nil && i < 2: // The first may have spent its time on the handshake.
 			return 0
 		case err != nil:
-			return shortest
-		case i == 0 || took < shortest:
-			shortest = took
+			return times.ofLink()
+		}
+		whole := time.Since(began)
+		if echo := timeEcho(); i == 0 {
+			times = pingTimes{whole, awake, echo}
+		} else {
+			times = pingTimes{min(times.whole, whole), min(times.awake, awake), min(times.echo, echo)}
 		}
 	}
-	return shortest
+	return times.ofLink()
+}
+
+// pingTimes are each the least of several tries: a whole ping, its timeAwake, and a timeEcho.
+type pingTimes struct{ whole, awake, echo time.Duration }
+
+// ofLink is the greater of two lower bounds. A link's delay passes during stalls too, so the time awake may be far too short.
+// But if an echo gets through between two stalls and no ping does, the link is to blame.
+func (p pingTimes) ofLink() time.Duration { return max(p.awake, p.whole-p.echo) }
+
+// timeEcho is how long an exchange takes that uses no link, and waits for the scheduler more often than a ping does.
+// It is longer than any ping if it fails.
+func timeEcho() time.Duration {
+	from, to, err := os.Pipe()
+	if err != nil {
+		return peers.AskTime
+	}
+	defer from.Close()
+	defer to.Close()
+	began, read := time.Now(), make(chan error, 1)
+	for range echoesPerPing {
+		go func() {
+			go to.WriteString("x") //nolint:errcheck // An open pipe takes one byte.
+			_, err := from.Read(make([]byte, 1))
+			read <- err
+		}()
+		if runtime.Gosched(); <-read != nil {
+			return peers.AskTime
+		}
+	}
+	return time.Since(began)
 }
 
 // timeAwake is how long work takes, without the time in which this process is too starved to run a timer. A leader is
