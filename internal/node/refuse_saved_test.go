@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -44,4 +45,21 @@ func TestARefusalReopensNoReplicaUntilItIsOnTheDisks(t *testing.T) {
 	if p := partition(); len(p.Refused) != 1 || p.Reopenings != 1 {
 		t.Errorf("the partition is %v", p)
 	}
+}
+
+func TestAQuarantineEndsOnceByItselfIfAPeerHasAppliedTheEntry(t *testing.T) {
+	t.Parallel()
+	b := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1})}
+	connect(t, b.Addrs[0]).put("key", "sound")
+	b.Await("an applied entry", func() bool { return b.replica(2, 1).GetAppliedIndex() > 1 })
+	quarantine := fmt.Sprintf(`{"item": {"index": %d}, "applied": {}}`, b.replica(2, 1).AppliedIndex)
+	dieTwice := func() {
+		b.Stop(2)
+		check(t, os.WriteFile(filepath.Join(b.Dir(2), "partition-1", "quarantine.json"), []byte(quarantine), 0o600))
+		b.Restart(2)
+	}
+	dieTwice()
+	b.Await("the replica to take part", func() bool { return b.replica(2, 1).GetLeader() != 0 })
+	dieTwice()
+	b.Await("it to stay closed", func() bool { return b.replica(2, 1).GetQuarantine() != nil })
 }

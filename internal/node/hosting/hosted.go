@@ -67,6 +67,8 @@ type Config struct {
 	ScrubPace  *scrub.Pace
 	// MayRebuild tells whether the group can do without this replica, in which a scrub found damage at that time.
 	MayRebuild func(ctx context.Context, damaged *Hosted, found time.Time) bool
+	// AskHosts gives the statuses of a partition's open replicas. It may be nil.
+	AskHosts func(context.Context, *api.Partition) []*api.ReplicaStatus
 	// DialPeer connects to the partition's replica on another node, which then calls ServePeer.
 	DialPeer func(ctx context.Context, node uint32) (*transport.Conn, error)
 	// Network lets the replica compare its fitness with that of the others. It may be nil.

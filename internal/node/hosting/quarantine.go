@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -26,6 +28,8 @@ const (
 	// deathsOnAppliedEntry is for an entry that this node may have applied before. If so, that can kill it only if it now has less
 	// memory. More likely it is being killed from outside at the same moment of each start, and so in the same entry of its replay.
 	deathsOnAppliedEntry = 6
+	// askPeersEvery separates the questions whether a peer has applied the entry.
+	askPeersEvery = 2 * time.Second
 	// quarantineFile is in the replica's folder. It carries the quarantine across a reboot, which erases witness.Progress.
 	quarantineFile = "quarantine.json"
 )
@@ -59,13 +63,9 @@ func (h *Hosted) sitOutQuarantine(ctx context.Context) (err error) {
 	if q == nil {
 		return err
 	}
-	reason := quarantined{q, h.cfg.Replica.Group}
-	h.logger.Error("the replica stays closed", "error", reason)
-	h.change(func() { h.problem = reason })
-	if !h.await(ctx, func(*loop) bool { return h.reopenings() > q.Reopenings }) {
+	if !h.awaitRelease(ctx, q) {
 		return ctx.Err()
 	}
-	h.logger.Warn("an operator has ended the replica's quarantine")
 	h.change(func() { h.problem = errStarting })
 	// The file says how far the replica has ever applied, so it must be gone for good before the replica applies more.
 	disk := h.cfg.Replica.FS
@@ -73,6 +73,40 @@ func (h *Hosted) sitOutQuarantine(ctx context.Context) (err error) {
 		return err
 	}
 	return durable.SyncDir(disk, h.cfg.Replica.Dir)
+}
+
+// awaitRelease is false if ctx ends first.
+func (h *Hosted) awaitRelease(ctx context.Context, q *api.Quarantine) bool {
+	for first := true; !h.earnsRetry(ctx, q); first = false {
+		if first {
+			reason := quarantined{q, h.cfg.Replica.Group}
+			h.logger.Error("the replica stays closed", "error", reason)
+			h.change(func() { h.problem = reason })
+		}
+		waiting, cancel := context.WithTimeout(ctx, askPeersEvery)
+		reopened := h.await(waiting, func(*loop) bool { return h.reopenings() > q.Reopenings })
+		cancel()
+		if reopened {
+			h.logger.Warn("an operator has ended the replica's quarantine")
+			return true
+		} else if ctx.Err() != nil {
+			return false
+		}
+	}
+	h.logger.Warn("the node has died twice within an entry that a peer has applied, so the replica is tried once more", "index", q.Item.Index)
+	return true
+}
+
+// earnsRetry is true, once for each entry, if a peer has applied it. The node was then most likely killed from outside.
+func (h *Hosted) earnsRetry(ctx context.Context, q *api.Quarantine) bool {
+	disk, index, p := h.cfg.Replica.FS, q.Item.Index, h.layout.Load().Partition(h.cfg.Replica.Group)
+	tried := fmt.Sprint(h.quarantinePath(), ".retried-", index)
+	if _, err := disk.Stat(tried); !errors.Is(err, fs.ErrNotExist) || h.cfg.AskHosts == nil || p == nil {
+		return false
+	}
+	return !slices.ContainsFunc(p.Refused, func(item *api.EntryItem) bool { return item.Index == index }) && // That reopens it in its own time.
+		slices.ContainsFunc(h.cfg.AskHosts(ctx, p), func(r *api.ReplicaStatus) bool { return r.AppliedIndex >= index }) &&
+		durable.WriteFile(disk, tried, nil) == nil
 }
 
 // findQuarantine begins a quarantine if the last process's death calls for one, or else looks for an earlier one.

@@ -240,7 +240,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Mesh: s.cfg.Mesh, Waiting: s.waiting, Deliver: s.deliver,
 		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer,
-		PauseLoneVoter: s.cfg.PauseLoneVoter,
+		PauseLoneVoter: s.cfg.PauseLoneVoter, AskHosts: s.cfg.AskHosts,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)
 		},
