@@ -89,3 +89,32 @@ func TestALeaderThatTakesNoNewConnectionsHandsOverWhileTheThirdNodeIsDown(t *tes
 		return c.replica(others[0]).Leads()
 	})
 }
+
+func TestALeaderThatCanOpenNoConnectionHandsOver(t *testing.T) {
+	t.Parallel()
+	var links routes
+	c := &grayCluster{t: t}
+	c.Cluster = nodetest.Start(t, nodetest.Options{Nodes: 3, Replicas: 3, Configure: func(i int, cfg *node.Config) {
+		nodetest.InMemory(i, cfg)
+		links.configure(i, cfg)
+	}})
+	var leader uint32
+	c.Await("a leader that all follow", func() bool {
+		leader = c.replica(1).GetLeader()
+		return leader != 0 && c.replica(2).GetLeader() == leader && c.replica(3).GetLeader() == leader
+	})
+	links.set(func(i int, addr string) string {
+		if uint32(i+1) == leader {
+			return ""
+		}
+		return addr
+	})
+	c.Await("the lead to move", func() bool { return !c.replica(leader).Leads() })
+	links.to.Store(nil)
+	c.Await("the lead to go back", func() bool {
+		if id := c.replica(leader).GetLeader(); id != 0 && id != leader { // It is refused until the node is known to dial again.
+			_, _ = apiconnect.NewClusterClient(c.Client.At(c.Addrs[id-1])).HandOver(t.Context(), &api.HandOver{Partition: 1, ToNode: leader})
+		}
+		return c.replica(leader).Leads()
+	})
+}

@@ -128,7 +128,7 @@ func (s clusterService) HandOver(ctx context.Context, h *api.HandOver) (*api.Emp
 	}
 	if m, err := s.Member(); err == nil && m.FindsShut(h.ToNode) {
 		return nil, api.Errorf(api.Code_CODE_UNAVAILABLE,
-			"node %d takes no new connections from this node, which would ask for the lead again: check its certificate and its firewall", h.ToNode)
+			"node %d takes no new connections from this node or can open none, so this one would ask for the lead again: check its certificate and its firewall", h.ToNode)
 	}
 	return &api.Empty{}, hosted.HandOverTo(ctx, h.ToNode)
 }

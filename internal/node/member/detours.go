@@ -98,6 +98,9 @@ func (m *Member) AnswerPing(w http.ResponseWriter, r *http.Request) bool {
 	}
 	if cluster != "" {
 		w.Header().Set(processHeader, m.process)
+		if m.reach.cannotDial.Load() {
+			w.Header().Set(cannotDialHeader, "true")
+		}
 		if _, succeeded := m.processes.standing(parseID(r.Header.Get(fromHeader)), r.Header.Get(processHeader)); succeeded {
 			w.Header().Set(succeededHeader, "true")
 		}

@@ -2,10 +2,12 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/internal/node/detour"
@@ -32,9 +34,17 @@ const (
 	secretHeader = "Keelson-Call-Secret"
 )
 
+// A leader that can open no connection keeps its links too, but its messages reach no other partition. It says so in its answers to
+// pings, and then counts as shut. Its followers decide, since it cannot tell whether the fault is theirs.
+const cannotDialHeader = "Keelson-Cannot-Dial"
+
+var errCannotDial = errors.New("the node can open no connection")
+
 // reach is what a node knows of the new connections between itself and its leaders.
 type reach struct {
 	secrets callSecrets
+	// cannotDial is set from a round of callFollowers in which no call got through, until one does.
+	cannotDial atomic.Bool
 
 	mu sync.Mutex
 	// callers are the leaders that have called since relieveLeaders last looked. So each call counts once.
@@ -84,7 +94,7 @@ func (m *Member) relieveLeaders(ctx context.Context) {
 			}
 			m.reach.mu.Unlock()
 			if leads {
-				m.cfg.Logger.Warn("a node that leads takes no new connections, so it is asked to hand over: check its certificate and its firewall", "peer", node)
+				m.cfg.Logger.Warn("a node that leads takes no new connections or can open none, so it is asked to hand over: check its certificate and its firewall", "peer", node)
 				m.Replicas.Each(func(h *hosting.Hosted) { h.AskForLead(ctx, node) })
 			}
 			return shut
@@ -97,26 +107,49 @@ func (m *Member) relieveLeaders(ctx context.Context) {
 func (m *Member) callFollowers(ctx context.Context) {
 	client := m.cfg.Peers
 	client.Anonymous = true // This node's certificate may be the fault.
-	for sleep(ctx, tryLeadersEvery) {
+	for sleep(ctx, m.reach.untilNextCall()) {
 		followers := m.followers()
 		if len(followers) == 0 {
+			if m.reach.cannotDial.Load() {
+				m.reach.cannotDial.Store(!slices.Contains(peers.Survey(append(m.helpers(m.ID), m.leaders(ctx)...), func(node uint32) bool {
+					return answers(ctx, detour.Config{Ping: m.ping}, node, 0)
+				}), true))
+			}
 			continue
 		}
 		// One helper is enough while all is well.
 		if helpers := m.helpers(m.ID); len(helpers) > 0 && (answers(ctx, m.network(), m.ID, helpers[0]) || answers(ctx, m.network(), m.ID, helpers[1:]...)) {
+			m.reach.cannotDial.Store(false)
 			continue
 		}
-		peers.Survey(followers, func(node uint32) error {
+		failures := peers.Survey(followers, func(node uint32) error {
 			ctx, cancel := context.WithTimeout(ctx, reachTime)
 			defer cancel()
 			header := http.Header{leaderHeader: {fmt.Sprint(m.ID)}, secretHeader: m.reach.secrets.sharedWith(node)}
 			_, err := m.pingWith(ctx, client.HTTP(0), node, header)
 			return err
 		})
+		m.reach.cannotDial.Store(!slices.Contains(failures, nil))
 	}
 }
 
-func (m *Member) network() detour.Config { return detour.Config{Ping: m.ping, Helpers: m.helpers} }
+// untilNextCall lets a node whose fault has passed say so before its followers have made up their minds.
+func (r *reach) untilNextCall() time.Duration {
+	if r.cannotDial.Load() {
+		return reachPause / 2
+	}
+	return tryLeadersEvery
+}
+
+func (m *Member) network() detour.Config {
+	return detour.Config{Helpers: m.helpers, Ping: func(ctx context.Context, node uint32, way detour.Way) error {
+		answer, err := m.askLive(ctx, m.client(node, way).HTTP(0), node, nil)
+		if node != m.ID && answer.Get(cannotDialHeader) != "" {
+			return errCannotDial
+		}
+		return err
+	}}
+}
 
 // leaders lists the other nodes that the replicas here follow.
 func (m *Member) leaders(ctx context.Context) (nodes []uint32) {
