@@ -56,6 +56,7 @@ func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err 
 	if err := format.Check("the cluster", t.manifest.Format); err != nil {
 		return nil, err
 	}
+	t.manifest.Layout.FormerAddrs = nil // No restore needs them, and the builds of earlier formats would refuse them.
 	for _, node := range t.manifest.Layout.Nodes {
 		t.paces[node.Addr] = rate.NewLimiter(rate.Limit(bytesPerS), api.ChunkBytes)
 	}
