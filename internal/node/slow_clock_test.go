@@ -61,3 +61,32 @@ func TestAKeyIsNotReadAfterASleepThatASlowClockHides(t *testing.T) {
 		return reply.GetKey().GetVersion() == 0
 	})
 }
+
+// Only the other clock can show the leader that the key may have ended, so it must read that before it answers.
+func TestAKeyIsNotReadJustAfterASleepOfTheLeaderWithTheSlowClock(t *testing.T) {
+	t.Parallel()
+	var skews [3]atomic.Int64
+	b := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3, Replicas: 3, Configure: func(i int, cfg *node.Config) {
+		cfg.Now = func() time.Time { return time.Now().Add(time.Duration(skews[i].Load())) }
+	}})}
+	leader := -1
+	b.Await("a leader", func() bool {
+		leader = int(b.replica(0, 1).GetLeader()) - 1
+		return leader >= 0
+	})
+	right := (leader + 1) % 3
+	b.Stop((leader + 2) % 3)
+	skews[leader].Store(int64(-2 * time.Hour))
+	client := connect(t, b.Addrs[right])
+	put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "key", TtlMs: 600_000}}}
+	for began := time.Now(); time.Since(began) < time.Second; { // The leader reads the clocks meanwhile.
+		sure(client.Do(client.ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}}))
+	}
+	skews[right].Add(int64(time.Hour))
+	skews[leader].Add(int64(time.Hour))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if reply, _ := client.Ask(ctx, &api.Query{Namespace: api.DefaultNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: "key"}}}); reply.GetKey().GetVersion() != 0 {
+		t.Error("the key is read 50 minutes after its TTL")
+	}
+}

@@ -41,6 +41,15 @@ func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
 }
 
 func openDesk(t *testing.T, cfg replica.Config, partitions ...*api.Partition) *desk {
+	d := openUnledDesk(t, cfg, partitions...)
+	for !d.leading {
+		d.pass(replica.TickInterval)
+	}
+	d.pass(time.Second)
+	return d
+}
+
+func openUnledDesk(t *testing.T, cfg replica.Config, partitions ...*api.Partition) *desk {
 	d, fs := &desk{t: t, answers: map[uint64]*api.Answer{}}, vfs.NewMem()
 	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
 	err := replica.Found(fs, "p", 1, []uint32{1}, format.Newest)
@@ -62,10 +71,6 @@ func openDesk(t *testing.T, cfg replica.Config, partitions ...*api.Partition) *d
 		}
 		d.p.Close()
 	})
-	for !d.leading {
-		d.pass(replica.TickInterval)
-	}
-	d.pass(time.Second)
 	return d
 }
 

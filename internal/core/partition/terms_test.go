@@ -138,7 +138,7 @@ func TestNearTheMarkFewEntriesAreInFlight(t *testing.T) {
 		return entries
 	}
 	c.restore(0)
-	if entries := inFlight(); entries != partition.EntriesInFlight {
+	if entries := inFlight(); entries != 1 {
 		t.Errorf("just after a restore, %d entries are in flight", entries)
 	}
 	for range 11 * time.Second / replica.TickInterval {
@@ -148,4 +148,19 @@ func TestNearTheMarkFewEntriesAreInFlight(t *testing.T) {
 	if entries := inFlight(); entries <= partition.EntriesInFlight {
 		t.Errorf("with room below the mark, %d entries are in flight", entries)
 	}
+}
+
+// The counter takes no step at a partition's first entry, so two leaders that each logged one would give out the same numbers.
+func TestAPartitionsFirstEntryGivesOutNoNumber(t *testing.T) {
+	d := openUnledDesk(t, replica.Config{Group: 1}, &api.Partition{Id: 1, SlotEnd: api.Slots})
+	for !d.leading {
+		d.runWork()
+		d.p.Tick()
+		_, err := d.p.Advance()
+		want(t, "error", err, nil)
+	}
+	first := d.p.Status().LastIndex + 1
+	tag := d.send(push())
+	d.pass(time.Second)
+	want(t, "the entry of the first command", d.answers[tag].GetIndex(), first+1)
 }

@@ -11,6 +11,8 @@ type arrivals struct {
 	promptTerm uint64
 	// steady is the least that the steady clock can have shown at the monotonic time mono, which is that of the last arrival.
 	steady, mono int64
+	// wallOffset is as of then. If it has leapt since, the monotonic clock may have stood still.
+	wallOffset int64
 }
 
 func (r *Replica) noteArrival(e *raftpb.Entry) {
@@ -29,7 +31,9 @@ func (r *Replica) noteArrival(e *raftpb.Entry) {
 	if a.mono != 0 {
 		a.steady += now - a.mono - mostDrift(now-a.mono)*2 // The leader allows for drift too.
 	}
-	if here.term == r.term && here.index > r.commit && at.steady >= a.steady-maxSkew {
+	offset := r.wallOffset()
+	slept := a.mono != 0 && offset-a.wallOffset > leastSleep
+	if a.wallOffset = offset; !slept && here.term == r.term && here.index > r.commit && at.steady >= a.steady-maxSkew {
 		a.promptTerm = here.term
 	}
 	a.steady, a.mono = max(a.steady, at.steady), now
@@ -38,7 +42,7 @@ func (r *Replica) noteArrival(e *raftpb.Entry) {
 // CountedSinceTerm is for a leader that is just taking over. It gives the term of the last stamp, if the monotonic clock
 // has counted all of the time since that was made, and otherwise 0.
 func (r *Replica) CountedSinceTerm() uint64 {
-	if r.clock.seen != r.arrivals.mono {
+	if r.clock.seen != r.arrivals.mono || r.wallOffset()-r.arrivals.wallOffset > leastSleep {
 		return 0
 	}
 	return r.arrivals.promptTerm

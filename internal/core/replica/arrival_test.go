@@ -10,7 +10,13 @@ func TestANewLeaderKnowsWhetherItHasCountedAllOfTheTime(t *testing.T) {
 		depose  func(g *group, leader uint32)
 		counted bool
 	}{
-		"a failover":  {func(g *group, leader uint32) { g.kill(leader) }, true},
+		"a failover": {func(g *group, leader uint32) { g.kill(leader) }, true},
+		"a sleep of the followers": {func(g *group, leader uint32) {
+			g.kill(leader)
+			for _, id := range g.ids {
+				g.Node(id).Skew = 0 // The wall clocks leap, and the monotonic ones do not.
+			}
+		}, false},
 		"a power cut": {func(g *group, _ uint32) { g.powerCut(g.ids...); g.start(g.ids...) }, false},
 		"the last entry waits for followers that are paused": {func(g *group, leader uint32) {
 			for _, id := range g.others(leader) {
@@ -27,6 +33,9 @@ func TestANewLeaderKnowsWhetherItHasCountedAllOfTheTime(t *testing.T) {
 		}, false},
 	} {
 		g := newGroup(t, 1, 3)
+		for _, id := range g.ids {
+			g.Node(id).Skew = -time.Minute
+		}
 		g.write(3)
 		g.Run(2 * time.Second)
 		g.write(1)

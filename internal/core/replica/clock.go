@@ -15,6 +15,8 @@ const (
 	lateRoundTime = int64(RestTime / time.Microsecond)
 	// maxSkew is how far apart two clocks may be and both count as right.
 	maxSkew = int64(250 * time.Millisecond / time.Microsecond)
+	// A wall clock that leaps ahead of the monotonic one by more than leastSleep may show that the machine has slept.
+	leastSleep = 4 * maxSkew
 	// A monotonic clock may gain or lose one part in driftParts, which is twice what Linux will slew it by.
 	driftParts = 1000
 )
@@ -167,6 +169,22 @@ func (r *Replica) stamp() stamp {
 	}
 	return r.clock.stamp(wall, now)
 }
+
+// AwaitsClocks is true of a leader whose machine may have slept since it last read the group's clocks. If its own is slow,
+// only the others can show how late it may be. It asks them at once.
+func (r *Replica) AwaitsClocks() bool {
+	own := r.wallOffset()
+	if len(r.peers) == 0 || own-r.clock.own <= leastSleep {
+		return false
+	}
+	if own-r.clock.round.own > leastSleep {
+		r.wake()
+		r.askClocks()
+	}
+	return own-r.clock.own > leastSleep
+}
+
+func (r *Replica) wallOffset() int64 { return r.host.Wall().UnixMicro() - r.host.Mono().Microseconds() }
 
 func (r *Replica) tickClock() {
 	if r.ticks-r.clock.round.tick >= clockTicks {
