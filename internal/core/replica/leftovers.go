@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/storage/durable"
 	"keelson.dev/keelson/internal/storage/raftlog"
 )
@@ -17,6 +18,10 @@ type Served struct{ Term, Index uint64 }
 
 // covers is true if no override separates the group from a log that ends there. A vouch begins an era, and a recovery leaps the index.
 func (s Served) covers(end position) bool {
+	// Rival vouches may choose the same era, but each draws its first term at random.
+	if eraOf(s.Term) > 0 && (end.term > s.Term || format.VouchedBetween(end.term, s.Term)) {
+		return false
+	}
 	return s.Term != 0 && eraOf(end.term) == eraOf(s.Term) && end.index/LeapSize == s.Index/LeapSize
 }
 

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"time"
+
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 // vouchTwice has nodes 1 and 2 go on after a vouch, until leave takes node 1 away. Then node 2 gets an older disk,
@@ -79,24 +82,41 @@ func TestWritesAfterASecondVouchAreKeptThoughTheClocksWereSetBack(t *testing.T) 
 }
 
 // All clocks are behind an earlier vouch, so each of the two only takes the next era.
+func vouchedTwiceInOneEra(t *testing.T, seed uint64) *group {
+	g := newGroup(t, seed, 3)
+	g.powerCut(g.ids...)
+	g.start(1, 2)
+	g.Run(5 * time.Second)
+	g.vouch(1, 2)
+	g.write(1)
+	g.start(3)
+	g.await("node 3 to be rebuilt", func() bool { return !g.isFounder(3) && g.status(3).Member != 0 })
+	g.awaitVoters(1, g.ids...)
+	g.write(1)
+	g.Run(5 * time.Second)
+	for _, id := range g.ids {
+		g.Node(id).Skew = -time.Hour
+	}
+	g.vouchTwice(-time.Hour, func() { g.kill(1) })
+	g.write(10)
+	return g
+}
+
+func TestARivalOfTheSameEraKeepsItsFolderWhenItIsMovedAway(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1) // One pair of vouches in 256 draws terms that are too close to tell apart.
+	for seed := range uint64(4) {
+		g := vouchedTwiceInOneEra(t, seed)
+		leader := g.status(g.awaitLeader(2, 3))
+		if err := replica.KeepUncovered(replica.Config{Node: 1, FS: g.Node(1).Disk(), Dir: dataDir}, replica.Served{Term: leader.Term, Index: leader.Applied}); err != nil || len(g.files(1, "diverged-")) == 0 {
+			t.Errorf("seed %d: the only copy of acknowledged writes would be deleted: %v", seed, err)
+		}
+		g.kill(2, 3)
+	}
+}
+
 func TestTwoVouchesThatChooseTheSameEraAreToldApart(t *testing.T) {
 	for seed := range uint64(4) {
-		g := newGroup(t, seed, 3)
-		g.powerCut(g.ids...)
-		g.start(1, 2)
-		g.Run(5 * time.Second)
-		g.vouch(1, 2)
-		g.write(1)
-		g.start(3)
-		g.await("node 3 to be rebuilt", func() bool { return !g.isFounder(3) && g.status(3).Member != 0 })
-		g.awaitVoters(1, g.ids...)
-		g.write(1)
-		g.Run(5 * time.Second)
-		for _, id := range g.ids {
-			g.Node(id).Skew = -time.Hour
-		}
-		g.vouchTwice(-time.Hour, func() { g.kill(1) })
-		g.write(10)
+		g := vouchedTwiceInOneEra(t, seed)
 		g.start(1)
 		g.Run(10 * time.Second)
 		g.write(1)

@@ -1,0 +1,112 @@
+//go:build open
+
+package node_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+func TestALoneVoterThatIsReplacedWhileCutOffAcknowledgesNothing(t *testing.T) {
+	var links routes
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1, Replicas: 1, Configure: links.configure})
+	host, successor := int(c.Layout.Partition(1).Nodes[0]-1), listen(t)
+	client := connect(t, c.Addrs[host])
+	client.put("key", "before")
+	links.set(func(i int, addr string) string {
+		if i == host {
+			return ""
+		} else if addr == c.Addrs[host] {
+			return successor.Addr().String()
+		}
+		return addr
+	})
+	start(t, node.Config{Listener: successor, Advertise: c.Addrs[host], Join: c.Addrs})
+	time.Sleep(5 * time.Second) // Any lease would have to end.
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "key"}}}
+	if _, err := client.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}}); err == nil {
+		t.Error("the replaced process has acknowledged a write")
+	}
+}
+
+func TestASoundSiteGoesOnAfterAPowerCutThoughItsStepsHomeIsDown(t *testing.T) {
+	s := newSilentHome(t, true, false)
+	s.reboot(s.followers...)
+	s.restart(s.deposed)
+	began := time.Now()
+	s.Await("a leader", func() bool {
+		return s.replica(s.deposed, s.site.Id).GetLeader() != 0 || time.Since(began) > 10*time.Second
+	})
+	if r := s.replica(s.followers[0], s.site.Id); r.GetLeader() == 0 {
+		t.Errorf("all of its machines are back, and it says: %s", r.GetProblem())
+	}
+}
+
+func TestLogTimeKeepsUpAfterAnOutageBesideASlowClock(t *testing.T) {
+	var skews [3]time.Duration
+	b := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1, Configure: func(i int, cfg *node.Config) {
+		skew := skews[i]
+		cfg.Now = func() time.Time { return time.Now().Add(skew - time.Minute) }
+	}})}
+	for i := range 3 {
+		b.Stop(i)
+	}
+	skews[0] = time.Minute
+	b.Restart(0)
+	b.Restart(1)
+	connect(t, b.Addrs[0]).put("key", "after")
+	connect(t, b.Addrs[0]).expect(linearizable, "key", "after")
+	if behind := time.Since(time.UnixMilli(max(b.replica(0, 1).Holding.TimeMs, b.replica(1, 1).Holding.TimeMs))); behind > 30*time.Second {
+		t.Errorf("the time of a new write is %v behind", behind)
+	}
+}
+
+// lossyConn has every fourth write wait as for a packet that is sent again.
+type lossyConn struct {
+	net.Conn
+	isLossy func() bool
+	writes  atomic.Uint32
+}
+
+func (c *lossyConn) Write(b []byte) (int, error) {
+	if c.writes.Add(1)%4 == 0 && c.isLossy() {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return c.Conn.Write(b)
+}
+
+func TestALeaderWithLossyLinksHandsOver(t *testing.T) {
+	var lossy atomic.Uint32
+	c := &grayCluster{t: t}
+	c.Cluster = nodetest.Start(t, nodetest.Options{Nodes: 4, Replicas: 3, Configure: func(i int, cfg *node.Config) {
+		nodetest.InMemory(i, cfg)
+		cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return &lossyConn{Conn: conn, isLossy: func() bool {
+				id := int(lossy.Load())
+				return id != 0 && (id == i+1 || addr == c.Addrs[id-1])
+			}}, nil
+		}
+	}})
+	leader, outsider := c.roles()
+	client := c.clientOf(outsider)
+	for began := time.Now(); c.replica(leader).Leads(); client.put("k", "v") {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("it has kept the lead")
+		} else if time.Since(began) > time.Second {
+			lossy.Store(leader)
+		}
+	}
+}
