@@ -3,14 +3,18 @@ package workflow
 import (
 	"slices"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // A run that was made to give up its room may be what the borrower waits for, to signal or cancel it. So while the lender is held, it
-// asks for the room back, and a borrower that only waits hands it over. Both go to the front of the gate's line before the permit
-// is returned, so that no third run gets in while the borrower is half done. The lender repeats this, so any notice may be lost.
+// asks for the room back, and a borrower that waits for a signal hands it over.
+// Both go to the front of the gate's line before the permit is returned, so that no third run gets in while the borrower is half done.
+// The lender repeats this, so any notice may be lost.
+//
+// The limit may be what keeps the two apart, so a borrower that will go on by itself, as from a sleep or a call, keeps the room.
 
 const (
 	// Other runs ask with priority 0.
@@ -21,11 +25,26 @@ const (
 
 // noteBorrower tells whether it has changed the run.
 func (r *run) noteBorrower(held *pb.Held) bool {
-	if held.RunId == "" || held.Room.Workflow != r.Workflow || len(r.LentTo) >= maxBorrowers || slices.Contains(r.LentTo, held.RunId) {
+	return held.Room.Workflow == r.Workflow && r.lendTo(held.RunId)
+}
+
+func (r *run) lendTo(id string) (noted bool) {
+	if id == "" || len(r.LentTo) >= maxBorrowers || slices.Contains(r.LentTo, id) {
 		return false
 	}
-	r.LentTo = append(r.LentTo, held.RunId)
+	r.LentTo = append(r.LentTo, id)
 	return true
+}
+
+func (r *run) forgetBorrower(id string) {
+	if r.LentTo = slices.DeleteFunc(r.LentTo, func(other string) bool { return other == id }); len(r.LentTo) == 0 {
+		r.LentTo = nil
+	}
+}
+
+// permitFor gives the index of the permit that the run has for a room, or has asked for. It is -1 if there is none.
+func (r *run) permitFor(room *pb.Room) int {
+	return slices.IndexFunc(r.Permits, func(p *viewpb.Permit) bool { return p.Scope.Workflow == room.Workflow && p.Scope.Key == room.Key })
 }
 
 func (r *run) handBackMessages(stage pb.Held_HandBack, room *pb.Room, to ...string) (messages []*pb.Message) {
@@ -36,45 +55,57 @@ func (r *run) handBackMessages(stage pb.Held_HandBack, room *pb.Room, to ...stri
 	return messages
 }
 
-func (r *run) onlyWaits() bool {
-	return r.Begun && !r.StandsAside && (r.Lease == 0 || r.stays()) && !r.needsWorker() && !r.hasRemoteStep()
+// canSpare tells whether the run has a room, and does nothing but wait for signals, with no deadline or again and again.
+func (r *run) canSpare(room *pb.Room) bool {
+	if i := r.permitFor(room); i < 0 || r.Permits[i].Ask != 0 || !r.Begun || r.StandsAside || len(r.Open) == 0 || r.needsWorker() {
+		return false
+	}
+	if o := r.Open[0]; o.Step.Place.Branch == "" {
+		return awaitsAnySignal(o.Step) && (o.Step.WakeAtMs == 0 || r.followsItsOwnTimeout(o.Step))
+	}
+	endsByItself := func(o *pb.Open) bool { return !awaitsAnySignal(o.Step) || o.Step.WakeAtMs != 0 }
+	return (r.Lease == 0 || r.stays()) && !slices.ContainsFunc(r.Open, endsByItself)
+}
+
+func (r *run) followsItsOwnTimeout(wait *api.OpenStep) bool {
+	if wait.Place.Number == 0 {
+		return false
+	}
+	last := r.eventAt(&api.Place{Number: wait.Place.Number - 1})
+	return last.GetName() == wait.Name && last.Kind == wait.Kind && last.Failure.GetKind() == api.Failure_KIND_TIMEOUT
 }
 
 // takeHandBack plays either part, and returns the answer.
 func (r *run) takeHandBack(held *pb.Held) []*pb.Message {
-	i := slices.IndexFunc(r.Permits, func(p *viewpb.Permit) bool {
-		return p.Scope.Workflow == held.Room.Workflow && p.Scope.Key == held.Room.Key
-	})
-	canSpare := i >= 0 && r.Permits[i].Ask == 0 && r.onlyWaits()
 	switch held.HandBack {
 	case pb.Held_HAND_BACK_WANTED:
-		if canSpare {
+		if r.canSpare(held.Room) {
 			return r.handBackMessages(pb.Held_HAND_BACK_OFFERED, held.Room, held.RunId)
 		}
 		if !r.started() || r.ended() {
 			return r.handBackMessages(pb.Held_HAND_BACK_ENDED, held.Room, held.RunId)
 		}
 	case pb.Held_HAND_BACK_OFFERED:
-		if i >= 0 && r.Permits[i].Ask != 0 {
+		if i := r.permitFor(held.Room); i >= 0 && r.Permits[i].Ask != 0 {
 			r.Permits = slices.Clone(r.Permits[:i])
 			r.askForPermit(lenderPriority)
 			r.save()
 			return r.handBackMessages(pb.Held_HAND_BACK_ACCEPTED, held.Room, held.RunId)
 		}
 	case pb.Held_HAND_BACK_ACCEPTED:
-		if canSpare {
+		if i := r.permitFor(held.Room); r.canSpare(held.Room) {
 			spared := r.Permits[i:]
 			r.Permits, r.AwaitsRoomBack = slices.Clone(r.Permits[:i]), true
 			r.askForPermit(borrowerPriority)
 			limit.Return(r.tx, spared)
-			if r.Lease != 0 {
+			if r.lendTo(held.RunId); r.Lease != 0 {
 				r.release(r.Wanted)
 			}
 			r.save()
 		}
 	case pb.Held_HAND_BACK_ENDED:
-		if at := slices.Index(r.LentTo, held.RunId); at >= 0 {
-			r.LentTo = slices.Delete(r.LentTo, at, at+1)
+		if slices.Contains(r.LentTo, held.RunId) {
+			r.forgetBorrower(held.RunId)
 			r.save()
 		}
 	}

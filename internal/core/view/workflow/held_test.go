@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 )
 
 func (c *cluster) limitKey(key string, concurrency uint32) {
@@ -105,7 +106,7 @@ func TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
 	wantRoomFor(kid)
 	busy := c.takeAt(kid)
 	wantRoomFor("")
-	busy.step("0", yielding(signalOr("stop", 60*minute)))
+	busy.step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
 	wantRoomFor(h.id())
 
 	h = c.takeAt(h.id())
@@ -115,4 +116,82 @@ func TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
 	wantRoomFor("")
 	want(t, "it is taken away for one that can go on", h.step("0.1/1", signalOr("tick", 200)).Yielded, true)
 	wantRoomFor(kid)
+}
+
+func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.step("0", childWithKey(kid, "a"))
+	h.step("1", yielding(wait("await", &api.Wait{ChildRunId: kid, ForMs: new(minute)})))
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.pass(minute)
+	c.letHeldRunsTell()
+	c.wantStatus(h.id(), ready)
+}
+
+func TestARunThatWasHeldBeforeTheRaiseTellsItsFollower(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	newest := c.at.Format
+	c.at.Format = format.Last
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	c.do(&api.Start{RunId: kid, Workflow: flow, FairnessKey: "a"})
+	h.step("0", adopt(kid))
+	h.step("1", yielding(awaitChild(kid)))
+	c.letHeldRunsTell()
+	c.at.Format = newest
+	c.letHeldRunsTell()
+	c.wantStatus(kid, ready)
+}
+
+func TestALimitStillCountsItsRunsAfterARecovery(t *testing.T) {
+	for recovered := range partitionCount {
+		c, next := newCluster(t), in(site, "next")
+		c.limitKey("a", 1)
+		h := c.beginWithKey(in(home, "first"), "a")
+		h.step("0", yielding(sleep(60*minute)))
+		c.do(&api.Start{RunId: next, Workflow: flow, FairnessKey: "a"})
+		c.settle()
+		c.survivor(recovered)()
+		c.letHeldRunsTell()
+		c.pass(minute)
+		c.letHeldRunsTell()
+		c.wantStatus(next, waiting)
+		c.control(h.id(), terminate)
+		c.settle()
+		c.wantStatus(next, ready)
+	}
+}
+
+// lendRoom has a busy parent make room for its child, and want it back.
+func lendRoom(t *testing.T) (c *cluster, parent, kid *held) {
+	c = newCluster(t)
+	c.limitKey("a", 1)
+	parent = c.beginWithKey(in(home, "parent"), "a")
+	parent.startAndAwait(0, childWithKey(in(site, "kid"), "a"))
+	c.letHeldRunsTell()
+	parent.step("0.1/0", signalOr("tick", 200))
+	c.letHeldRunsTell()
+	return c, parent, c.takeAt(in(site, "kid"))
+}
+
+func TestAChildThatPollsForASignalHandsTheRoomBack(t *testing.T) {
+	c, parent, kid := lendRoom(t)
+	kid.step("0", signalOr("stop", 200))
+	c.pass(second)
+	kid.step("1", signalOr("stop", minute))
+	c.letHeldRunsTell()
+	c.wantStatus(parent.id(), ready)
+	c.wantStatus(kid.id(), waiting)
+}
+
+func TestAChildThatWillGoOnByItselfKeepsTheRoom(t *testing.T) {
+	for _, cmd := range []*api.Command{sleep(minute), retry("write", minute), signalOr("approval", minute)} {
+		c, parent, kid := lendRoom(t)
+		kid.step("0", yielding(cmd))
+		c.letHeldRunsTell()
+		c.wantStatus(parent.id(), waiting)
+	}
 }

@@ -30,6 +30,9 @@ func (r *run) record(event *api.Event) {
 	r.noteIfCompensationFails(event)
 	r.forgetRefusal(place)
 	r.extendHistory(event)
+	if place.Branch == "" {
+		r.dropReceipts()
+	}
 	if place.Branch == "" && r.Lease != 0 {
 		r.Unsettled = false // The holder has got past every place at which a former one may have begun a call.
 	}
@@ -157,6 +160,9 @@ func (r *run) isFull() bool {
 // room is how many more bytes a step may add to the history.
 func (r *run) room(step *api.Step) int {
 	_, room := historyLimits(step)
+	if r.continuesFanOut(step) {
+		room = max(room, fanOutBytes)
+	}
 	room -= tapeSize(r.History)
 	for _, o := range r.Open {
 		room -= int(o.ReservedBytes)
