@@ -115,7 +115,7 @@ var bugs = []bug{
 		{"internal/core/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
 	{"split-overtakes-no-heir", []edit{
-		{"internal/core/view/relay/relay.go", "{sender(at.Partition), splitOf(at.Partition)}", "{sender(at.Partition)}"},
+		{"internal/core/view/relay/relay.go", "found.note(asked, uint32(from), term,", "found.note(asked, uint32(min(from, 1<<31)), term,"},
 	}},
 	{"leader-proposes-at-once", []edit{
 		{"internal/core/replica/lead.go", "r.clock.heard && r.applied == r.last() {", "r.clock.heard {"},
