@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
@@ -51,7 +52,7 @@ type logged struct {
 }
 
 func emptyPartition(t tester) *partition {
-	p := &partition{t: t, fs: vfs.NewMem(), at: state.Time{Now: startMs}, term: 1, settings: api.DefaultSettings()}
+	p := &partition{t: t, fs: vfs.NewMem(), at: state.Time{Now: startMs, Format: format.Newest}, term: 1, settings: api.DefaultSettings()}
 	p.open()
 	t.Cleanup(func() { p.check(p.store.Close()) })
 	return p

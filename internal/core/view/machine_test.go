@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/kv"
+	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/stream"
 	"keelson.dev/keelson/internal/core/view/viewpb"
@@ -346,7 +347,7 @@ func (r *run) useUp() {
 	if finished != len(r.model.jobs) {
 		r.t.Fatalf("%d jobs were left, and the model has %d", finished, len(r.model.jobs))
 	}
-	r.pass(2 * day)
+	r.pass(queue.LapseRetention.Milliseconds())
 	r.settle()
 	// These remember where offsets and positions have come to.
 	if rows := r.rows(state.Meta, kv.ChangeLogs, stream.Heads, stream.Defaults); len(rows) > 0 {

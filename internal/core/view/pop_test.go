@@ -147,10 +147,10 @@ func TestAnUnseenJobThatHasDiedComesBackUnlessItWouldBreakItsOrder(t *testing.T)
 		p.pass(2 * api.DefaultJobLease.Milliseconds())
 		p.settle()
 		p.do(effect(&api.Ack{Lease: pop()[0].Lease}))
-		p.send(&api.Command{Effects: []*api.Effect{effect(&api.Release{Lease: unseen.Lease, Unseen: true})}})
+		reply := p.send(&api.Command{Effects: []*api.Effect{effect(&api.Release{Lease: unseen.Lease, Unseen: true})}})
 		dead, _ := p.ask(query(&api.ListDead{Queue: "q"}))
 		if back := len(pop()); back != want || len(dead.GetListDead().Jobs) != 1-want {
-			t.Errorf("with the order key %q, %d jobs came back, and the dead letters are %v", orderKey, back, dead)
+			t.Errorf("with the order key %q, %d jobs came back, after %v, and the dead letters are %v", orderKey, back, reply, dead)
 		}
 	}
 }
