@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,4 +63,17 @@ func TestAQuarantineEndsOnceByItselfIfAPeerHasAppliedTheEntry(t *testing.T) {
 	b.Await("the replica to take part", func() bool { return b.replica(2, 1).GetLeader() != 0 })
 	dieTwice()
 	b.Await("it to stay closed", func() bool { return b.replica(2, 1).GetQuarantine() != nil })
+}
+
+func TestARefusalThatComesTooEarlyDoesNotBlameTheDirectory(t *testing.T) {
+	t.Parallel()
+	b := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1})}
+	b.Stop(2)
+	check(t, os.WriteFile(filepath.Join(b.Dir(2), "partition-1", "quarantine.json"),
+		[]byte(`{"item": {"term": 2, "index": 1000, "kind": "KIND_COMMAND", "number": 1}, "applied": {}}`), 0o600))
+	b.Restart(2)
+	b.Await("the true reason", func() bool {
+		_, err := b.admin(0).Refuse(t.Context(), &api.Refuse{Partition: 1, Index: 1000})
+		return strings.Contains(fmt.Sprint(err), "apply entry 1000")
+	})
 }

@@ -132,3 +132,63 @@ func TestNoNodeConfirmsARevocationForAnother(t *testing.T) {
 		t.Fatalf("the unconfirmed nodes are %v", got)
 	}
 }
+
+func TestAVouchForAllGoesAroundACutLink(t *testing.T) {
+	t.Parallel()
+	var links routes
+	c := nodetest.Start(t, nodetest.Options{Nodes: 5, Partitions: 1, Replicas: 5, Configure: func(i int, cfg *node.Config) {
+		links.configure(i, cfg)
+		cfg.WitnessDir = ""
+	}})
+	connect(t, c.Addrs[2]).put("key", "before")
+	for i := range 5 {
+		c.Stop(i)
+	}
+	links.set(func(i int, addr string) string {
+		if i == 0 && addr == c.Addrs[1] {
+			return ""
+		}
+		return addr
+	})
+	for i := range 3 {
+		c.Restart(i)
+	}
+	admin := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0]))
+	c.Await("the vouch", func() bool {
+		_, err := admin.VouchAll(t.Context(), &api.VouchAll{Without: []uint32{4, 5}, OperatorTimeMs: nowMs()})
+		if err != nil && strings.Contains(err.Error(), "the link is cut") {
+			t.Fatal(err)
+		}
+		return (&blackout{t: t, Cluster: c}).replica(2, 1).GetLeader() != 0
+	})
+	connect(t, c.Addrs[2]).expect(linearizable, "key", "before")
+}
+
+func TestARecoveryReachesItsHeirAroundACutLink(t *testing.T) {
+	t.Parallel()
+	var links routes
+	c := nodetest.Start(t, nodetest.Options{Nodes: 5, Partitions: 1, Replicas: 3, Configure: links.configure})
+	connect(t, c.Addrs...).put("key", "before")
+	hosts, asked := c.Layout.Partition(1).Nodes, 0
+	for slices.Contains(hosts, uint32(asked+1)) {
+		asked++
+	}
+	heir := c.Addrs[hosts[0]-1]
+	c.Stop(int(hosts[1] - 1))
+	c.Stop(int(hosts[2] - 1))
+	links.set(func(i int, addr string) string {
+		if i == asked && addr == heir {
+			return ""
+		}
+		return addr
+	})
+	admin := apiconnect.NewClusterClient(c.Client.At(c.Addrs[asked]))
+	c.Await("the recovery", func() bool {
+		_, err := admin.Recover(t.Context(), &api.Recover{GiveUp: hosts[1:], Confirm: true, OperatorTimeMs: nowMs()})
+		if err != nil && strings.Contains(err.Error(), "broke off") && strings.Contains(err.Error(), "the link is cut") {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+	connect(t, heir).put("key", "after")
+}

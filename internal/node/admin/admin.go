@@ -82,9 +82,17 @@ var refuseIdempotencyKey connect.UnaryInterceptorFunc = func(next connect.UnaryF
 
 // change is Member.ChangeLayout with a time-out, and an error that an operator can act on.
 func (n *Node) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
-	return n.withDirectory(ctx, func(ctx context.Context, m *member.Member) (*api.Layout, error) {
-		return m.ChangeLayout(ctx, entitled(ctx, edit))
+	var refusal *api.Error
+	layout, err := n.withDirectory(ctx, func(ctx context.Context, m *member.Member) (*api.Layout, error) {
+		return m.ChangeLayout(ctx, entitled(ctx, func(layout *api.Layout) *api.Error {
+			refusal = edit(layout)
+			return refusal
+		}))
 	})
+	if err != nil && refusal.GetCode() == api.Code_CODE_UNAVAILABLE && !driver.Refusal(err).GetOutcomeUnknown() {
+		return nil, refusal // The directory has answered.
+	}
+	return layout, err
 }
 
 // entitled refuses an edit of a layout in which the caller's token has ended. This node may have let the request in before it had heard of that.

@@ -61,7 +61,7 @@ func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Re
 		}
 	}
 	s.Logger.Warn("an operator has recovered the cluster", "groups", len(recovery.Groups), "given_up", wish.GiveUp, "layout", next.Version)
-	return recovery, s.tellHeirs(ctx, next, recovery, wish.DropUnconfirmed)
+	return recovery, tellHeirs(ctx, m, next, recovery, wish.DropUnconfirmed)
 }
 
 // heirsWithCopies lists the partitions that each node inherits from a copy of its own.
@@ -105,12 +105,12 @@ func askUnderNewest(ctx context.Context, m *member.Member, toVouch bool) (*api.L
 	}
 }
 
-func (s clusterService) tellHeirs(ctx context.Context, layout *api.Layout, recovery *api.Recovery, drop bool) error {
+func tellHeirs(ctx context.Context, m *member.Member, layout *api.Layout, recovery *api.Recovery, drop bool) error {
 	for _, g := range recovery.Groups {
 		bequest := &nodepb.Bequest{Layout: layout, Partition: g.Partition, FromNothing: g.Partition == directory.ID && len(g.Survivors) == 0}
 		bequest.Survivors = g.Survivors
 		bequest.DropUnconfirmed = drop && g.Partition != directory.ID // The directory's last entry may revoke a token.
-		if _, err := s.Peers.Only(layout, g.Heir).Succession(layout.Addr(g.Heir)).Bequeath(ctx, bequest); err != nil {
+		if _, err := m.ByPresentWay(ctx, layout, g.Heir).Succession(layout.Addr(g.Heir)).Bequeath(ctx, bequest); err != nil {
 			return brokeOff("the recovery broke off at node %d, the heir of partition %d: run it again: %v",
 				g.Heir, g.Partition, peers.WithoutCode(err))
 		}

@@ -84,9 +84,13 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 	failures := peers.Survey(waiting, func(r replica) error {
 		ctx, cancel := context.WithTimeout(ctx, vouchTime)
 		defer cancel()
-		ctx, call := connect.NewClientContext(ctx)
-		call.RequestHeader().Set(recalledHeader, "true")
-		if _, err := s.Peers.Only(layout, r.node).Cluster(layout.Addr(r.node)).Vouch(ctx, &api.Vouch{Partition: &r.partition}); err != nil {
+		err := m.CallByAnyWay(ctx, layout, r.node, func(ctx context.Context, client peers.Client) error {
+			ctx, call := connect.NewClientContext(ctx)
+			call.RequestHeader().Set(recalledHeader, "true")
+			_, err := client.Cluster(layout.Addr(r.node)).Vouch(ctx, &api.Vouch{Partition: &r.partition})
+			return err
+		})
+		if err != nil {
 			return fmt.Errorf("partition %d on node %d: %w", r.partition, r.node, peers.WithoutCode(err))
 		}
 		return nil

@@ -47,6 +47,18 @@ func (m *Member) client(node uint32, way detour.Way) peers.Client {
 	return client
 }
 
+// CallByAnyWay calls one node, through a third if need be. The call must be safe to repeat.
+func (m *Member) CallByAnyWay(ctx context.Context, layout *api.Layout, node uint32, call func(context.Context, peers.Client) error) error {
+	return m.detours.Try(ctx, node, func(ctx context.Context, way detour.Way) error {
+		return call(ctx, m.client(node, way).Only(layout, node))
+	})
+}
+
+// ByPresentWay is for a call that must not be repeated. Its connection ends with ctx.
+func (m *Member) ByPresentWay(ctx context.Context, layout *api.Layout, node uint32) peers.Client {
+	return m.client(node, detour.Way{Via: m.detours.Detours()[node], InUse: ctx}).Only(layout, node)
+}
+
 // ping is the detour table's Ping.
 func (m *Member) ping(ctx context.Context, node uint32, way detour.Way) error {
 	_, err := m.pingWith(ctx, m.client(node, way).HTTP(0), node, nil)

@@ -10,7 +10,6 @@ import (
 	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
@@ -82,8 +81,8 @@ func (m *Member) recallAt(ctx context.Context, node *api.Node, ends []placement.
 	asking, cancel := context.WithTimeout(ctx, peers.AskTime)
 	defer cancel()
 	var answer *nodepb.Recollection
-	if m.detours.Try(asking, node.Id, func(ctx context.Context, way detour.Way) (err error) {
-		answer, err = m.client(node.Id, way).Only(layout, node.Id).Succession(node.Addr).Recall(ctx, all[0])
+	if m.CallByAnyWay(asking, layout, node.Id, func(ctx context.Context, client peers.Client) (err error) {
+		answer, err = client.Succession(node.Addr).Recall(ctx, all[0])
 		return err
 	}) != nil {
 		return nil
