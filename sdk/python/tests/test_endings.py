@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from conftest import await_block, execute, flow, running, working
+from conftest import await_block, eventually, execute, flow, refused, running, working
 
 import keelson
 from keelson import _failures
@@ -192,6 +192,77 @@ async def test_code_that_catches_an_exception_may_take_steps_meanwhile(client):
 
     await flow.start(client, "r", None)
     assert await execute(client, code) == "caught"
+
+
+async def translates(run):
+    try:
+        int("ten")
+    except Exception as error:
+        await run.now()
+        fail_with(error)
+        raise
+
+
+async def translates_in_a_helper(run):
+    async def report():
+        await run.now()
+        fail_with("ten")
+
+    try:
+        int("ten")
+    except Exception:
+        await report()
+        raise
+
+
+async def translates_further_out(run):
+    try:
+        await typo_under_finally(run)
+    except Exception as error:
+        fail_with(error)
+        raise
+
+
+async def reminds(run):
+    try:
+        int("ten")
+    except ValueError:
+        while True:
+            await run.wait(keelson.Signal("snooze", int), 0.01)
+
+
+@pytest.mark.parametrize("code", [translates, translates_in_a_helper, translates_further_out, reminds])
+async def test_an_except_block_may_end_by_a_failure(client, code):
+    async def has_failure():
+        return (await client.runs.describe("r")).failure is not None
+
+    await flow.start(client, "r", None)
+    async with working(client, code):
+        await eventually(has_failure, True)
+    assert (await client.runs.describe("r")).status == "failed"
+
+
+@pytest.mark.parametrize("failing", [1, 2])
+async def test_a_message_outlasts_an_error_of_the_codec(keelson_node, failing):
+    class Codec:
+        decode = digest = bytes
+        seen = 0
+
+        def encode(self, data):
+            self.seen += b"stolen" in data
+            if b"stolen" in data and self.seen == failing:
+                raise OSError("the key is not at hand")
+            return data
+
+    async with keelson.connect(codec=Codec()) as client:
+        with pytest.raises(keelson.Failure, match="stolen card"):
+            await execute(client, lambda run: run.call("charge", lambda _: fail_with("stolen card"), max_attempts=1))
+
+
+async def test_a_run_that_is_gone_may_have_applied(client):
+    uid = (await flow.start(client, "other", None)).uid
+    with refused("not_found", unknown=True):
+        await flow.result(client, "r", uid=uid)
 
 
 @dataclass

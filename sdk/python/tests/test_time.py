@@ -158,3 +158,11 @@ async def test_pings_go_on_while_many_calls_compute(client, pings):
     async with working(client, lambda run: run.call("compute", compute)):
         await asyncio.gather(*(flow.execute(client, run, None) for run in runs))
     assert len(set(spent)) > 6, "there were too few pings in 4 s of computing"
+
+
+async def test_a_name_is_not_always_dialed_at_its_first_number(client, monkeypatch):
+    async def two_numbers(host, port, **_):
+        return [(0, 0, 0, "", (f"127.0.0.{last}", port)) for last in (1, 2)]
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", two_numbers)
+    assert len({(await client._connection._look_up("nodes:7420"))[0] for _ in range(60)}) == 2

@@ -3,6 +3,7 @@ import functools
 import json
 import random
 import sys
+import typing
 from collections import OrderedDict, namedtuple
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -271,3 +272,19 @@ class Wrapped(Generic[T]):
 )
 def test_a_union_knows_the_fields_of_the_type_that_it_is_read_as(hint, value):
     assert Values(hint).unknown_fields(Values(hint).encode(value)) == []
+
+
+def test_a_float_that_is_spelled_with_17_digits_is_not_rounded():
+    values = Values(dict[str, float])
+    assert values.rounded_fields(b'{"a":0.10000000000000001}', b'{"a":0.1}') == []
+    assert values.rounded_fields(b'{"a":0.100000000000000001}', b'{"a":0.1}') != []
+
+
+def test_a_generic_dataclass_may_be_made_with_its_type():
+    item = typing.TypeVar("item")
+
+    @dataclass
+    class Listing(typing.Generic[item]):
+        items: list[item]
+
+    assert Values(Listing[int]).encode(Listing[int]([1])) == b'{"items":[1]}'

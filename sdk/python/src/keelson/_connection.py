@@ -62,6 +62,7 @@ class Connection:
         self._link: Link | None = None
         self._dialing: asyncio.Task[None] | None = None
         self._silence_ticks = FIRST_SILENCE_TICKS
+        self._looked_up: set[str] = set()
         self._lookups: dict[str, asyncio.Future[Any]] = {}
         self._room = asyncio.Semaphore(_MAX_OUTSTANDING)
         self._waits = 0
@@ -254,7 +255,12 @@ class Connection:
         self._lookups.pop(addr, None)
         if isinstance(found, BaseException):
             raise OSError(str(found))
-        return [socket.getnameinfo(each[4], socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)[0] for each in found]
+        numbers = [socket.getnameinfo(each[4], socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)[0] for each in found]
+        # A frozen node accepts connections, so only a name's first dialing keeps the order.
+        if addr in self._looked_up:
+            random.SystemRandom().shuffle(numbers)
+        self._looked_up.add(addr)
+        return numbers
 
     def _stray(self, link: Link) -> Exception | None:
         ours, its = self._layout, link.layout

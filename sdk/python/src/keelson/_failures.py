@@ -73,7 +73,7 @@ def record(sealer: Sealer, *errors: BaseException) -> dict[str, Any]:
         causes.append({"code": _COMPENSATION_FAILED, "details": b""})
     if len(causes) > _MAX_CAUSES:  # Keelson's own codes stay, and the first of the others.
         causes = sorted(causes, key=lambda cause: not str(cause["code"]).startswith(("keelson.", "keelson:")))[:_MAX_CAUSES]
-    return {"message": sealer.seal_text(failure.message), "causes": causes}
+    return {"message": sealer.seal_text(failure.message, needed=True), "causes": causes}
 
 
 def describe_bug(error: BaseException) -> str:

@@ -44,14 +44,14 @@ def is_escaping(error: BaseException, driver: CodeType, exits: Exits) -> bool:
     """Tells whether the exception in flight will reach the driver."""
     if not isinstance(error, Exception) or isinstance(error, StopIteration | StopAsyncIteration):  # The interpreter catches these itself.
         return False
-    stack = itertools.takewhile(lambda frame: frame.f_code is not driver, (frame for frame, _ in traceback.walk_stack(sys._getframe())))
-    handler = error.__traceback__ and error.__traceback__.tb_frame
-    ahead = [
-        frame
-        for frame in itertools.dropwhile(lambda frame: frame is not handler, stack)
-        if frame.f_globals.get("__package__") != __package__ and frame.f_code is not _GENERATORS_EXIT
-    ]
-    return bool(ahead) and _raises_again(ahead[0], error) and not any(_may_catch(frame, error, exits) for frame in ahead)
+    frames = itertools.takewhile(lambda frame: frame.f_code is not driver, (frame for frame, _ in traceback.walk_stack(sys._getframe())))
+    handler, stack = error.__traceback__ and error.__traceback__.tb_frame, list(frames)
+    at = next((at for at, frame in enumerate(stack) if frame is handler), len(stack))
+    helpers, ahead = (
+        [frame for frame in part if frame.f_globals.get("__package__") != __package__ and frame.f_code is not _GENERATORS_EXIT]
+        for part in (stack[:at], stack[at:])
+    )
+    return bool(ahead) and _raises_again(ahead[0], helpers, error) and not any(_may_catch(frame, error, exits) for frame in ahead)
 
 
 def _ways_on(code: CodeType, start: int, ends: tuple[str, ...]) -> list[dis.Instruction]:
@@ -69,8 +69,15 @@ def _ways_on(code: CodeType, start: int, ends: tuple[str, ...]) -> list[dis.Inst
     return [steps[at] for at in sorted(seen)]
 
 
+def _may_raise_another(steps: list[dis.Instruction]) -> bool:
+    """What an `except` calls before its `raise` may decide otherwise. A `finally` is taken only to clean up."""
+    return any(step.opname == "RAISE_VARARGS" for step in steps) and any(step.opname.startswith("CALL") for step in steps)
+
+
 def _may_end_it(steps: list[dis.Instruction], names: set[str]) -> bool:
     """The exception itself may be raised under those names."""
+    if _may_raise_another(steps) or not any(step.opname in ("RERAISE", "RAISE_VARARGS") for step in steps):
+        return True
     for before, step in zip([None, *steps], steps, strict=False):
         by_name = before and before.opname.startswith(("LOAD_FAST", "LOAD_DEREF")) and before.argval in names and not step.is_jump_target
         if step.opname in ("POP_EXCEPT", *_RETURNS) or (step.opname == "RAISE_VARARGS" and step.arg and not (step.arg == 1 and by_name)):
@@ -85,9 +92,12 @@ def _is_at_exit(frame: FrameType) -> bool:
     return awaited[-1:] == ["WITH_EXCEPT_START"]
 
 
-def _raises_again(frame: FrameType, error: BaseException) -> bool:
+def _raises_again(frame: FrameType, helpers: list[FrameType], error: BaseException) -> bool:
     """It leaves a `with` to `_may_catch`."""
     steps = _ways_on(frame.f_code, frame.f_lasti, ("POP_EXCEPT",))
+    first = [step for helper in helpers for step in _ways_on(helper.f_code, helper.f_lasti, ())]
+    if _may_raise_another(first + steps * (not _is_at_exit(frame))) or any(step.opname == "RAISE_VARARGS" and step.arg for step in first):
+        return False
     names = {name for name, value in frame.f_locals.items() if value is error}
     names -= {name for step in steps if step.opname.startswith("STORE_") for name in _names_in(step)}
     return _is_at_exit(frame) or not _may_end_it(steps, names)

@@ -167,6 +167,11 @@ def _construct(make: Callable[..., T], /, *args: Any, **fields: Any) -> T:
         raise ValueError(f"its type has refused it: {error!r}") from error
 
 
+def _is_exact(number: Decimal) -> bool:
+    """Tells whether it is a float, in the shortest spelling or in that with 17 digits."""
+    return number in (Decimal(repr(float(number))), Decimal(f"{float(number):.17g}"))
+
+
 def _is_derived(kind: type, name: str) -> bool:
     """Tells of an attribute that its class works out again when it is absent, as a cached_property does."""
     default = inspect.getattr_static(kind, name, None)
@@ -177,6 +182,7 @@ def _is_same(one: Any, other: Any) -> bool:
     """It is stricter than ==, which a class may define to overlook a field."""
     if is_class := dataclasses.is_dataclass(one):
         own = {name for name in getattr(one, "__dict__", ()) if not _is_derived(type(one), name)}
+        own.discard("__orig_class__")  # `typing` notes there how a generic class was spelled.
         names = own | {field.name for field in dataclasses.fields(one)}
         if type(one) is not type(other) or not all(_is_same(getattr(one, name), getattr(other, name, ...)) for name in names):
             return False
@@ -520,12 +526,12 @@ class Values(Generic[T]):
     def rounded_fields(self, old: bytes, new: bytes) -> list[str]:
         """The paths of the numbers that `old` has with more digits than a float holds, and `new` has rounded."""
         try:
-            long = {(path, Decimal(text)) for path, text in _numbers(old) if Decimal(repr(float(text))) != Decimal(text)}
+            long = {(path, Decimal(text)) for path, text in _numbers(old) if not _is_exact(Decimal(text))}
             if not long:
                 return []
             before, after = (Counter((path, Decimal(text)) for path, text in _numbers(data)) for data in (old, new))
         except _MISFITS:
             return []
-        gained = {float(number) for _, number in after - before if Decimal(repr(float(number))) == number}
+        gained = {float(number) for _, number in after - before if _is_exact(number)}
         whole = {Decimal(text) for _, text in _numbers(old) if text.lstrip("-").isdigit()}  # Those are read exactly, or not at all.
         return sorted({path for path, number in long & (before - after).keys() if number not in whole and float(number) in gained})

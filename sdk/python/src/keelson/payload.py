@@ -53,14 +53,16 @@ class Sealer:
     def digest(self, name: str, plain: bytes) -> bytes:
         return hashlib.sha256(self._use("digest", name.encode() + b"\0" + plain)).digest()
 
-    def seal_text(self, text: str) -> str:
-        """A message is only for people, so it is cut to size, and left out if it cannot be sealed."""
+    def seal_text(self, text: str, *, needed: bool = False) -> str:
+        """Cuts a message to size. One that is only for people is left out if the codec fails."""
         data = (" " + text if text.startswith(_TEXT_MARK) else text).encode(errors="replace")
         if self.codec is None or not text:
             return data[:_MAX_TEXT_BYTES].decode(errors="ignore")
         try:
             sealed = _TEXT_MARK + base64.b64encode(self._use("encode", data[: _MAX_TEXT_BYTES // 2])).decode()
         except CodecError:
+            if needed:
+                raise
             sealed = ""
         return sealed if 0 < len(sealed) <= _MAX_TEXT_BYTES else "the message was left out, since the payload codec could not encode it"
 

@@ -117,7 +117,7 @@ class Workflow(Generic[In, Out]):
             except KeelsonError as error:
                 if uid or error.code != "not_found":
                     # The run may go on, so nobody must take this for a start that has not applied.
-                    error.outcome_unknown |= bool(uid) and error.code in ("unavailable", "unauthenticated")
+                    error.outcome_unknown |= bool(uid) and error.code != "invalid"
                     raise
                 was_free = True
             else:
