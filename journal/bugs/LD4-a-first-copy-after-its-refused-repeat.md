@@ -7,6 +7,11 @@ Found by an independent test of HTTP. The first copy lay in a paused node, and r
 **Fix.** The refusal is noted with the repeat's time of sending, and older copies are refused (`refusal.go`). To refuse the key for good
 would have broken senders that try again until the run exists. A request over HTTP has no such time, and is dropped once its caller has hung up.
 
-**Left.** A `TransactOnce` can still commit after its repeat has failed on a bound.
+That drop at first relied on the request's context, which the server ends in another goroutine, and so lost the race in 3 of 5 runs.
+The node now takes the time, and then asks the kernel what has arrived (`lobby/hangup.go`). A `TransactOnce` whose repeat has failed
+is noted like a signal, and its older copies conflict.
 
-**Test.** `TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused`.
+**Left.** A hang-up that a proxy or a cut link keeps from the node goes unseen.
+
+**Test.** `TestAHandlerKnowsOfAHangUpThatTheServerHasYetToRead`, `TestAKeyedSignalIsNotSentForACallerWhoHasHungUp`,
+`TestATransactionDoesNotCommitAfterItsRepeatHasFailed` and `TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused`.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -75,6 +76,9 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 	var pause Backoff
 	for {
 		sentMs := d.clusterTime()
+		if mayHaveBeenRepeated(ctx, cmd) {
+			return nil, false, giveUp(cmp.Or(ctx.Err(), context.Canceled), nil, false)
+		}
 		reply, maybeApplied, err := d.submit(ctx, lane, cmd, how, sentMs)
 		if err == nil {
 			return reply, maybeApplied, nil

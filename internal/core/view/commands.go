@@ -26,6 +26,9 @@ func (m *Machine) perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Erro
 		return reply, err
 	}
 	results, err := execute(tx, cmd.Conditions, cmd.Effects)
+	if err == nil && len(cmd.Effects) == 0 {
+		workflow.NoteRefusal(tx, cmd, nil)
+	}
 	reply.Results = results
 	return reply, err
 }

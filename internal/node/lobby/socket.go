@@ -41,6 +41,8 @@ type socket struct {
 	guest *Guest
 	// evicted ends its reads. Nothing counts those any more, and under a flood it may be long until it is closed.
 	evicted atomic.Bool
+	// read counts the bytes that the server has got, and digested those after which it has come back for more.
+	read, digested atomic.Uint64
 
 	mu sync.Mutex
 	// unseen is what was read since a handler last did anything, and held is the memory that was reserved for it.
@@ -76,7 +78,9 @@ func (s *socket) Read(p []byte) (int, error) {
 	if s.evicted.Load() {
 		return 0, &net.OpError{Op: "read", Net: "tcp", Err: net.ErrClosed}
 	}
+	s.digested.Store(s.read.Load())
 	n, err := s.Conn.Read(p)
+	s.read.Add(uint64(n))
 	s.mu.Lock()
 	s.unseen += n
 	lacking := min(headerCopies*(s.unseen-freeBytes), windowBytes) - s.held

@@ -11,6 +11,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/lobby"
 )
 
 const (
@@ -48,7 +49,7 @@ func (f callers) enter(ctx context.Context, header http.Header) (_ context.Conte
 		return nil, err
 	}
 	c.trace = api.NewTrace(header.Get("Traceparent"), strings.Join(header.Values("Tracestate"), ","))
-	return context.WithValue(ctx, callerKey{}, c), nil
+	return context.WithValue(driver.WithRemoteCaller(ctx, lobby.HasHungUp), callerKey{}, c), nil
 }
 
 func (f callers) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {

@@ -1,6 +1,8 @@
 package workflow
 
 import (
+	"strings"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -21,26 +23,50 @@ func refusalKey(tx *state.Tx, s *api.Signal) state.Key {
 	return tx.Key(Refusals).Name(s.RunId).Name(s.Name).Name(s.Key).Name(s.UpdateId).In(api.NameSlot(tx.Namespace, s.RunId))
 }
 
-// NoteRefusal is for a command whose failure has been undone.
+// onceRefusalKey is for a transaction under an idempotency key, which it has read like any other. For the rest it is nil.
+func onceRefusalKey(tx *state.Tx, cmd *api.Command) state.Key {
+	for _, condition := range cmd.Conditions {
+		if key := condition.GetKey().GetKey(); strings.HasPrefix(key, api.OncePrefix) {
+			return tx.Key(Refusals).Name(key).Name("").Name("").Name("").In(api.NameSlot(tx.Namespace, key))
+		}
+	}
+	return nil
+}
+
+// NoteRefusal is for a command whose failure has been undone. why is nil for one that only confirms the reads behind its sender's own failure.
 func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
-	if code := why.GetCode(); !tx.Mended() || cmd.Step != nil || code != api.Code_CODE_RUN_ENDED && code != api.Code_CODE_NOT_FOUND {
+	code := why.GetCode()
+	if !tx.Mended() || cmd.Step != nil || code == api.Code_CODE_CONFLICT {
 		return
 	}
 	windowMs := api.RetryWindow.Milliseconds()
-	for _, effect := range cmd.Effects {
-		if row, kept := refusalKey(tx, effect.GetSignal()), new(pb.OldSignalKey); row != nil {
+	note := func(row state.Key) {
+		if row != nil {
+			kept := new(pb.OldSignalKey)
 			tx.Load(row, kept)
 			tx.Reschedule(state.Deadlines, row, kept.ScheduledMs, tx.Now+windowMs)
 			tx.Save(row, &pb.OldSignalKey{SinceMs: max(kept.SinceMs, min(cmd.Id.GetFirstSentMs(), tx.Now)), ScheduledMs: tx.Now + windowMs})
 		}
 	}
+	note(onceRefusalKey(tx, cmd))
+	if code == api.Code_CODE_RUN_ENDED || code == api.Code_CODE_NOT_FOUND {
+		for _, effect := range cmd.Effects {
+			note(refusalKey(tx, effect.GetSignal()))
+		}
+	}
 }
 
 // CheckNotOvertaken refuses a command with a signal whose later copy has been refused, unless a third has been accepted since.
+// Such a transaction gets a conflict, so that a sender who is still there makes it again.
 func CheckNotOvertaken(tx *state.Tx, cmd *api.Command) *api.Error {
 	sentByMs := cmd.Id.GetFirstSentMs() + senderClockMs
 	if !tx.Mended() || cmd.Id == nil || sentByMs >= tx.Now {
 		return nil
+	}
+	if row := onceRefusalKey(tx, cmd); row != nil && len(cmd.Effects) > 0 {
+		if refused := new(pb.OldSignalKey); tx.Load(row, refused) && sentByMs < refused.SinceMs {
+			return api.Errorf(api.Code_CODE_CONFLICT, "a later transaction under the same idempotency key has failed, and its sender was told so")
+		}
 	}
 	for _, effect := range cmd.Effects {
 		s := effect.GetSignal()

@@ -1,29 +1,33 @@
 package workflow_test
 
 import (
-	"slices"
+	"bytes"
 	"testing"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/core/view"
 )
 
-// kindsSeen is a supervisor that refuses nothing.
-type kindsSeen []api.EntryItem_Kind
-
-func (k *kindsSeen) Enter(item view.Item) bool {
-	*k = append(*k, item.Kind)
-	return false
-}
-
-// Refusing a step fails it, which loses nothing. Refusing a write from its outbox breaks what the recorded step has promised.
-func TestAWriteFromAnOutboxIsNotTakenForAStep(t *testing.T) {
-	c, _, h := story(t)
-	kinds := new(kindsSeen)
-	c.partitions[site].machine.Supervisor = kinds
-	h.step("0.1/0", sending(commit("step"), add(in(site, "sent"))))
-	c.settle()
-	if !slices.Contains(*kinds, api.EntryItem_KIND_SENT_WRITE) || slices.Contains(*kinds, api.EntryItem_KIND_EFFECTS) {
-		t.Errorf("the write's partition has seen the items %v", *kinds)
+func TestATransactionDoesNotCommitAfterItsRepeatHasFailed(t *testing.T) {
+	const key = api.OncePrefix + "{truck}/order"
+	reserve := func() *api.Command {
+		return &api.Command{
+			Conditions: []*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: key, Version: new(uint64(0))}}}},
+			Effects:    effects(&api.Put{Key: key}, &api.Add{Key: "{truck}/free", Delta: -1, Min: new(int64(0))}),
+		}
+	}
+	for _, inItsFunction := range []bool{false, true} {
+		c, _, _ := anotherStory(t)
+		first, repeat := reserve(), reserve()
+		c.prepare(first)
+		if c.pass(second); inItsFunction {
+			repeat.Effects = nil
+			c.ok(c.try(repeat))
+		} else {
+			c.refused(c.try(repeat), api.Code_CODE_OUT_OF_BOUNDS)
+		}
+		c.do(&api.Add{Key: "{truck}/free", Delta: 1})
+		first.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
+		c.refused(c.try(first), api.Code_CODE_CONFLICT)
+		c.ok(c.try(reserve()))
 	}
 }

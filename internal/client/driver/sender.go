@@ -1,0 +1,25 @@
+package driver
+
+import (
+	"context"
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+type hangUpKey struct{}
+
+// WithRemoteCaller is for commands whose caller has sent them no time. A partition refuses a signal that is older than its refused
+// repeat, so such a command may bear only a time at which its caller was still waiting. hasHungUp is asked once that time is taken.
+func WithRemoteCaller(ctx context.Context, hasHungUp func(context.Context) bool) context.Context {
+	return context.WithValue(ctx, hangUpKey{}, hasHungUp)
+}
+
+// mayHaveBeenRepeated tells whether the command's caller has left, and may have heard a refusal elsewhere.
+func mayHaveBeenRepeated(ctx context.Context, cmd *api.Command) bool {
+	if !slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool { return e.GetSignal().GetKey() != "" || e.GetSignal().GetUpdateId() != "" }) {
+		return false
+	}
+	hasHungUp, ok := ctx.Value(hangUpKey{}).(func(context.Context) bool)
+	return ok && hasHungUp(ctx)
+}
