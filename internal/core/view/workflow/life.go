@@ -70,6 +70,8 @@ func Finish(tx *state.Tx, f *api.Finish) *api.Error {
 	if o := r.lostStep(func(*pb.Open) bool { return true }); o != nil {
 		r.release(true)
 		r.pausePastLostStep(o)
+	} else if f.GetFailure() == nil && r.hasFailedUnrecorded() {
+		r.blockPastFailure("ends it without an error")
 	} else {
 		r.finish(f)
 	}

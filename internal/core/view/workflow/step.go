@@ -3,6 +3,7 @@ package workflow
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/invariant"
@@ -41,7 +42,8 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 	if outcome := r.blockIfFull(step); outcome != nil {
 		return outcome, nil
 	}
-	if !onlyOpens(step) {
+	isPastFailure := !step.Compensating && r.hasFailedUnrecorded()
+	if !onlyOpens(step) && !isPastFailure {
 		r.getFurther(step.Place)
 	}
 	r.noteProgress(step)
@@ -73,6 +75,11 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 			return tooEarly, nil // A refusal would undo the pause. The worker is fenced when it sends the step again.
 		}
 		return nil, err
+	}
+	if isPastFailure { // It comes after the refusals, since one of those may be what has failed the run.
+		r.blockPastFailure("goes on to the step " + strconv.Quote(step.Name))
+		r.save()
+		return &api.StepOutcome{Yielded: true}, nil
 	}
 	if outcome := r.holdBack(step); outcome != nil {
 		return outcome, nil
