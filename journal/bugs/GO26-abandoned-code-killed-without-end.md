@@ -4,5 +4,5 @@ An independent test of the Go worker found it. The retry of the abandoned attemp
 
 An attempt whose code is left running no longer clears the run's losses. `TestCodeThatKillsItsWorkerAfterItWasAbandonedIsCaught` covers it.
 
-Home knows such an attempt by its error's words, so it misses one from TypeScript, or one whose error a codec has sealed.
+Home knows such an attempt by its error's words, which a codec was wrongly thought to seal (`TestHomeCanReadUnderACodecThatCodeWasAbandoned`).
 A death after the worker has let the run go is not counted either.

@@ -4,7 +4,7 @@ An independent test of those fixes found them all.
 
 | id | how it showed | cause | fix | test |
 |---|---|---|---|---|
-| SK2 | One call that computed stopped all other steps. | The worker's pace had no least rate. | A batch begins each second, unless the delay is over 375 ms, and a call keeps its turn while it asks home again. | `TestCodeStillBeginsSlowlyWhileOtherCodeKeepsTheProcessorsBusy` |
+| SK2 | One call that computed stopped all other steps. | The worker's pace had no least rate. | A batch begins each second, and a call keeps its turn while it asks home again. With a delay over 375 ms, code begins singly, after a wait that doubles with each piece that has not returned. | `TestCodeBeginsSinglyHoweverFarTheProcessorsAreBehind`, `TestCodeStillBeginsSlowlyWhileOtherCodeKeepsTheProcessorsBusy` |
 | SK3 | The advice to continue as new did not free a full run. | Its record was refused like other values. | It may use the reserve. | `TestTheAdviceToContinueAsNewHasRoomWhereOtherValuesHaveNone` |
 | SK4 | After a stop, first calls were made for lost jobs. | Opened calls were handed back as if they had begun. | The worker first says that they have not. | `TestAStoppingWorkerSaysWhichOpenedCallsHaveNotBegun` |
 | SK6 | `err == ErrNoJob` was false. | `PopFrom` wrapped it. | It no longer does. | `TestARequestThatCannotDecodeSaysWhetherItMayHaveApplied` |

@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/nodetest"
 )
 
 // hookedCodec changes nothing, and asks a function first.
@@ -218,4 +219,24 @@ func TestACodecThatFailsOnceCostsNoFailureItsMessage(t *testing.T) {
 	if _, err := courier.Await(f.ctx, f.client, "r"); err == nil || !strings.Contains(err.Error(), "stolen card") {
 		t.Errorf("the run has ended with %v", err)
 	}
+}
+
+func TestHomeCanReadUnderACodecThatCodeWasAbandoned(t *testing.T) {
+	bare := newFixture(t, nodetest.Options{})
+	f := bare.encoding(keyring(1))
+	worker := keelson.NewWorker(f.client)
+	courier.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
+		return "", run.Call("export", func(context.Context, string) error {
+			<-t.Context().Done()
+			return nil
+		}, keelson.StepOptions{Timeout: 10 * time.Millisecond, FirstDelay: time.Hour})
+	})
+	f.background(worker.Run)
+	f.ok(errorOf(courier.Start(f.ctx, f.client, "r", "")))
+	var info keelson.RunInfo
+	f.cluster.Await("the attempt to fail", func() bool {
+		info, _ = bare.client.DescribeRun(f.ctx, "r")
+		return len(info.OpenSteps) > 0 && info.OpenSteps[0].Attempts > 0
+	})
+	f.gives(true)(strings.Contains(info.OpenSteps[0].LastError, "its code did not return when its context ended"), nil)
 }

@@ -83,7 +83,7 @@ func TestCodeThatWaitsBeginsWithoutBound(t *testing.T) {
 	var p pace
 	p.init()
 	for range 10 * p.batch {
-		if !p.begin(t.Context().Done(), nil) {
+		if _, ok := p.begin(t.Context().Done(), nil); !ok {
 			t.Fatal("code was not let in")
 		}
 	}
@@ -125,6 +125,28 @@ func TestCodeStillBeginsSlowlyWhileOtherCodeKeepsTheProcessorsBusy(t *testing.T)
 	}
 	if !isClosed(admitted) {
 		t.Error("code that only waits keeps all other code from beginning")
+	}
+}
+
+func TestCodeBeginsSinglyHoweverFarTheProcessorsAreBehind(t *testing.T) {
+	p := pace{batch: 1, measuring: true}
+	p.join()
+	var line []chan struct{}
+	for range 100 {
+		line = append(line, p.join())
+	}
+	for range 30 {
+		p.noteDelay(time.Second)
+	}
+	slow := p.running - 1
+	if slow < 3 || slow > 6 {
+		t.Fatalf("in a minute, %d pieces of code that never return have begun", slow)
+	}
+	for i, quick := range line[slow-1:] {
+		if !isClosed(quick) {
+			t.Fatalf("quick step %d did not get the place of the one before", i)
+		}
+		p.end(quick)
 	}
 }
 

@@ -13,7 +13,8 @@ import (
 const maxSchedulingDelay = 60 * time.Millisecond
 
 // The delay may come from other code than that which has lately begun. So a batch still begins each slowBatchEvery,
-// unless the delay is over dangerousDelay, at which the lease is about to be lost.
+// unless the delay is over dangerousDelay, at which the lease is about to be lost. Then code begins singly, and the wait
+// doubles with each such piece that has not returned. So steps never stop, and little is added to the delay.
 const slowBatchEvery, dangerousDelay = time.Second, leaseTime / 8
 
 // pace keeps steps that compute from starving the worker's renewals. Go has no priorities, and nothing tells code that computes from
@@ -27,30 +28,32 @@ type pace struct {
 	// line is served from its end, since those who have just come need not ask their home again. No claim adds to it meanwhile.
 	line      []chan struct{}
 	measuring bool
-	// behindFor is how long the measurements since the last batch have taken.
+	// behindFor is how long the measurements since code was last let in have taken.
 	behindFor time.Duration
+	// singles has the turns of the code that has begun singly since the last batch, and not returned.
+	singles []chan struct{}
 	// drained is made at a bad measurement, and closed once the line is empty.
 	drained chan struct{}
 }
 
 func (p *pace) init() { p.batch = 2 * runtime.GOMAXPROCS(0) }
 
-// begin returns true once code may begin, and end must then follow. It gives up when either channel is closed.
-func (p *pace) begin(stopped, stopping <-chan struct{}) bool {
+// begin returns true once code may begin, and end must then get the turn. It gives up when either channel is closed.
+func (p *pace) begin(stopped, stopping <-chan struct{}) (turn chan struct{}, ok bool) {
 	admitted := p.join()
 	if admitted == nil {
-		return true
+		return nil, true
 	}
 	select {
 	case <-admitted:
-		return true
+		return admitted, true
 	case <-stopped:
 	case <-stopping:
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.line = slices.DeleteFunc(p.line, func(c chan struct{}) bool { return c == admitted })
-	return isClosed(admitted)
+	return admitted, isClosed(admitted)
 }
 
 // join gives nil if there is no need to wait.
@@ -69,12 +72,24 @@ func (p *pace) join() (admitted chan struct{}) {
 	return admitted
 }
 
-func (p *pace) end() {
+func (p *pace) end(turn chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.running--
 	p.recent = min(p.recent, p.running)
+	if i := slices.Index(p.singles, turn); i >= 0 {
+		p.singles = slices.Delete(p.singles, i, i+1)
+		p.admitSingleLocked()
+	}
 	p.admitLocked()
+}
+
+// admitSingleLocked takes the one who has waited longest, since a run of many quick steps would always be the last to have come.
+func (p *pace) admitSingleLocked() {
+	if len(p.line) > 0 {
+		close(p.line[0])
+		p.running, p.behindFor, p.singles, p.line = p.running+1, 0, append(p.singles, p.line[0]), p.line[1:]
+	}
 }
 
 func (p *pace) admitLocked() {
@@ -99,9 +114,12 @@ func (p *pace) noteDelay(delay time.Duration) (waiting bool) {
 	defer p.mu.Unlock()
 	p.recent, p.behindFor = min(p.recent, p.running), p.behindFor+2*delay
 	if delay <= maxSchedulingDelay || delay <= dangerousDelay && p.behindFor >= slowBatchEvery {
-		p.recent, p.behindFor = 0, 0
+		p.recent, p.behindFor, p.singles = 0, 0, nil
 	} else if p.drained == nil {
 		p.drained = make(chan struct{})
+	}
+	if p.behindFor >= slowBatchEvery<<len(p.singles) {
+		p.admitSingleLocked()
 	}
 	p.admitLocked()
 	if p.measuring = len(p.line) > 0; !p.measuring && p.drained != nil {
@@ -130,10 +148,11 @@ func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) 
 	if w.Remote != nil {
 		return s.execute(policy, code)
 	}
-	if !w.pace.begin(s.run.lease.ctx.Done(), w.stopping) {
+	turn, ok := w.pace.begin(s.run.lease.ctx.Done(), w.stopping)
+	if !ok {
 		return Attempt{Late: true}
 	}
-	defer w.pace.end()
+	defer w.pace.end(turn)
 	// It keeps its turn while it renews its clearance, since a second wait in the line would outlast that too.
 	if !s.isCleared() && (s.awaitClearance() != cleared || s.run.mustStandDown() || !s.isCleared()) {
 		return Attempt{Late: true}
