@@ -44,6 +44,9 @@ func TestRandomRuns(t *testing.T) {
 }
 
 type simulation struct {
+	// failed has the incarnations for which mustFail holds.
+	failed []string
+
 	*cluster
 	rand     *rand.Rand
 	workers  [partitionCount]*worker
@@ -274,6 +277,7 @@ func (b *branch) active() (all []*branch) {
 
 // move does one thing with a run, and tells whether the worker still believes that it holds it.
 func (s *simulation) move(h *hold) bool {
+	defer s.mustFail(h) // A description shows the block only while nobody holds the run.
 	active := h.main.active()
 	if len(active) == 0 || s.oneIn(100) {
 		return s.leave(h, len(active) == 0)
@@ -288,7 +292,7 @@ func (s *simulation) move(h *hold) bool {
 	if b.open {
 		reply = h.await(b.at())
 	} else if cmd := s.nextStep(h, b); cmd != nil {
-		cmd.Step.Compensating = s.oneIn(10)
+		cmd.Step.Compensating = s.oneIn(10) || s.mustFail(h)
 		cmd.Step.Yield = len(active) == 1 && s.oneIn(2)
 		reply = h.try(b.at(), cmd)
 	} else {
@@ -304,6 +308,21 @@ func (s *simulation) move(h *hold) bool {
 		b.next, b.inner = b.next+1, nil
 	}
 	return !outcome.Yielded
+}
+
+// mustFail tells whether the run has been blocked for going on after its failure. Workers then have the code that failed.
+func (s *simulation) mustFail(h *hold) bool {
+	if strings.Contains(s.describe(h.id()).GetFailure().GetMessage(), "has failed and canceled its children") {
+		s.failed = append(s.failed, string(h.Incarnation))
+	}
+	return slices.Contains(s.failed, string(h.Incarnation))
+}
+
+func (s *simulation) ending(h *hold) *api.Finish {
+	if s.mustFail(h) {
+		return &api.Finish{Hold: h.Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Kind: api.Failure_KIND_APPLICATION, Message: "no"}}}
+	}
+	return h.finishing("")
 }
 
 func (s *simulation) accepted(h *hold, reply *api.Reply) bool {
@@ -326,7 +345,7 @@ func (s *simulation) leave(h *hold, done bool) bool {
 	case done && !s.draining && s.oneIn(2):
 		s.accepted(h, s.tryEffect(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte{1}}}))
 	case done || s.oneIn(3):
-		s.accepted(h, s.tryEffect(h.finishing("")))
+		s.accepted(h, s.tryEffect(s.ending(h)))
 	case s.oneIn(2):
 		s.accepted(h, s.tryEffect(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Blocked{Blocked: new(api.Failure)}}))
 	default:
