@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -62,7 +63,13 @@ func (n Network) Dial(ctx context.Context, addr, path string, header http.Header
 func (n Network) upgraded(ctx context.Context, addr, path string, header http.Header) (net.Conn, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, err := n(ctx, "tcp", addr)
+	reportSilence := func() {}
+	defer func() {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			reportSilence()
+		}
+	}()
+	socket, err := n(context.WithValue(ctx, silenceKey{}, &reportSilence), "tcp", addr)
 	if err != nil {
 		return nil, nil, err
 	}
