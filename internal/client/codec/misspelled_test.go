@@ -10,7 +10,7 @@ type invoice struct {
 }
 
 var invoices = map[string]bool{
-	`{"amuont":5}`: true, `{"amout":5}`: true, `{"ammount":5}`: true, `{"lines":[{"wieght":1}]}`: true,
+	`{"amuont":5}`: true, `{"amout":5}`: true, `{"amouunt":5}`: true, `{"lines":[{"wieght":1}]}`: true,
 	`{"amount":5}`: false, `{}`: false, `{"tip":5}`: false, `{"amount":5,"amounts":[5]}`: false, `{"amuont":null}`: false,
 	`{"address2":"x"}`: false, `{"note":"x"}`: false,
 }
