@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,6 +92,9 @@ func (k *leaseKeeper) extend(ctx context.Context, timeout time.Duration) error {
 	return nil
 }
 
+// unseenLeasesSince is the first format with Extend.unseen.
+const unseenLeasesSince = 10
+
 // openPopped decodes a job that has just been popped, and keeps its lease for as long as the payload codec takes.
 func openPopped[T any](ctx context.Context, c *Client, raw *api.Job, length time.Duration) (job Job[T], err error) {
 	if length <= 0 {
@@ -99,7 +103,13 @@ func openPopped[T any](ctx context.Context, c *Client, raw *api.Job, length time
 	keeper := keepLease(ctx, c, raw, length, time.Now(), func(error) {})
 	defer keeper.stop()
 	err = withOutcome(job.fill(c.sealer, raw), ErrOutcomeUnknown) // The job is leased all the same.
-	if unsure := keeper.confirm(ctx); unsure != nil {
+	unsure := keeper.confirm(ctx)
+	if unsure == nil && errors.Is(err, ErrCodec) && c.driver.HasFormat(unseenLeasesSince) { // That is no fault of the job's.
+		excuse := job.extend(length)
+		excuse.effect.GetExtend().Unseen = true
+		unsure = c.apply(ctx, excuse)
+	}
+	if unsure != nil {
 		c.driver.GiveBack(c.namespace, raw)
 		return Job[T]{}, unsure
 	}

@@ -1322,7 +1322,10 @@ type Step struct {
 	// is over. Meanwhile the run counts as waiting, and the end of the lease neither wakes it nor puts it on probation.
 	Stay bool `protobuf:"varint,19,opt,name=stay,proto3" json:"stay,omitempty"`
 	// The code has taken a path that only this version and later ones have, so no older worker may get the run.
-	NeedsVersion  uint32 `protobuf:"varint,70,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	NeedsVersion uint32 `protobuf:"varint,70,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	// Only for the success of a call that its worker had abandoned: the incarnation of the activation that made it.
+	// The hold may have ended. The result is recorded if the call is still open, and otherwise this fails as LEASE_LOST.
+	LateFor       []byte `protobuf:"bytes,71,opt,name=late_for,json=lateFor,proto3" json:"late_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1498,13 @@ func (x *Step) GetNeedsVersion() uint32 {
 		return x.NeedsVersion
 	}
 	return 0
+}
+
+func (x *Step) GetLateFor() []byte {
+	if x != nil {
+		return x.LateFor
+	}
+	return nil
 }
 
 // Query is every read.
@@ -2836,7 +2846,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredrive\x129\n" +
 	"\tset_limit\x18\x16 \x01(\v2\x1a.keelson.v1.SetLimitResultH\x00R\bsetLimit\x12C\n" +
 	"\frelease_runs\x18\x96\x01 \x01(\v2\x1d.keelson.v1.ReleaseRunsResultH\x00R\vreleaseRunsB\x06\n" +
-	"\x04kind\"\xae\x05\n" +
+	"\x04kind\"\xc9\x05\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -2858,7 +2868,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\tthen_wait\x18\x11 \x01(\v2\x10.keelson.v1.WaitR\bthenWait\x12\x1b\n" +
 	"\tthen_name\x18\x12 \x01(\tR\bthenName\x12\x12\n" +
 	"\x04stay\x18\x13 \x01(\bR\x04stay\x12#\n" +
-	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\x89\f\n" +
+	"\rneeds_version\x18F \x01(\rR\fneedsVersion\x12\x19\n" +
+	"\blate_for\x18G \x01(\fR\alateFor\"\x89\f\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +

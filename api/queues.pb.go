@@ -729,9 +729,11 @@ func (x *Ack) GetLease() string {
 
 // Extend makes a live lease last at least lease_ms from now.
 type Extend struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	LeaseMs       int64                  `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lease   string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	LeaseMs int64                  `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	// The holder's payload codec cannot open the job. However this lease ends, it does not count as an attempt.
+	Unseen        bool `protobuf:"varint,3,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +780,13 @@ func (x *Extend) GetLeaseMs() int64 {
 		return x.LeaseMs
 	}
 	return 0
+}
+
+func (x *Extend) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
 }
 
 // Release gives a job back.
@@ -1757,10 +1766,11 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x0eLeaseCondition\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"\x1b\n" +
 	"\x03Ack\x12\x14\n" +
-	"\x05lease\x18\x01 \x01(\tR\x05lease\"9\n" +
+	"\x05lease\x18\x01 \x01(\tR\x05lease\"Q\n" +
 	"\x06Extend\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x19\n" +
-	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\"z\n" +
+	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\x12\x16\n" +
+	"\x06unseen\x18\x03 \x01(\bR\x06unseen\"z\n" +
 	"\aRelease\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x1e\n" +
 	"\bdelay_ms\x18\x02 \x01(\x03H\x00R\adelayMs\x88\x01\x01\x12\x14\n" +

@@ -4,7 +4,10 @@ Found by a test of the Go worker from outside. A slow call was made again, and i
 
 **Cause.** Nothing took the result of abandoned code.
 
-**Fix.** In part. The worker records it in place of its next attempt. That may have begun, since a slow call looks like one that
-hangs, and another worker does not hear of it.
+**Fix.** In part. The worker records it in place of its next attempt. If it is not making one, it sends the success to
+home (`Step.late_for`), which records it while the call is open, and takes the run from any holder. That cuts short the calls of other
+branches, which are made again.
 
-**Test.** `TestACallThatSucceedsAfterItsTimeOutIsRecorded`.
+**Left.** The next attempt may have begun. A slow call looks like one that hangs, so any longer wait would only move the limit.
+
+**Test.** `TestALateSuccessIsRecordedThoughAnotherWorkerHasTheRun` and `TestACallThatSucceedsAfterItsTimeOutIsRecorded`.

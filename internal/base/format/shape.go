@@ -95,6 +95,8 @@ var Since = map[protoreflect.FullName]uint32{
 
 	"keelson.v1.Claim.opens_calls":       10,
 	"keelson.v1.Retry.not_begun":         10,
+	"keelson.v1.Extend.unseen":           10,
+	"keelson.v1.Step.late_for":           10,
 	"keelson.v1.Finish.passes_on_fields": 10,
 }
 

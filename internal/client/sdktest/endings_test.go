@@ -240,3 +240,34 @@ func TestHomeCanReadUnderACodecThatCodeWasAbandoned(t *testing.T) {
 	})
 	f.gives(true)(strings.Contains(info.OpenSteps[0].LastError, "its code did not return when its context ended"), nil)
 }
+
+func TestALateSuccessIsRecordedThoughAnotherWorkerHasTheRun(t *testing.T) {
+	t.Parallel()
+	for name, delay := range map[string]time.Duration{"in the back-off": time.Hour, "in the next attempt": time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			f, began, succeed := newFixture(t, nodetest.Options{}), make(chan bool, 100), make(chan bool)
+			serve := func(timeout time.Duration, code func(context.Context) (string, error)) (stop func()) {
+				worker := keelson.NewWorker(f.client)
+				courier.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
+					return keelson.Call(run, "export", func(ctx context.Context, _ string) (string, error) {
+						return code(ctx)
+					}, keelson.StepOptions{Timeout: timeout, FirstDelay: delay})
+				})
+				return f.background(worker.Run)
+			}
+			stop := serve(10*time.Millisecond, func(context.Context) (string, error) { <-succeed; return "receipt", nil })
+			f.ok(errorOf(courier.Start(f.ctx, f.client, "r", "")))
+			f.cluster.Await("the time-out", func() bool {
+				info, _ := f.client.DescribeRun(f.ctx, "r")
+				return len(info.OpenSteps) > 0 && info.OpenSteps[0].Attempts > 0
+			})
+			stop()
+			serve(time.Hour, func(ctx context.Context) (string, error) { began <- true; <-ctx.Done(); return "", ctx.Err() })
+			if delay < time.Hour {
+				received(f, began)
+			}
+			close(succeed)
+			f.gives("receipt")(courier.Await(f.ctx, f.client, "r"))
+		})
+	}
+}

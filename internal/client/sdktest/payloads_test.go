@@ -198,3 +198,19 @@ func TestAJobLosesNoAttemptWhileItsConsumersCodecFails(t *testing.T) {
 	codec.down.Store(false)
 	f.gives(1)(received(f, attempts), nil)
 }
+
+func TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(errorOf(chores.Push(f.ctx, f.encoding(keyring(1)).client, 1, keelson.PushOptions{MaxAttempts: 1})))
+	pop := func(lease time.Duration) keelson.Job[int] {
+		job, err := chores.Pop(f.ctx, f.client, keelson.PopOptions{Lease: lease})
+		f.fails(err, keelson.ErrCodec)
+		f.gives(1)(job.Attempt, nil)
+		return job
+	}
+	f.ok(pop(time.Hour).ReleaseAfter(f.ctx, f.client, nil, 0))
+	f.gives(keelson.QueueInfo{Ready: 1})(chores.Describe(f.ctx, f.client))
+	pop(500 * time.Millisecond)
+	f.ok(pop(time.Hour).Ack(f.ctx, f.client))
+	f.gives(keelson.QueueInfo{})(chores.Describe(f.ctx, f.client))
+}

@@ -161,10 +161,11 @@ func (e *execution) end(cause any, attempt *Attempt) {
 		defer attempt.Turn.Pass()
 	}
 	if r.worker.executions.returned(e) {
-		if e.succeeded && s.kind == api.StepKind_STEP_KIND_CALL {
-			r.worker.succeededLate(s.key, attempt.Result)
-		}
+		isForHome := e.succeeded && s.kind == api.StepKind_STEP_KIND_CALL && !r.worker.succeededLate(s.key, attempt.Result)
 		<-e.replaced // The functions that this goroutine has deferred use the step too.
+		if isForHome {
+			s.sendLate(attempt.Result)
+		}
 		runtime.Goexit()
 	}
 	if cause == nil {

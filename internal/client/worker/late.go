@@ -2,8 +2,10 @@ package worker
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"keelson.dev/keelson/api"
 )
@@ -48,8 +50,8 @@ func (l *lateSuccesses) removeLocked(i int) []byte {
 	return result
 }
 
-// succeededLate keeps the result of an abandoned call, and cuts short the next attempt if that has begun.
-func (w *worker) succeededLate(key string, result []byte) {
+// succeededLate keeps the result of an abandoned call, and tells whether the next attempt is under way here. It cuts that short.
+func (w *worker) succeededLate(key string, result []byte) bool {
 	w.late.add(key, result)
 	w.executions.mu.Lock()
 	var next *execution
@@ -59,6 +61,22 @@ func (w *worker) succeededLate(key string, result []byte) {
 	w.executions.mu.Unlock()
 	if next != nil {
 		next.expire(false)
+	}
+	return next != nil
+}
+
+// sendLate gives home the result of an abandoned call, since the run may be with another worker, or with none.
+// If that fails, the call is made again under its key.
+func (s *step) sendLate(result []byte) {
+	r := s.run
+	if !r.worker.Driver.HasFormat(openedCallsSince) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	step := &api.Step{Hold: r.Hold, Place: &s.place, Name: s.name, Kind: s.kind, Result: result, LateFor: r.Incarnation}
+	if _, err := r.worker.Driver.Do(ctx, &api.Command{Namespace: r.worker.Namespace, Step: step}); err == nil {
+		r.worker.late.take(s.key)
 	}
 }
 

@@ -223,6 +223,9 @@ func (j *job) unblockNext(tx *state.Tx) {
 
 // fail ends a lease without an ack.
 func (j *job) fail(tx *state.Tx, delayMs int64) {
+	if j.Unseen {
+		j.uncount(tx)
+	}
 	j.leave(tx)
 	j.Permits = limit.Return(tx, j.Permits)
 	if j.Attempts >= cmp.Or(j.MaxAttempts, api.DefaultAttempts) {
@@ -235,12 +238,17 @@ func (j *job) fail(tx *state.Tx, delayMs int64) {
 	j.save(tx)
 }
 
+// uncount takes the last attempt back, which also keeps the job from becoming a dead letter.
+func (j *job) uncount(tx *state.Tx) {
+	j.Attempts--
+	if tx.Mended() {
+		j.Secret, j.Unseen = 0, false // It cannot be taken back again.
+	}
+}
+
 // giveBack ends a lease that nobody has seen, and does not count it as an attempt. It may have run out meanwhile.
 func (j *job) giveBack(tx *state.Tx) {
-	j.Attempts-- // which also keeps the job from becoming a dead letter
-	if tx.Mended() {
-		j.Secret = 0 // It cannot be given back again.
-	}
+	j.uncount(tx)
 	if j.State == stateLeased {
 		j.fail(tx, 0)
 		return

@@ -38,7 +38,7 @@ func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
 		return err
 	}
 	j.LeaseEndMs = max(j.LeaseEndMs, leaseEnd(tx, extend.LeaseMs))
-	j.Extended = true
+	j.Extended, j.Unseen = true, j.Unseen || extend.Unseen && tx.Mended()
 	j.scheduleLeaseEnd(tx, j.key(tx, Jobs))
 	j.save(tx)
 	return nil

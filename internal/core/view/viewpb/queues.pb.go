@@ -135,6 +135,8 @@ type JobRow struct {
 	Recalled bool `protobuf:"varint,174,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// While leased: the lease has been extended, so it is known to have reached its holder.
 	Extended bool `protobuf:"varint,25,opt,name=extended,proto3" json:"extended,omitempty"`
+	// While leased: see Extend.unseen.
+	Unseen bool `protobuf:"varint,180,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	// While dead: the partition's counter when it died.
 	DiedAfter uint64 `protobuf:"varint,26,opt,name=died_after,json=diedAfter,proto3" json:"died_after,omitempty"`
 	// For the run that it may become.
@@ -375,6 +377,13 @@ func (x *JobRow) GetRecalled() bool {
 func (x *JobRow) GetExtended() bool {
 	if x != nil {
 		return x.Extended
+	}
+	return false
+}
+
+func (x *JobRow) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
 	}
 	return false
 }
@@ -680,7 +689,7 @@ var File_internal_core_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"&internal/core/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\"\xc2\t\n" +
+	"&internal/core/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\"\xdb\t\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -717,7 +726,8 @@ const file_internal_core_view_viewpb_queues_proto_rawDesc = "" +
 	"idle_at_ms\x18\xac\x01 \x01(\x03R\bidleAtMs\x12\x19\n" +
 	"\arecalls\x18\xad\x01 \x01(\rR\arecalls\x12\x1b\n" +
 	"\brecalled\x18\xae\x01 \x01(\bR\brecalled\x12\x1a\n" +
-	"\bextended\x18\x19 \x01(\bR\bextended\x12\x1d\n" +
+	"\bextended\x18\x19 \x01(\bR\bextended\x12\x17\n" +
+	"\x06unseen\x18\xb4\x01 \x01(\bR\x06unseen\x12\x1d\n" +
 	"\n" +
 	"died_after\x18\x1a \x01(\x04R\tdiedAfter\x12'\n" +
 	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\x129\n" +

@@ -24,6 +24,9 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 
 func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step := cmd.Step
+	if len(step.LateFor) > 0 && tx.Mended() {
+		return recordLate(tx, cmd, execute)
+	}
 	if step.AtSite {
 		return attemptInVisit(tx, cmd, execute)
 	}

@@ -1,0 +1,9 @@
+# CB2: in Go, a pop without the codec's key cost the job an attempt
+
+An independent test of payload codecs found it. Such pops made a dead letter of a job that nobody had seen.
+
+**Cause.** `Pop` returned the job under an ordinary lease.
+
+**Fix.** It marks that lease as unseen (`Extend.unseen`), which takes one more commit. To give the job back, as the other SDKs do, would have broken programs that pop and ack a job which no key opens.
+
+**Test.** `TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck`.
