@@ -11,8 +11,8 @@ type arrivals struct {
 	promptTerm uint64
 	// steady is the least that the steady clock can have shown at the monotonic time mono, which is that of the last arrival.
 	steady, mono int64
-	// wallOffset is as of then. If it has leapt since, the monotonic clock may have stood still.
-	wallOffset int64
+	// wallOffset is as of the last look, and wokeAt is the monotonic time at which it was last seen to have leapt, or 0.
+	wallOffset, wokeAt int64
 }
 
 func (r *Replica) noteArrival(e *raftpb.Entry) {
@@ -31,18 +31,28 @@ func (r *Replica) noteArrival(e *raftpb.Entry) {
 	if a.mono != 0 {
 		a.steady += now - a.mono - mostDrift(now-a.mono)*2 // The leader allows for drift too.
 	}
-	offset := r.wallOffset()
-	slept := a.mono != 0 && offset-a.wallOffset > leastSleep
-	if a.wallOffset = offset; !slept && here.term == r.term && here.index > r.commit && at.steady >= a.steady-maxSkew {
+	r.watchForSleep()
+	if here.term == r.term && here.index > r.commit && at.steady >= a.steady-maxSkew {
 		a.promptTerm = here.term
 	}
 	a.steady, a.mono = max(a.steady, at.steady), now
 }
 
+// watchForSleep notices that the monotonic clock may have stood still.
+func (r *Replica) watchForSleep() {
+	a, offset := &r.arrivals, r.wallOffset()
+	if a.wallOffset != 0 && offset-a.wallOffset > leastSleep {
+		a.wokeAt = r.host.Mono().Microseconds()
+	}
+	a.wallOffset = offset
+}
+
 // CountedSinceTerm is for a leader that is just taking over. It gives the term of the last stamp, if the monotonic clock
 // has counted all of the time since that was made, and otherwise 0.
 func (r *Replica) CountedSinceTerm() uint64 {
-	if r.clock.seen != r.arrivals.mono || r.wallOffset()-r.arrivals.wallOffset > leastSleep {
+	r.watchForSleep()
+	slept := r.arrivals.wokeAt != 0 && r.arrivals.mono < r.arrivals.wokeAt+maxSkew // What arrives just after a sleep may be from before it.
+	if r.clock.seen != r.arrivals.mono || slept {
 		return 0
 	}
 	return r.arrivals.promptTerm
