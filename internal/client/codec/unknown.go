@@ -217,6 +217,7 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 	before, after := splitJSON(read, '{'), splitJSON(written, '{')
 	inBefore, inAfter := indexByName(before), indexByName(after)
 	var own string // the first unknown field of this object itself
+	fromCode := len(after)
 	for _, member := range splitJSON(stored, '{') {
 		inner, _ := memberOf(t, member.name)
 		name, at := writtenName(t, member.name), pathOf(path, member.name)
@@ -249,7 +250,22 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 	if len(after) == 0 {
 		return written
 	}
+	if len(after) > fromCode {
+		after = inStoredOrder(after[:fromCode:fromCode], after[fromCode:], stored)
+	}
 	return joinJSON('{', after, '}')
+}
+
+// inStoredOrder puts each carried member before the one that followed it, since newer code may swap by the value's bytes.
+func inStoredOrder(written, carried []rawPart, stored []byte) (all []rawPart) {
+	place := indexByName(splitJSON(stored, '{'))
+	for _, member := range written {
+		for len(carried) > 0 && place[carried[0].name] < place[member.name] {
+			all, carried = append(all, carried[0]), carried[1:]
+		}
+		all = append(all, member)
+	}
+	return append(all, carried...)
 }
 
 // carryElements can tell which element is which only if the code has at most appended to the list.

@@ -55,7 +55,7 @@ func TestOlderCodeErasesNoFieldOfAKey(t *testing.T) {
 		{`{"Points":1,"Cards":{"x":{"Pin":2}}}`, `{"Points":2,"Cards":{"x":{"Limit":0}}}`, []string{"Cards.*.Pin"}},
 		{`{"Points":1,"Debt":{"Cents":5,"Since":3}}`, `{"Points":2,"Debt":{"Since":3}}`, nil},
 		{`{"Points":1,"Legs":[{"To":"x","Toll":5}]}`, "", nil},
-		{`{"Points":1,"A":1,"B":2,"Legs":[{"To":"x","Toll":5}]}`, `{"Points":2,"Legs":[{"To":"y"}],"B":2}`, []string{"A", "Legs[].Toll"}},
+		{`{"Points":1,"A":1,"B":2,"Legs":[{"To":"x","Toll":5}]}`, `{"Points":2,"B":2,"Legs":[{"To":"y"}]}`, []string{"A", "Legs[].Toll"}},
 		{`{"Points":1,"Legs":[{"To":"x","Allowed":false}]}`, "", nil},
 		{`{"Points":1,"Trips":[{"To":"x","Allowed":false}]}`, `{"Points":2,"Trips":[{"To":"x","Allowed":false},{"To":"y"}]}`, nil},
 		{`{"points":1,"since":"2020-01-01T00:00:00Z"}`, `{"Points":2,"Since":"2020-01-01T00:00:00Z"}`, nil},

@@ -56,3 +56,14 @@ func TestAMisspelledSignalIsSetAsideUnlessARunHasActedOnIt(t *testing.T) {
 	f.background(strict.Run)
 	f.gives([]int{0, 3})(till.Await(f.ctx, f.client, "r"))
 }
+
+func TestNewerCodeCanSwapByValueAfterOlderCodeHasCarriedItsField(t *testing.T) {
+	f := newFixture(t, inMemory)
+	type older struct{ B, D int }
+	type newer struct{ A, B, C, D int }
+	before, after := keelson.NewKeys[older](""), keelson.NewKeys[newer]("")
+	version, err := after.Swap(f.ctx, f.client, "k", 0, newer{1, 2, 3, 4})
+	f.ok(err)
+	f.ok(errorOf(before.Swap(f.ctx, f.client, "k", version, older{5, 4})))
+	f.ok(errorOf(after.SwapValue(f.ctx, f.client, "k", newer{1, 5, 3, 4}, newer{})))
+}

@@ -1,0 +1,80 @@
+//go:build open
+
+package sdktest_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+var asStored = keelson.NewKeys[string]("")
+
+func TestAReplacedStructThatSharesAValueInheritsNoField(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	type haul struct {
+		Load string
+		Tons int
+	}
+	type truck struct{ Haul *haul }
+	version, err := asStored.Swap(f.ctx, f.client, "k", 0, `{"Haul":{"Load":"acid","Tons":2,"Hazard":1}}`)
+	f.ok(err)
+	if errorOf(keelson.NewKeys[truck]("").Swap(f.ctx, f.client, "k", version, truck{&haul{"milk", 2}})) == nil {
+		stored, err := asStored.Get(f.ctx, f.client, "k")
+		f.gives(false)(strings.Contains(stored, "Hazard"), err)
+	}
+}
+
+func TestCountsThatFallTogetherAreNotTakenForAMove(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	type stock map[string]struct{ N int }
+	version, err := asStored.Swap(f.ctx, f.client, "k", 0, `{"a":{"N":5,"X":1},"b":{"N":4,"X":2}}`)
+	f.ok(err)
+	f.ok(errorOf(keelson.NewKeys[stock]("").Swap(f.ctx, f.client, "k", version, stock{"a": {4}, "b": {3}})))
+}
+
+func TestARenamedFieldDoesNotReadAsZero(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(asStored.Put(f.ctx, f.client, "k", `{"Balance":5}`))
+	account, err := keelson.NewKeys[struct{ Cents int }]("").Get(f.ctx, f.client, "k")
+	f.gives(false)(err == nil && account.Cents == 0, nil)
+}
+
+func TestATransactionEndsBesidePlainPuts(t *testing.T) {
+	f, attempts := newFixture(t, nodetest.Options{}), 0
+	numbers := keelson.NewKeys[int]("")
+	f.ok(numbers.Put(f.ctx, f.client, "k", 0))
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		if attempts++; attempts > 20 {
+			return errors.New("it has lost every attempt")
+		}
+		n, err := numbers.GetTx(tx, "k")
+		_ = byRival(func() error { // The put may be made to wait.
+			brief, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+			defer cancel()
+			return numbers.Put(brief, f.client, "k", attempts)
+		})
+		return errors.Join(err, numbers.PutTx(tx, "k", -n))
+	}))
+}
+
+func TestNoCallActsAfterItsRunsTerminateHasReturned(t *testing.T) {
+	f, acted := newFixture(t, nodetest.Options{}), make(chan bool, 1)
+	worker := keelson.NewWorker(f.client)
+	courier.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
+		return "", run.Call("charge", func(ctx context.Context, _ string) error {
+			// This stands for a worker that is held up between its last check and the call's first act.
+			err := byRival(func() error { return f.client.TerminateRun(f.ctx, "r", "fraud") })
+			acted <- err == nil && ctx.Err() == nil
+			return nil
+		})
+	})
+	f.background(worker.Run)
+	f.ok(errorOf(courier.Start(f.ctx, f.client, "r", "")))
+	f.gives(false)(received(f, acted), nil)
+}
