@@ -17,6 +17,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/wire/transport"
@@ -212,5 +214,34 @@ func TestALargeAnswerPassesWhileWaitsFillThePool(t *testing.T) {
 	case <-waitsOver:
 		t.Fatal("the answer came only once the waits were over")
 	default:
+	}
+}
+
+// It is not parallel, since it measures the heap of the whole process.
+func TestIdlePartitionsKeepNothingOfTheirLastLargeWrite(t *testing.T) {
+	const partitions = 32
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: partitions, Configure: func(_ int, cfg *node.Config) {
+		cfg.Tune = func(cfg *replica.Config) { cfg.Log.CacheBytes = 1 }
+	}})
+	user := connect(t, cluster.Addrs...)
+	write := func(value []byte) {
+		for i := range 4 * partitions { // Each is logged, and changes nothing.
+			key := fmt.Sprint("key", i)
+			_, err := user.Do(user.ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{
+				{Kind: &api.Effect_Put{Put: &api.Put{Key: key, Value: value}}}, {Kind: &api.Effect_Add{Add: &api.Add{Key: key, Delta: 1}}},
+			}})
+			if driver.Refusal(err).GetCode() != api.Code_CODE_OUT_OF_BOUNDS {
+				t.Fatal(err)
+			}
+		}
+	}
+	write([]byte("x"))
+	before := liveBytes()
+	write(bytes.Repeat([]byte("x"), 1_000_000))
+	runtime.GC() // It takes two cycles to empty the pools.
+	if grown := liveBytes() - before; grown > partitions<<20/2 {
+		t.Errorf("%d partitions keep %d MiB", partitions, grown>>20)
+	} else {
+		t.Logf("they keep %d KiB", grown>>10)
 	}
 }

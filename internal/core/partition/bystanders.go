@@ -1,5 +1,7 @@
 package partition
 
+import "strings"
+
 const (
 	// Beside a bystander, an entry takes at most so much, and so many are in flight.
 	shortEntryRequests   = (entryRequests + 3) / 4
@@ -44,7 +46,8 @@ func (q *queue) surveyNamespaces() {
 			load := len(l.requests)*lightBytes + l.bytes
 			own := b.byNamespace[l.namespace()]
 			own.lines, own.load, sum = own.lines+1, own.load+load, sum+load
-			b.byNamespace[l.namespace()], b.mostLines, most = own, max(b.mostLines, own.lines), max(most, own.load)
+			// The name lies in its command's buffer, and the map is kept until the next entry.
+			b.byNamespace[strings.Clone(l.namespace())], b.mostLines, most = own, max(b.mostLines, own.lines), max(most, own.load)
 		}
 	}
 	if most > shortEntryBytes && most < sum && most >= floodRatio*(sum-most) {

@@ -14,6 +14,9 @@ import (
 // maxIdleBufferBytes bounds the buffer that is kept from one Write to the next.
 const maxIdleBufferBytes = 1 << 20
 
+// buffers are shared by all logs, since a node has hundreds, and few of them write at a time.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // disk is the durable part of a Log.
 //
 // Records go only to the manifest's head segment and, after it, to its spare.
@@ -36,7 +39,6 @@ type disk struct {
 	layout layout
 
 	head   vfs.File
-	buffer []byte
 	failed error
 	// written is in bytes, since it was opened.
 	written int64
@@ -65,7 +67,9 @@ func (d *disk) write(c change, next sequel) error {
 	if err := d.makeRoom(size); err != nil {
 		return err
 	}
-	if _, err := d.head.WriteAt(d.encode(headers, c.entries, next, size), l.End); err != nil {
+	buffer := buffers.Get().(*[]byte)
+	_, err := d.head.WriteAt(d.encode(buffer, headers, c.entries, next, size), l.End)
+	if buffers.Put(buffer); err != nil {
 		return err
 	}
 	if err := d.head.SyncData(); err != nil {
@@ -84,13 +88,13 @@ func (d *disk) write(c change, next sequel) error {
 	return nil
 }
 
-// encode returns a Write's records, in memory that the next Write reuses.
-func (d *disk) encode(headers []header, entries []*raftpb.Entry, next sequel, size int64) []byte {
-	buf := d.buffer
+// encode returns a Write's records, in the buffer unless they are very large.
+func (d *disk) encode(buffer *[]byte, headers []header, entries []*raftpb.Entry, next sequel, size int64) []byte {
+	buf := *buffer
 	if int64(len(buf)) < size {
 		buf = alignedBuffer(size)
 		if size <= maxIdleBufferBytes {
-			d.buffer = buf
+			*buffer = buf
 		}
 	}
 	rest, previous := buf, d.layout.LastSum
