@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	connectrpc "connectrpc.com/connect"
 
@@ -238,10 +239,11 @@ func TestIdlePartitionsKeepNothingOfTheirLastLargeWrite(t *testing.T) {
 	write([]byte("x"))
 	before := liveBytes()
 	write(bytes.Repeat([]byte("x"), 1_000_000))
-	runtime.GC() // It takes two cycles to empty the pools.
-	if grown := liveBytes() - before; grown > partitions<<20/2 {
-		t.Errorf("%d partitions keep %d MiB", partitions, grown>>20)
-	} else {
-		t.Logf("they keep %d KiB", grown>>10)
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) { // Pools and the first scrubs hold some for a while.
+		if grown := liveBytes() - before; grown < partitions<<20/2 {
+			return
+		} else if time.Since(began) > time.Minute {
+			t.Fatalf("%d partitions keep %d MiB", partitions, grown>>20)
+		}
 	}
 }

@@ -10,5 +10,6 @@ The headers of a damaged end say as much, so that too costs only the groups of t
 **What is left.** The groups with notes in a damaged write lose those, as they would in logs of their own. A last write whose headers have all rotted cannot be told from one that was never made.
 
 **Wrong guess.** Reading all segments without any manifest would do for one fault. But a missing last segment would then pass unseen.
+The first fix had that very fault, as an independent test showed (DK4). It turned to the copy even when the manifest had shown a segment to be missing, and the last release leaves the copy stale. The copy is now read only if the manifest cannot be: `TestAnOldCopyOfTheManifestHidesNoMissingSegment`.
 
 **Test.** `TestDamageNearTheEndTouchesOnlyTheLogsOfThatWrite`, `TestADamagedEndTouchesOnlyTheLogsOfItsWrites` and `TestADamagedManifestCostsNoLog`.

@@ -11,5 +11,6 @@ Found by independent tests of full disks and of the runbooks. KN31 was known fro
 **What is left.** Placement does not look at free room. A program that keeps filling the disk takes the ballast's room too. Schedules go on starting runs.
 
 **Wrong guess.** At first only the file system's own count was used. The flush that the drain asked for then filled the disk, so changes that wait for a flush now count as taken.
+A snapshot at first had to leave half of the headroom free. An independent test showed a follower that never caught up for that (DK2). It may now take all that is free, and the ballast too: `TestOnlyASnapshotThatCannotFitIsDeclined`.
 
 **Tests.** `TestNearlyFullDisksTakeNoDataButDeleteAndDrain`, `TestALoneReplicaLeavesADiskThatSomethingElseHasFilled` and `TestANodesLogsShareABudgetThatShrinksAsItsDiskFills`.

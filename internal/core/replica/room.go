@@ -53,3 +53,6 @@ func (r *Replica) ShortOfRoom() (short NodeID) {
 	}
 	return short
 }
+
+// Fetches tells whether a snapshot is on its way here.
+func (r *Replica) Fetches() bool { return r.incoming != nil }

@@ -58,9 +58,12 @@ func (r *Room) Space() Space { return *r.space.Load() }
 // NoteFailure is told why a replica has stopped.
 func (r *Room) NoteFailure(err error) {
 	if space := r.Space(); IsFull(err) || space.Free < min(space.Total, ballastPerReplica) {
-		r.full.Store(true)
+		r.DropBallast()
 	}
 }
+
+// DropBallast frees its room at the next look. It is taken again once there is room for it besides the headroom.
+func (r *Room) DropBallast() { r.full.Store(true) }
 
 // Watch looks again and again until ctx ends.
 func (r *Room) Watch(ctx context.Context) {

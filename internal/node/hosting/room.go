@@ -31,6 +31,9 @@ func (l *loop) limitDisk(now time.Duration) {
 	if space.Total == 0 || now < l.disk.dueAt && space.IsShort() == l.disk.short {
 		return
 	}
+	if space.IsShort() && l.partition.Fetches() {
+		l.cfg.Room.DropBallast()
+	}
 	log := l.partition.LimitDisk(diskLimits(space, b.replicas.Load(), b.logsOnDisk.Load(), l.disk.log))
 	b.logsOnDisk.Add(log - l.disk.log)
 	l.disk = diskShare{log, space.IsShort(), now + limitDiskEvery}
@@ -46,7 +49,7 @@ func diskLimits(space folder.Space, replicas, all, own int64) replica.DiskLimits
 	return replica.DiskLimits{
 		KeepLog:  max(budget/replicas, (budget-all+own)/2),
 		ExtraLog: max((spare+own)/2, headroom/2/replicas),
-		Snapshot: max(space.Free-headroom/2, space.Free/2),
+		Snapshot: space.Free + headroom/2, // The ballast makes way for it.
 		Short:    space.IsShort(),
 	}
 }

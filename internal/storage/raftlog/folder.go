@@ -225,3 +225,11 @@ func alignedBuffer(size int64) []byte {
 	skip := -uintptr(unsafe.Pointer(&buf[0])) % blockSize
 	return buf[skip:][:size]
 }
+
+func (f folder) readLayout(name string) (layout, error) {
+	manifest, err := f.readFile(name, 0, toEnd)
+	if err != nil {
+		return layout{}, err
+	}
+	return decodeLayout(manifest)
+}

@@ -74,10 +74,7 @@ func (s *Shared) salvage(through vfs.FS, name Name, own *layout, refusal error) 
 		if s.damage == nil {
 			from.dir = s.aside()
 		}
-		r, err := readRemains(from, manifestName)
-		if err != nil {
-			r, err = readRemains(from, manifestCopyName)
-		}
+		r, err := readRemains(from)
 		if err != nil {
 			return account{}, refusal
 		}
@@ -100,12 +97,11 @@ func (s *Shared) salvage(through vfs.FS, name Name, own *layout, refusal error) 
 	return account{}, fmt.Errorf("%w, and the notes after %d are not enough", refusal, r.lost(name))
 }
 
-func readRemains(f folder, name string) (*remains, error) {
-	manifest, err := f.readFile(name, 0, toEnd)
-	if err != nil {
-		return nil, err
+func readRemains(f folder) (*remains, error) {
+	l, err := f.readLayout(manifestName)
+	if err != nil { // Only then, since the last release does not keep the copy up to date.
+		l, err = f.readLayout(manifestCopyName)
 	}
-	l, err := decodeLayout(manifest)
 	if err != nil {
 		return nil, err
 	}

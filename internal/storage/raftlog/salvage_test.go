@@ -234,3 +234,24 @@ func TestADamagedEndTouchesOnlyTheLogsOfItsWrites(t *testing.T) {
 		n.wantRefused(t, fs, 1)
 	}
 }
+
+// The last release leaves the copy as it is.
+func TestAnOldCopyOfTheManifestHidesNoMissingSegment(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, vfs.NewCrashableMem(), 2)
+	mem := n.fs.(*vfs.MemFS)
+	n = n.on(mem)
+	n.shared = NewShared(mem, sharedDir, SharedOptions{})
+	must(t, errors.Join(n.open(n.groups[0]), n.open(n.groups[1])))
+	beats(t, 5, n.groups...)
+	old, err := n.shared.readLayout(manifestCopyName)
+	must(t, err)
+	l := &n.shared.disk.layout
+	for l.Head.File <= old.Spare.File {
+		beats(t, 1, n.groups...)
+	}
+	fs := crash(mem)
+	must(t, folder{fs, sharedDir}.replace(manifestCopyName, old))
+	must(t, fs.Remove(n.shared.path(segmentName(l.Head.File))))
+	n.wantRefused(t, fs, 0, 1)
+}

@@ -88,11 +88,17 @@ func (a *appendedRows) open(name []byte) *series {
 	return s
 }
 
-// undo takes out the last row of a series.
+// undo takes out the last row of a series. Nothing may go on pointing into it, since it no longer counts toward a flush.
 func (a *appendedRows) undo(name []byte) {
 	s := a.byName[string(name)]
-	s.rows = s.rows[:len(s.rows)-1]
-	a.count--
+	left := len(s.rows) - 1
+	s.rows = slices.Delete(s.rows, left, left+1)
+	clear(s.first[min(left, len(s.first)):])
+	if a.count--; left == 0 {
+		delete(a.byName, string(name))
+		s.name, a.least = bytes.Clone(name), bytes.Clone(a.least)
+		a.byName[unsafe.String(&s.name[0], len(s.name))] = s
+	}
 }
 
 func (a *appendedRows) get(of shape, key []byte) *row {
