@@ -234,7 +234,7 @@ func TestTheAuditFindsWhatIsPlanted(t *testing.T) {
 	expect := func(promises ...string) {
 		t.Helper()
 		a := audit.New(r.schedule)
-		check(a.AwaitEnds(ctx, r.source, time.Now().Add(drainLimit)))
+		check(a.AwaitEnds(ctx, r.source, time.Now().Add(DrainLimit)))
 		check(a.Judge(ctx, r.source, observed))
 		broken = append(broken, promises...)
 		verdict := a.Verdict()
