@@ -254,9 +254,12 @@ async def test_a_message_outlasts_an_error_of_the_codec(keelson_node, failing):
                 raise OSError("the key is not at hand")
             return data
 
-    async with keelson.connect(codec=Codec()) as client:
+    def code(run):
+        return run.call("charge", lambda _: fail_with("stolen card"), max_attempts=1)
+
+    async with keelson.connect(codec=Codec()) as client, working(client, code):
         with pytest.raises(keelson.Failure, match="stolen card"):
-            await execute(client, lambda run: run.call("charge", lambda _: fail_with("stolen card"), max_attempts=1))
+            await flow.execute(client, "r", None)
 
 
 async def test_a_run_that_is_gone_may_have_applied(client):
