@@ -8,6 +8,8 @@ import { invalid } from "./errors.js";
 const COMMON = ["signal", "idempotencyKey", "stale", "plain"] as const;
 /** For these, null is a value like any other, or can do no harm. */
 const MAY_BE_NULL = ["signal", "ifValue", "error", "reason"];
+/** The protocol takes these for absent if they are empty. */
+const NEVER_EMPTY = ["uid", "runId", "orderKey"];
 
 /** Makes it an error of types to leave one of a T's names out. */
 type AllOf<T, Known> = Record<Exclude<keyof T, Known | (typeof COMMON)[number]>, never>;
@@ -25,6 +27,7 @@ export function checkOptions<T extends object, Known extends keyof T = never>(
     if (!known.includes(name as Known) && !(COMMON as readonly string[]).includes(name))
       throw invalid(`there is no option "${name}" here${known.length > 0 ? `: there are ${known.join(", ")}` : ""}`);
     if (value === null && !MAY_BE_NULL.includes(name)) throw invalid(`the option "${name}" is null: give it a value, or leave it out`);
+    if (value === "" && NEVER_EMPTY.includes(name)) throw invalid(`the option "${name}" is empty: give it a value, or leave it out`);
   }
 }
 

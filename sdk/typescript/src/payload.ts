@@ -47,6 +47,7 @@ const SIGNAL_DIGESTS_SINCE = 10;
 /** Tells a run's home that a message which it cannot read has the error of a compensation. */
 const COMPENSATION_FAILED = "keelson.compensation_failed";
 const MAX_CAUSES = 64;
+const LEFT_OUT = "the message was left out, since the payload codec could not encode it";
 
 /** @internal Plain bytes never begin with the prefix, so that tells them from sealed ones. */
 export function isSealed(data: Uint8Array): boolean {
@@ -81,17 +82,22 @@ export class Sealer {
     }
   }
 
-  /** It does not throw. A message is only for people, so one that cannot be sealed is left out. */
-  sealText(text: string): string {
+  /** It does not throw, since a run or a job must be given back while the codec is down. No code reads such a message. */
+  sealRemark(text: string): string {
+    try {
+      return this.#sealText(text);
+    } catch {
+      return LEFT_OUT;
+    }
+  }
+
+  #sealText(text: string): string {
     // A client without a codec may pass on a sealed message as its own, which must not then pass for a sealed one.
     if (text.startsWith(SEALED_TEXT_PREFIX)) text = storable(` ${text}`);
     if (!this.codec || !text) return text;
-    try {
-      const kept = Buffer.from(text).subarray(0, MAX_TEXT_BYTES / 2); // leaves room for the codec's own bytes, and for base64
-      const sealed = SEALED_TEXT_PREFIX + Buffer.from(this.codec.encode(kept)).toString("base64");
-      if (sealed.length <= MAX_TEXT_BYTES) return sealed;
-    } catch {}
-    return "the message was left out, since the payload codec could not encode it";
+    const kept = Buffer.from(text).subarray(0, MAX_TEXT_BYTES / 2); // leaves room for the codec's own bytes, and for base64
+    const sealed = SEALED_TEXT_PREFIX + Buffer.from(this.#use("encode", kept)).toString("base64");
+    return sealed.length <= MAX_TEXT_BYTES ? sealed : LEFT_OUT;
   }
 
   openText(stored: string): string {
@@ -128,7 +134,7 @@ export class Sealer {
     if (kind.case === "push" || kind.case === "signal") kind.value.payload = this.seal(kind.value.payload);
     if (kind.case === "bulk" && kind.value.signal && this.codec) kind.value.payloadDigest = this.#digest(kind.value.id, kind.value.payload);
     if (kind.case === "bulk" && kind.value.signal) kind.value.payload = this.seal(kind.value.payload);
-    if (kind.case === "release") kind.value.error = this.sealText(kind.value.error);
+    if (kind.case === "release") kind.value.error = this.sealRemark(kind.value.error);
     if (kind.case === "start") this.#sealStart(kind.value.runId, kind.value);
     if (kind.case === "signal" && kind.value.start) this.#sealStart(kind.value.runId, kind.value.start);
     if (kind.case === "schedule" && kind.value.cron) kind.value.input = this.seal(kind.value.input);
@@ -137,7 +143,7 @@ export class Sealer {
 
   /** A failure's codes stay, so that operators can still see what has gone wrong. */
   sealFailure(failure: Failure): Failure {
-    const sealed = changed(failure, this.sealText(failure.message), (details) => this.seal(details));
+    const sealed = changed(failure, this.#sealText(failure.message), (details) => this.seal(details));
     const { causes } = sealed;
     const hidesCompensation = this.codec && failure.message.includes("\ncompensation: ");
     if (hidesCompensation && causes.length < MAX_CAUSES && !causes.some(({ code }) => code === COMPENSATION_FAILED))

@@ -1,3 +1,4 @@
+import { inspect } from "node:util";
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { whole } from "./codec.js";
 import { partOf, type Driver } from "./driver/driver.js";
@@ -81,6 +82,9 @@ export function filterOf(filter: RunFilter): ListRuns {
   if (status === undefined) throw invalid(`"${statusName}" is not a run's status`);
   const waitingFor = Kind[(kindName ?? "unspecified").toUpperCase() as keyof typeof Kind];
   if (waitingFor === undefined) throw invalid(`"${kindName}" is no kind of wait: a signal's name goes in awaitedSignal`);
+  for (const [name, bound] of Object.entries({ createdAfter, createdBefore })) {
+    if (bound !== undefined && typeof bound.getTime !== "function") throw invalid(`${name} is ${inspect(bound)}, and must be a Date`);
+  }
   const createdAfterMs = whole("createdAfter", createdAfter?.getTime());
   const createdBeforeMs = whole("createdBefore", createdBefore && Math.max(createdBefore.getTime(), 1)); // 0 would mean no bound.
   const found = { unfinished, tags: tagsOf(tags), idPrefix, waitingFor, awaitedSignal };

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CodecError, keys, queue, text, type PayloadCodec } from "keelson";
+import { CodecError, keys, queue, runWorker, text, workflow, type PayloadCodec } from "keelson";
 import { open } from "./fixture.js";
 
 function failingOnce(): PayloadCodec {
@@ -47,3 +47,15 @@ test("a watch stays before a change that does not decode until that is skipped",
   watch.skip();
   assert.equal(await first(), "sofa");
 });
+
+for (const whose of ["call", "run"]) {
+  test(`the failure of a ${whose} keeps its message when the codec fails once`, async (t) => {
+    let failures = 0;
+    const encode = (data: Uint8Array) => (Buffer.from(data).includes("stolen") && failures++ === 0 ? assert.fail("no key") : data);
+    const client = await open(t, { codec: { encode, decode: (data) => data, digest: (data) => data } });
+    const decline = () => Promise.reject(new Error("stolen card"));
+    const booking = workflow("booking", (run) => (whose === "run" ? decline() : run.call("charge", decline, { maxAttempts: 1 })));
+    void runWorker(client, [booking], { logger: { warn() {}, error() {} } });
+    await assert.rejects(booking.execute(client, "r", undefined), /stolen card/);
+  });
+}

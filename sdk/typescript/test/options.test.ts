@@ -183,3 +183,15 @@ test("a swap by value sees a change beyond the digits that JavaScript holds", as
   await keys("", text).put(client, "k", "5000000.0000000001");
   await assert.rejects(keys<number>("").put(client, "k", 7, { ifValue: 5000000 }), { code: "conflict" });
 });
+
+test("an empty uid, and a bound that is no date, treat no run", async (t) => {
+  const [client, booking] = [await open(t), workflow("booking")];
+  await booking.start(client, "r", undefined);
+  await assert.rejects(client.runs.terminate("r", { uid: "" }), refusal);
+  await assert.rejects(signal("s").send(client, "r", undefined, { uid: "" }), refusal);
+  for (const bound of [0, false, 0n, 1, "2020-01-01"] as any[]) {
+    await assert.rejects(client.bulks.terminate(randomUUID(), { workflow: "booking", createdBefore: bound }), refusal);
+    await assert.rejects(client.runs.count({ createdAfter: bound }), refusal);
+  }
+  assert.equal((await client.runs.describe("r")).status, "ready");
+});

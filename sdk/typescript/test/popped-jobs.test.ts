@@ -3,7 +3,10 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { keys, queue, runWorker, signal, workflow, type Client, type Failure, type Job, type Run, type Tx } from "keelson";
+import { counters, keys, queue, runWorker, signal, workflow, type Client, type Failure, type Job, type Run, type Tx } from "keelson";
+import type { Driver } from "../src/driver/driver.js";
+import { refuse } from "../src/errors.js";
+import { Code } from "../src/gen/api/errors_pb.js";
 import { open, until } from "./fixture.js";
 
 const parcels = queue<number>("parcels");
@@ -100,4 +103,71 @@ test("a pop in a transaction or a step gets past a backlog under a new limit", a
     assert.equal(await keys<number>("").get(client, "depot"), 1);
     await keys<number>("").delete(client, "depot");
   }
+});
+
+test("no call begins for a job whose lease ran out between the attempts of a branch's call", async (t) => {
+  let attempts = 0;
+  const after: Part = async (run, job, client) => {
+    const quote = async () => {
+      if (attempts++ > 0) return;
+      // The worker has extended the lease by 30 s, which nothing can shorten.
+      const { driver } = client as unknown as { driver: Driver };
+      const applyOne = driver.applyOne.bind(driver);
+      t.mock.method(driver, "applyOne", (...request: Parameters<typeof applyOne>) =>
+        request[0].case === "extend" ? Promise.reject(refuse(Code.LEASE_LOST, "it has run out")) : applyOne(...request),
+      );
+      throw new Error("try again");
+    };
+    await run.parallel("ask", [(run) => run.call("quote", quote, { firstDelayMs: 600 })]);
+    return deliver(run, job, client);
+  };
+  assert.equal(await play(t, 3_600_000, nothing, after), "lease_lost");
+});
+
+test("a refusal that says nothing of the lease lets no call begin for a lost job", async (t) => {
+  const before: Part = (run) => assert.rejects(run.commit("count", (tx) => counters("").add(tx, "depot", 2, { max: 1 })));
+  assert.equal(await play(t, 1, before, deliver), "lease_lost");
+});
+
+test("a call begins after a branch has acked the job", async (t) => {
+  const after: Part = (run, ...rest) => beside(acks["a step"]!)(run, ...rest).then(() => deliver(run, ...rest));
+  assert.equal(await play(t, 3_600_000, nothing, after), "delivered");
+});
+
+for (const [whose, want] of Object.entries({ "a branch": "lease_lost", "a race's loser": "delivered" })) {
+  test(`a call ends as ${want} after ${whose} has popped a job and lost it`, async (t) => {
+    const client = await open(t);
+    const take = (run: Run) => run.commit("take", (tx) => parcels.popFrom(tx, { route: "depot", leaseMs: 1 }));
+    const courier = workflow("courier", async (run) => {
+      const wait = (run: Run) => run.wait(setOff);
+      if (whose === "a branch") await run.parallel("both", [take, wait]);
+      else await run.race("both", [(run) => take(run).then(() => run.sleep("nap", 3_600_000)), wait]);
+      return deliver(run, undefined!, client);
+    });
+    void runWorker(client, [courier]);
+    await parcels.push(client, 7, { route: "depot" });
+    await courier.start(client, "run", undefined);
+    await until(client, "run", (run) => run.status === "waiting" && run.steps > 0);
+    await parcels.pop(client);
+    await setOff.send(client, "run", 1);
+    assert.equal(await courier.result(client, "run"), want);
+  });
+}
+
+test("a call that a stop has kept from beginning is not made once its job is lost", async (t) => {
+  const [client, stop] = [await open(t), new AbortController()];
+  let job!: Job<Uint8Array>;
+  const courier = workflow("courier", async (run) => {
+    job = (await run.commit("take", (tx) => parcels.popFrom(tx, { route: "depot" })))!;
+    return deliver(run, job, client);
+  });
+  const { driver } = client as unknown as { driver: Driver };
+  const apply = driver.apply.bind(driver);
+  t.mock.method(driver, "apply", (...request: Parameters<typeof apply>) => (request[0].step?.retry && stop.abort(), apply(...request)));
+  await parcels.push(client, 7, { route: "depot" });
+  await courier.start(client, "run", undefined);
+  await runWorker(client, [courier], { signal: stop.signal });
+  await parcels.release(client, job);
+  void runWorker(client, [courier]);
+  assert.equal(await courier.result(client, "run"), "lease_lost");
 });

@@ -160,8 +160,8 @@ export class Branch {
     };
     await Promise.all(arms.map(play));
     const { steps, bytes, storedBytes } = this.used;
-    for (const { used, popped } of arms) {
-      this.popped.join(popped);
+    this.popped.join(arms.map(({ popped }) => popped));
+    for (const { used } of arms) {
       this.used.steps += used.steps - steps;
       this.used.bytes += used.bytes - bytes;
       this.used.storedBytes += used.storedBytes - storedBytes;

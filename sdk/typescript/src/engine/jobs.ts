@@ -1,6 +1,7 @@
 import { ignore, leaseClock } from "../async.js";
 import type { Driver } from "../driver/driver.js";
 import { codeOf, type KeelsonError } from "../errors.js";
+import { Failure } from "../failure.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind } from "../gen/api/runs_pb.js";
 import type { Activation, Event } from "../gen/api/workers_pb.js";
@@ -30,6 +31,10 @@ export class PoppedJobs {
   #called: boolean;
   /** A job whose lease is known to have ended without an ack or a release. */
   #ranOut?: Job;
+  /** The jobs are this branch's own, and not those of the one that forked it. */
+  #hasPopped = false;
+  /** The code after a race does not act on a loser's jobs. */
+  #lostRace = false;
   /** When the last extension before a call was sent. */
   #extendedMs = -Infinity;
   /**
@@ -83,20 +88,33 @@ export class PoppedJobs {
   /** Takes account of a step's event. After a refused ack or extension, the code knows of the loss. */
   note({ kind, failure, effects }: Event): void {
     this.#called ||= kind === StepKind.CALL;
-    this.#passedOn ||= failure?.kind === Failure_Kind.REFUSED;
+    this.#passedOn ||= failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost";
+    this.#lostRace ||= kind === StepKind.WIN && !!failure;
     let popped: Job[] | undefined;
     for (const { kind, name, jobs } of effects) {
       if (kind === "pop") (popped ??= []).push(...jobs);
       else if (kind === "ack" || kind === "release") this.#jobs = this.#jobs.filter(({ lease }) => lease !== name);
       else this.#passedOn ||= !WITHOUT_PAYLOAD.includes(kind);
     }
-    if (popped) [this.#jobs, this.#passedOn, this.#called, this.#ranOut, this.#extendedMs] = [popped, false, false, undefined, -Infinity];
+    if (popped) this.#begin(popped);
   }
 
-  /** Takes account of an arm that has ended. */
-  join(arm: PoppedJobs): void {
-    this.#called ||= arm.#called;
-    this.#passedOn ||= arm.#passedOn || this.#jobs.some((job) => !arm.#jobs.includes(job));
+  /** Takes account of the arms of a parallel step, which have ended. Their last pops together count as one. */
+  join(arms: readonly PoppedJobs[]): void {
+    const poppers = arms.filter((arm) => arm.#hasPopped && !arm.#lostRace && (arm.areHeld || arm.#ranOut));
+    if (poppers.length > 0) this.#begin(poppers.flatMap((arm) => arm.#jobs));
+    for (const arm of poppers.length > 0 ? poppers : arms) {
+      const ranOut = poppers.length > 0 || !arm.#hasPopped ? arm.#ranOut : undefined;
+      const hasAcked = poppers.length === 0 && !ranOut && this.#jobs.some((job) => !arm.#jobs.includes(job));
+      this.#called ||= arm.#called;
+      this.#passedOn ||= arm.#passedOn || hasAcked;
+      this.#ranOut ??= ranOut;
+    }
+  }
+
+  #begin(jobs: readonly Job[]): void {
+    [this.#jobs, this.#hasPopped, this.#passedOn, this.#called] = [jobs, true, false, false];
+    [this.#ranOut, this.#extendedMs] = [undefined, -Infinity];
   }
 
   /** Extends the leases if that is due, and gives a job whose lease is lost, if there is one and the run itself cannot have ended it. */

@@ -415,7 +415,7 @@ export class Lease {
       this.config.logger.error(
         `keelson: the run ${workflow}/${hold!.runId} is blocked until other code can continue it: ${trouble.message}`,
       );
-    if (trouble) trouble.message = this.config.sealer.sealText(trouble.message); // It may quote the run's data.
+    if (trouble) trouble.message = this.config.sealer.sealRemark(trouble.message); // It may quote the run's data.
     for (let first = true; exit && !this.#life.signal.aborted; first = false) {
       const effect: EffectInit =
         "finish" in exit

@@ -137,15 +137,25 @@ export class Step {
   }
 
   /** Hands the run back, once its other branches have finished their steps too. */
-  standDown(): Promise<never> {
+  async standDown(): Promise<never> {
     this.#run.standingDown = true;
+    // If this fails, the next holder takes the call for begun, as after a crash.
+    if (this.#opened && this.#mustSayNotBegun) await this.#apply(this.#postponed("its worker let the run go before the call began"));
     this.#run.rest(this.branch, 0n);
     return never();
   }
 
-  /** Records a step that needs no second attempt. */
+  /** Records a step that has no code. */
   async record(fields: StepFields): Promise<Event> {
-    return this.#settle(await this.#send(this.#command(fields)));
+    return this.#settle(await this.#sendUntilDecided(() => this.#command(fields)));
+  }
+
+  /** Home may hold any step back until other work has ended, and then asks for it again. */
+  async #sendUntilDecided(command: () => Command): Promise<StepOutcome> {
+    for (;;) {
+      const outcome = await this.#send(command());
+      if (outcome.event || outcome.refusal) return outcome;
+    }
   }
 
   /** Ends with a signal, a timer or a child. */
@@ -455,10 +465,15 @@ export class Step {
     this.#leaveSeat();
     const dueMs = Date.now() - Number(this.branch.lastMs);
     const afterMs = this.#lease.config.postponements.delay(key ?? this.name, dueMs);
-    const awaitsJobs = this.kind === StepKind.CALL && this.branch.popped.areHeld;
-    const notBegun = awaitsJobs && !this.#hasBegun && this.#lease.config.driver.hasFormat(OPENED_CALLS_SINCE);
+    const notBegun = this.#mustSayNotBegun;
     if (notBegun) this.#opened = false;
     return this.#command({ retry: { error: storable(why), afterMs, postponed: true, notBegun } });
+  }
+
+  /** Whether the next holder needs to know that the call has not begun, since a job may be lost by then. */
+  get #mustSayNotBegun(): boolean {
+    const awaitsJobs = this.kind === StepKind.CALL && this.branch.popped.areHeld;
+    return awaitsJobs && !this.#hasBegun && this.#lease.config.driver.hasFormat(OPENED_CALLS_SINCE);
   }
 
   get #mustCheckWithHome(): boolean {
@@ -527,7 +542,7 @@ export class Step {
     // The code would take a refusal to mean that the call was not made, by this holder or by a former one.
     if (this.kind === StepKind.CALL && this.#mayHaveCalled && !isGone(first))
       return this.#run.panic(`the call "${this.name}" may have been made, but its outcome cannot be recorded: ${first.message}`);
-    const outcome = await this.#send(this.#failed(refused(first)));
+    const outcome = await this.#sendUntilDecided(() => this.#failed(refused(first)));
     const { refusal } = outcome;
     if (!refusal) return this.#settle(outcome);
     const message = `step ${placeName(this.place)}, ${describeStep(this)}, cannot be recorded: ${refusal.message}`;
