@@ -215,7 +215,7 @@ export class Run<In = never> {
       try {
         return { result: encodeResult(codec, await code(new Context(key, current))) };
       } catch (thrown) {
-        return { ...failedWith(thrown), misuse: isBug(thrown) && (isMisuse(thrown) || !mayBeAnOutage(thrown)) };
+        return { ...failedWith(thrown), misuse: isBug(thrown, mayBeAnOutage) };
       }
     };
     return this.#outcome(await this.#branch.take(StepKind.CALL, name, (step) => step.call(policy, attempt)), codec);
@@ -680,8 +680,10 @@ function isText(codec: object): boolean {
   return codec === text;
 }
 
-function isBug(thrown: unknown): boolean {
-  return isMisuse(thrown) || [TypeError, ReferenceError, RangeError, SyntaxError].some((bug) => thrown instanceof bug);
+function isBug(thrown: unknown, isExcused?: (error: unknown) => boolean): boolean {
+  const errors: unknown[] = thrown instanceof AggregateError ? [thrown, thrown.errors].flat() : [thrown];
+  const isTypo = (error: unknown) => [TypeError, ReferenceError, RangeError, SyntaxError].some((bug) => error instanceof bug);
+  return errors.some((error) => isMisuse(error) || (isTypo(error) && !isExcused?.(error)));
 }
 
 /** `fetch` throws a TypeError with a cause if the network fails, and a SyntaxError for an answer that is not the JSON it should be. */

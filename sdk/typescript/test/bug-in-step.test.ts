@@ -52,3 +52,17 @@ for (const [name, outage] of Object.entries(outages)) {
     assert.equal(status, "failed");
   });
 }
+
+test("a typo under Promise.any blocks the run", async (t) => {
+  const quote = async () => (undefined as unknown as { price: number }).price;
+  const booking = workflow("booking", (run) => run.call("quote", () => Promise.any([quote()]), { maxAttempts: 1 }));
+  const client = await serve(t, [booking]);
+  await booking.start(client, "r", undefined);
+  assert.equal((await until(client, "r", (run) => run.failure)).endedAt, undefined);
+});
+
+test("outages under Promise.any fail the call", async (t) => {
+  const quote = () => Promise.reject(new TypeError("fetch failed", { cause: new Error("refused") }));
+  const booking = workflow("booking", (run) => run.call("quote", () => Promise.any([quote()]), { maxAttempts: 1 }));
+  await assert.rejects(booking.execute(await serve(t, [booking]), "r", undefined), /rejected/);
+});

@@ -1,5 +1,5 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
-import { Backoff, ignore, paced, within, type Abort } from "../async.js";
+import { Bell, Backoff, ignore, paced, within, type Abort } from "../async.js";
 import { codeOf, invalid, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, RequestIdSchema } from "../gen/api/command_pb.js";
@@ -19,7 +19,9 @@ import { Turns, type Prefetched, type Turn } from "./turn.js";
 /** The reads that handlers and steps make. */
 const PACED_QUERIES = new Set<string | undefined>(["get", "scan", "read", "describeStream"]);
 
-/** Bounds the effort to give back a job that nobody wants. Its lease covers the rest. */
+/** A job that nobody wants gets its attempt back even after its lease, so this many efforts to give one back outlast an outage. */
+const [MAX_PATIENT_CLEAN_UPS, PATIENT_CLEAN_UP_MS] = [256, 600_000];
+/** Bounds any further effort, and a caller's wait for one. */
 const RELEASE_TIMEOUT_MS = 5000;
 /**
  * How long a caller who has given up is kept waiting for that. It is usually enough for one commit, so that a process which stops
@@ -63,6 +65,7 @@ export interface Claimed {
  * if the refusal is the one that the partition recorded.
  */
 export class Driver {
+  #cleanUps = 0;
   readonly turns: Turns = new Turns(this);
   readonly #lanes = new Map<number, Lane>();
   /**
@@ -201,7 +204,12 @@ export class Driver {
         request.end();
       }
     };
-    return within(RELEASE_TIMEOUT_MS, undefined, settle).catch(ignore); // the leases end anyway
+    return this.#cleanUp(settle);
+  }
+
+  async #cleanUp(work: (limit: AbortSignal) => Promise<unknown>): Promise<void> {
+    await within(++this.#cleanUps > MAX_PATIENT_CLEAN_UPS ? RELEASE_TIMEOUT_MS : PATIENT_CLEAN_UP_MS, undefined, work).catch(ignore);
+    this.#cleanUps--;
   }
 
   /** Makes leased jobs that nobody has seen ready again. Their leases do not count as attempts. */
@@ -213,7 +221,7 @@ export class Driver {
   giveBackAndWait(jobs: { lease: string }[]): Promise<unknown> {
     const release = (limit: AbortSignal) =>
       Promise.allSettled(jobs.map(({ lease }) => this.applyOne({ case: "release", value: { lease, unseen: true } }, {}, limit)));
-    return within(RELEASE_TIMEOUT_MS, undefined, release);
+    return within(RELEASE_TIMEOUT_MS, undefined, (limit) => Promise.race([this.#cleanUp(release), new Bell().next(limit)]));
   }
 
   /** Applies a command of one effect, and gives that effect's result. */

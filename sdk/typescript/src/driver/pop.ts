@@ -182,7 +182,7 @@ export class Popper {
       await this.#driver.applyOne({ case: "extend", value: { lease, leaseMs } }, {}, signal);
       return true;
     } catch (error) {
-      if (codeOf(error) === Code.LEASE_LOST) return false;
+      if (codeOf(error) === Code.LEASE_LOST || codeOf(error) === Code.TOO_OLD) return false;
       throw error;
     }
   }

@@ -38,6 +38,8 @@ export interface Product {
   misuse?: boolean;
   /** The failure is Keelson's, and not the step's. */
   heldUp?: boolean;
+  /** Is set after a time-out. It gives what home must be told if the code has still not settled. */
+  leftRunning?: () => string | undefined;
   conditions?: Condition[];
   effects?: Effect[];
   sent?: Effect[];
@@ -161,7 +163,9 @@ export class Attempt extends Halt {
         abandoned = true;
         workload.countAbandoned(name, 1);
         const heldUp = stalled || run.lease!.overdueMs > 0;
-        end({ ...failedWith(reason), heldUp, conditions: attempt.reads?.slice() });
+        // The protocol fixes these words.
+        const leftRunning = () => (settled ? undefined : `${reason.message}, and its code did not return when its context ended`);
+        end({ ...failedWith(reason), heldUp, leftRunning, conditions: attempt.reads?.slice() });
         attempt.abort(reason);
       };
       const check = (hasPolled = false): void => {

@@ -418,7 +418,9 @@ export class Step {
     // The loss may be what has failed it.
     if (this.branch.racing?.lost && !product.permanent) return this.#command({ failure: this.#cancellation });
     if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
-    return this.#ifConfirmed(product, () => this.#retry(policy, failure));
+    const retry = () => this.#ifConfirmed(product, () => this.#retry(policy, product.leftRunning?.() ?? failure.message));
+    // Code that heeds its signal settles before the event loop has turned.
+    return product.leftRunning ? new Promise((turned) => setImmediate(turned)).then(retry) : retry();
   }
 
   /** Goes on with a failure only if the reads behind it were not stale. */
@@ -436,16 +438,16 @@ export class Step {
   }
 
   /** Counts a failed attempt, and gives the command that records it. */
-  #retry(policy: Policy, failure: Failure): Command {
+  #retry(policy: Policy, error: string): Command {
     this.#leaveSeat();
     this.#failures++;
     if (this.failures >= QUIET_FAILURES) {
       const { workflow } = this.#run.activation;
       this.#lease.config.warn(
-        `the step "${this.name}" of the run ${workflow}/${this.#run.id} has failed ${this.failures} times, and is tried again: ${failure.message}`,
+        `the step "${this.name}" of the run ${workflow}/${this.#run.id} has failed ${this.failures} times, and is tried again: ${error}`,
       );
     }
-    return this.#command({ retry: { error: failure.message, afterMs: delayAfter(this.failures, policy) } });
+    return this.#command({ retry: { error, afterMs: delayAfter(this.failures, policy) } });
   }
 
   /**
