@@ -6,3 +6,5 @@ An attempt whose code is left running no longer clears the run's losses. `TestCo
 
 Home knows such an attempt by its error's words, which a codec was wrongly thought to seal (`TestHomeCanReadUnderACodecThatCodeWasAbandoned`).
 A death after the worker has let the run go is not counted either.
+
+TypeScript uses the same words if the code has not settled once the event loop has turned (`sdk/typescript/test/left-running.test.ts`).

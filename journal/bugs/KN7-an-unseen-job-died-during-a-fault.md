@@ -7,3 +7,4 @@ A check of queues under faults found four such dead letters.
 **Fix.** It gives such a job back too, and keeps trying for the retry window, with at most 256 such efforts at once. A client that dies with an answer in hand still costs an attempt: the cluster cannot tell it from one that the job has killed.
 
 **Test.** `TestAJobWhoseLeaseRunsOutOnItsWayKeepsItsAttempt` and `TestAPopIsStillAbandonedAfterAnOutage`.
+TypeScript had the same limit of 5 s: see `sdk/typescript/test/long-outage.test.ts`.
