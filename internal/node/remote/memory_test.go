@@ -90,7 +90,7 @@ func TestResultsThatAreKeptApartTakeOnlyTheirOwnSize(t *testing.T) {
 func TestARunThatCanNeverFitIsBlockedAndOthersGoOn(t *testing.T) {
 	t.Parallel()
 	p := startProcess(t, 1<<20)
-	p.memory.Enter(func() {}).Hold(300 << 10) // The pool is not empty.
+	p.memory.Enter(func() {}).Hold(560 << 10) // The pool is full, so that no large run gets a loan.
 	_, err := flow.Start(t.Context(), p.client, "long", strings.Repeat("x", 900<<10))
 	check(t, err)
 	p.start("wide")
