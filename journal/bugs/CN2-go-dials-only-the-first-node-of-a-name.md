@@ -7,3 +7,5 @@ An independent test of the cluster's addresses found it. Two of the name's three
 **Fix.** An address whose handshake has run out of time is passed over for a minute, unless no other can be reached.
 
 **Test.** `TestEachAddressOfANameIsTriedThoughTheFirstAcceptsAndIsSilent`.
+
+TypeScript had the same fault, and now tries such an address last (`sdk/typescript/test/silent-address.test.ts`).

@@ -285,6 +285,9 @@ func apply(tx *keelson.Tx, r request) (answer, error) {
 		return later(streams.AppendAtTx(tx, r.Name, *r.IfEnd, r.Values...))
 	case r.Op == "end":
 		return now(streams.EndTx(tx, r.Name))
+	case r.Op == "take":
+		_, err := jobs.PopTx(tx, keelson.PopOptions{Lease: r.Ms.duration(), Route: r.Route})
+		return now(nil, err)
 	case r.Op == "ack":
 		return now(nil, keelson.Lease(r.Lease).AckTx(tx))
 	case r.Op == "extend":

@@ -265,6 +265,8 @@ async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<un
       const { route, priority, orderKey, fairnessKey, maxAttempts } = r;
       return jobs.push(scope, r.value, { ...options, route, priority, orderKey, fairnessKey, maxAttempts, delayMs: r.ms });
     }
+    case "take":
+      return void (await jobs.popFrom(scope as Tx, { route: r.route, leaseMs: r.ms }));
     case "ack":
       return jobs.ack(reader, r);
     case "extend":

@@ -10,6 +10,7 @@ import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
 import { YoungMap } from "../young.js";
 import { frameCalls, FrameReader, SLOW_PING, type Call } from "./frames.js";
+import { lookupSilentLast, noteSilence } from "./names.js";
 
 const CALLS_PATH = "/keelson.v1/calls";
 const PROTOCOL = "keelson/1";
@@ -131,8 +132,10 @@ export class Link {
         const forget = onAbort(limit, () => socket.destroy(new Error("no answer came in time")));
         return work().finally(forget);
       });
+    let reached: string | undefined;
     try {
       if (!credentials.standIn && !isIP(parseAddr(addr).host)) {
+        socket.once("connect", () => (reached = socket.remoteAddress));
         await bounded(LOOKUP_TIMEOUT_MS, () => Promise.race([once(socket, "lookup"), connected]));
       }
       return await bounded(DIAL_TIMEOUT_MS, async () => {
@@ -144,6 +147,7 @@ export class Link {
       });
     } catch (error) {
       socket.destroy();
+      if (reached) noteSilence(reached, parseAddr(addr).port);
       throw explain(error, addr, socket);
     }
   }
@@ -258,9 +262,10 @@ export class Link {
 
 async function openSocket(addr: string, { ca }: Credentials): Promise<Socket> {
   const { host, port } = parseAddr(addr);
+  const lookup = lookupSilentLast(port);
   const socket = ca
-    ? connectSecure({ host, port, ca: await ca(), servername: isIP(host) ? undefined : host, ...STRICT_TLS })
-    : connectPlain({ host, port });
+    ? connectSecure({ host, port, lookup, ca: await ca(), servername: isIP(host) ? undefined : host, ...STRICT_TLS })
+    : connectPlain({ host, port, lookup });
   return socket.setNoDelay().on("error", ignore); // "close" follows
 }
 
