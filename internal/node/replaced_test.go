@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -191,4 +192,34 @@ func TestARecoveryReachesItsHeirAroundACutLink(t *testing.T) {
 		return err == nil
 	})
 	connect(t, heir).put("key", "after")
+}
+
+func TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt(t *testing.T) {
+	t.Parallel()
+	for name, slow := range map[string]bool{"the other node has ended": false, "links are slow": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var frozen atomic.Int64
+			var ended atomic.Value
+			c := nodetest.Start(t, nodetest.Options{Nodes: 2, Partitions: 1, Replicas: 1, Configure: func(_ int, cfg *node.Config) {
+				cfg.Now = func() time.Time { return time.Now().Add(time.Duration(frozen.Load())) }
+				cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+					if slow && frozen.Load() != 0 {
+						time.Sleep(1200 * time.Millisecond) // A tunnel takes two.
+					} else if addr == ended.Load() { // The test keeps the port open.
+						return nil, syscall.ECONNREFUSED
+					}
+					return new(net.Dialer).DialContext(ctx, network, addr)
+				}
+			}})
+			host := int(c.Layout.Partition(1).Nodes[0] - 1)
+			client := connect(t, c.Addrs[host])
+			if client.put("key", "before"); !slow {
+				c.Stop(1 - host)
+				ended.Store(c.Addrs[1-host])
+			}
+			frozen.Store(int64(2 * time.Second))
+			client.put("key", "after")
+		})
+	}
 }

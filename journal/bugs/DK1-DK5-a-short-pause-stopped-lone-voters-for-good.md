@@ -1,0 +1,14 @@
+# DK1, DK5: a short pause stopped lone voters for good
+
+Found by an independent test of the fix of ND3, which had caused it.
+
+**Cause.** Only a call through another node ended the wait. With the other of two nodes dead there was none (DK1), and over slow
+secured links its fixed 2 s were too short (DK5).
+
+**Fix.** Each call that fails gets twice the time, up to 16 s. If the other machines refuse connections, the process is not cut
+off, and calls its address itself. The wait is now logged.
+
+**Left.** If all others are silent, it still waits, since a replaced machine that wakes cut off sees just the same. And the direct
+call can be wrong on a machine that resolves its own name.
+
+**Test.** `TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt`.
