@@ -1,6 +1,8 @@
 package session
 
 import (
+	"bytes"
+
 	"github.com/cespare/xxhash/v2"
 
 	"keelson.dev/keelson/api"
@@ -27,7 +29,7 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	}
 	record := state.Borrow[viewpb.IdempotencyRecord](tx)
 	if tx.Load(key, record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), record) {
-		if record.Fingerprint != fingerprint && record.Fingerprint != ofBytes {
+		if record.Fingerprint != fingerprint && record.Fingerprint != ofBytes && !differsByCodec(tx, record, cmd) {
 			return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH,
 				"the idempotency key %q was used for a different request: use a new key", cmd.IdempotencyKey).Encoded()
 		}
@@ -36,10 +38,33 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	reply := run()
 	if reply != nil {
 		record.Fingerprint, record.Reply, record.AgingMs = fingerprint, reply, tx.Aging()
+		if tx.Mended() {
+			record.Outline, record.Sealed = outline(cmd), isSealed(tx, cmd)
+		}
 		tx.Create(key, record)
 		tx.Reschedule(state.Chores, key, 0, tx.Aged(tx.Settings().IdempotencyRetentionMs))
 	}
 	return reply
+}
+
+// differsByCodec tells whether two requests write to the same names, and only one has been through a codec. Their payloads
+// cannot be compared, so the key decides.
+func differsByCodec(tx *state.Tx, first *viewpb.IdempotencyRecord, cmd *api.Command) bool {
+	return tx.Mended() && first.Outline == outline(cmd) && first.Sealed != isSealed(tx, cmd)
+}
+
+func isSealed(tx *state.Tx, cmd *api.Command) bool {
+	return len(cmd.RequestDigest) > 0 && bytes.Contains(tx.EncodeForCopy(&api.Command{Effects: cmd.Effects}), []byte(api.SealedPrefix))
+}
+
+// outline is never 0.
+func outline(cmd *api.Command) uint32 {
+	var sum uint64
+	for _, effect := range cmd.Effects {
+		kind, name := effect.Describe()
+		sum = (sum*31+xxhash.Sum64String(kind))*31 + xxhash.Sum64String(name)
+	}
+	return uint32(sum) | 1
 }
 
 // Warm begins to warm the record of a command's idempotency key.

@@ -1534,7 +1534,10 @@ type IdempotencyRecord struct {
 	Fingerprint uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Reply       []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
 	// When it was written, on the aging clock.
-	AgingMs       int64 `protobuf:"varint,3,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
+	AgingMs int64 `protobuf:"varint,3,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
+	// From format 10 on: a hash of the effects' kinds and names, and whether a codec had encoded a payload.
+	Outline       uint32 `protobuf:"fixed32,4,opt,name=outline,proto3" json:"outline,omitempty"`
+	Sealed        bool   `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1591,20 @@ func (x *IdempotencyRecord) GetAgingMs() int64 {
 		return x.AgingMs
 	}
 	return 0
+}
+
+func (x *IdempotencyRecord) GetOutline() uint32 {
+	if x != nil {
+		return x.Outline
+	}
+	return 0
+}
+
+func (x *IdempotencyRecord) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
 }
 
 type RelayMessage struct {
@@ -1937,11 +1954,13 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"done_below\x18\x01 \x01(\x04R\tdoneBelow\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\"\n" +
 	"\rkeep_until_ms\x18\x03 \x01(\x03R\vkeepUntilMs\x12!\n" +
-	"\fscheduled_ms\x18\x04 \x01(\x03R\vscheduledMs\"f\n" +
+	"\fscheduled_ms\x18\x04 \x01(\x03R\vscheduledMs\"\x98\x01\n" +
 	"\x11IdempotencyRecord\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x19\n" +
-	"\baging_ms\x18\x03 \x01(\x03R\aagingMs\"\x84\x02\n" +
+	"\baging_ms\x18\x03 \x01(\x03R\aagingMs\x12\x18\n" +
+	"\aoutline\x18\x04 \x01(\aR\aoutline\x12\x16\n" +
+	"\x06sealed\x18\x05 \x01(\bR\x06sealed\"\x84\x02\n" +
 	"\fRelayMessage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +

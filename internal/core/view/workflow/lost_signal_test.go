@@ -310,3 +310,21 @@ func TestASignalThatIsGivenBackKeepsItsStartAndStartsOneRun(t *testing.T) {
 	}
 	w.findsNothing()
 }
+
+func TestARepeatIsKnownAfterACodecIsTurnedOn(t *testing.T) {
+	c, _, h := story(t)
+	plain, sealed, digest := []byte("100"), []byte(api.SealedPrefix+" a"), bytes.Repeat([]byte{1}, 32)
+	put := func(key string, data, digest []byte) *api.Reply {
+		return c.try(&api.Command{IdempotencyKey: "k", RequestDigest: digest, Effects: effects(&api.Put{Key: in(home, key), Value: data})})
+	}
+	c.ok(put("paid", plain, nil))
+	c.ok(put("paid", sealed, digest))
+	want(t, "the value", c.value(in(home, "paid")), "100")
+	c.refused(put("other", sealed, digest), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+	c.refused(put("paid", []byte("250"), nil), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+	c.refused(put("paid", []byte("250"), digest), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+
+	c.do(&api.Signal{RunId: h.id(), Name: "bid", UpdateId: "u", Payload: plain})
+	repeat := &api.Signal{RunId: h.id(), Name: "bid", UpdateId: "u", Payload: sealed, PayloadDigest: digest}
+	want(t, "the update's repeat is accepted", c.do(repeat).GetSignal().Accepted, false)
+}

@@ -47,7 +47,10 @@ func (r *run) judgeRepeat(s *api.Signal) (duplicate bool, _ *api.Error) {
 		return r.judgeKey(s)
 	}
 	u := loadUpdate(r.tx, r.id, s.Name, s.UpdateId)
-	if u.counts() && !sameDigest(u.PayloadDigest, s.PayloadDigest) && !bytes.Equal(u.PayloadHash, hash(s.Payload, "")) {
+	// If only one of the two has been through a codec, they cannot be compared, and the id decides.
+	differByCodec := r.tx.Mended() && (len(u.PayloadDigest) == 0) != (len(s.PayloadDigest) == 0)
+	if u.counts() && !differByCodec &&
+		!sameDigest(u.PayloadDigest, s.PayloadDigest) && !bytes.Equal(u.PayloadHash, hash(s.Payload, "")) {
 		return false, api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "run %q has had the update %q with the id %q and another payload: "+
 			"give each request an id of its own", r.id, s.Name, s.UpdateId)
 	}
