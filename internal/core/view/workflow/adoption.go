@@ -71,11 +71,14 @@ func takeAdopt(tx *state.Tx, ask *pb.Notice) []*pb.Message {
 	}, nil)}
 }
 
-// placeLikeChild gives a member the branch that has started a child, and tells whether that has lost a race since.
+// placeLikeChild gives a member the branch that has started a child, and tells whether that has lost a race or compensated since.
 // Of a child of an earlier generation it knows only whether that is possible.
 func (r *run) placeLikeChild(member *pb.Member, parent *pb.Follower) (lost bool) {
 	events := r.events()
 	r.tx.Spend(len(events) * eventWork)
+	if undoesRun(events) { // A compensation that was never open shows only here.
+		return true
+	}
 	i := slices.IndexFunc(events, func(e *api.Event) bool {
 		return e.Kind == api.StepKind_STEP_KIND_CHILD && e.Failure == nil && e.Effects[len(e.Effects)-1].Uid == parent.ChildUid
 	})

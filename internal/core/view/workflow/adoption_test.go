@@ -80,3 +80,14 @@ func TestAForkIsPausedIfItsParentsHeirIsGone(t *testing.T) {
 	c.settle()
 	c.wantStatus(in(site, "fork"), paused)
 }
+
+func TestAForkIsPausedIfItsParentHasOnlyCommittedCompensations(t *testing.T) {
+	c, _, h := story(t)
+	kid := c.startAndTake(h, "0", in(site, "payment"))
+	kid.fail()
+	c.settle()
+	h.step("1", compensating(commit("refund", add(in(home, "refunds")))))
+	c.do(&api.Fork{RunId: kid.id(), NewRunId: in(site, "fork")})
+	c.settle()
+	c.wantStatus(in(site, "fork"), paused)
+}

@@ -119,9 +119,6 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 	case *pb.Notice_Search:
 		further = load(tx, notice.Follower.RunId).takeSearch(notice, kind.Search)
 	case *pb.Notice_Needs:
-		if tx.Mended() {
-			break
-		}
 		if kind.Needs.OnlyStarted {
 			return takeStarted(tx, notice.Membership, kind.Needs)
 		}
@@ -206,9 +203,7 @@ func (r *run) addFollower(follower *pb.Follower) {
 		return
 	}
 	r.outbox = append(r.outbox, r.searchMessage(follower, nil))
-	if !r.tx.Mended() {
-		r.outbox = append(r.outbox, r.needsMessages(r.awaitedRooms(), follower)...)
-	}
+	r.outbox = append(r.outbox, r.needsMessages(r.awaitedRooms(), follower)...)
 	r.save()
 }
 
@@ -392,10 +387,6 @@ func (r *run) startChild(start *api.Start, origin []byte, branch string, compens
 		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Branch: branch, Compensating: compensating}, sharesLimit)
 	}
 	keepsRoom := len(r.Permits) > 0 && !sharesLimit
-	if r.tx.Mended() {
-		r.follow(notice, uid, origin, &pb.Child{NeedsNoRoom: keepsRoom})
-		return
-	}
 	rooms, awaited := r.roomsFor(start), !start.Detached && !compensating
 	r.follow(notice, uid, origin, &pb.Child{NeedsNoRoom: keepsRoom, Needs: rooms, Awaited: keepsRoom && awaited})
 	if rooms != nil && awaited && !sharesLimit {
@@ -451,7 +442,7 @@ func (r *run) expectEnd(id, uid string) {
 	if child == nil {
 		r.follow(followNotice(id, nil), uid, nil, nil)
 	}
-	if child.GetEnd() == nil && !r.tx.Mended() {
+	if child.GetEnd() == nil {
 		r.outbox = append(r.outbox, r.needsMessages(child.GetNeeds(), r.Followers...)...)
 	}
 }
@@ -481,7 +472,6 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	if r.ended() {
 		return
 	}
-	r.forgetBorrower(id)
 	r.OwesRoom = false // If another child is held, that says so again.
 	r.fireTimers()
 	for _, o := range slices.Clone(r.Open) {

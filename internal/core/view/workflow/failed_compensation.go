@@ -48,21 +48,15 @@ func (r *run) listUndoneWork() {
 func (r *run) listFailedStep() {
 	events, why := r.events(), r.Ending.Failure
 	r.tx.Spend(len(events) * eventWork)
-	// An SDK from before format 10 adds no cause to a message that its codec hides.
-	hidden := strings.HasPrefix(why.GetMessage(), sealedTextPrefix) && !r.HolderOpensCalls
+	// An SDK from before format 10 adds no cause to a message that its codec hides. A long message may have been cut before the words.
+	hidden := strings.HasPrefix(why.GetMessage(), sealedTextPrefix) && !r.HolderOpensCalls || len(why.GetMessage()) >= api.MaxTextBytes/4
 	// A loser's errors go to the code around its race, and not into the run's failure.
 	told := len(events)
 	if why != nil && r.Ending.Status != api.RunStatus_RUN_STATUS_TERMINATED {
 		told = firstOwnCompensation(events)
 	}
-	lastSuccess := map[string]int{}
 	for i, e := range events {
-		if e.Failure == nil && couldBeUndone(e) {
-			lastSuccess[e.Place.Branch] = i
-		}
-	}
-	for i, e := range events {
-		if isFailedCompensation(e) && (hidden || i < told && lastSuccess[e.Place.Branch] <= i) {
+		if isFailedCompensation(e) && (hidden || i < told) {
 			r.listFailedCompensation(fmt.Sprintf("the compensating step %q", e.Name), e.Failure)
 			return
 		}

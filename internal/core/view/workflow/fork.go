@@ -99,10 +99,12 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 // It leaves out the signals that were set aside, and those that the loser of a race has not acted on.
 func (r *run) inheritSignalKeys(events []*api.Event) {
 	unread, within := setAsideIn(events), map[string][]*api.Event{}
-	for _, e := range slices.Backward(events) {
+	for _, e := range events {
 		if isLoss(e) {
 			within[e.Place.Branch] = nil
 		}
+	}
+	for _, e := range slices.Backward(events) {
 		arm := ""
 		for level := range strings.SplitAfterSeq(e.Place.Branch, "/") {
 			arm += level
@@ -113,7 +115,7 @@ func (r *run) inheritSignalKeys(events []*api.Event) {
 	}
 	for _, e := range events {
 		if isLoss(e) {
-			unused, _, _ := unusedSignals(within[e.Place.Branch], e.Place.Branch, 0)
+			unused, _, _ := unusedSignals(within[e.Place.Branch], 0)
 			for _, wait := range unused {
 				unread[placeName(wait.Place)] = true
 			}

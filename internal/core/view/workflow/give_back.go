@@ -11,25 +11,30 @@ import (
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
-// giveBackSignals is for a branch that has just learned that it has lost its race. The signals and updates that it has read and not
-// acted on go to the run's other waits, each in its old turn. A signal on which it may have acted is listed as in doubt.
-func (r *run) giveBackSignals(loser string, events []*api.Event) {
-	if !slices.ContainsFunc(events, isSignalOrUpdate) {
-		return
-	}
-	unused, waitedOn, doubtful := unusedSignals(events, loser, r.beatenAtMs(loser))
+// giveBackSignals is given the events of a race's losers, the newest first. The signals and updates that those have read and not
+// acted on go to the run's other waits, each in its old turn. A signal on which one may have acted is listed as in doubt.
+func (r *run) giveBackSignals(events []*api.Event) {
+	unused, waitedOn, doubtful := unusedSignals(events, r.beatenAtMs(events[0].Place.Branch))
 	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT)
 	if len(unused) == 0 {
 		return
 	}
 	r.fireTimers()
-	receipts := r.receipts()
+	receipts, lastWaits := r.receipts(), map[*api.Event]bool{}
+	followedByNoWait, _, _ := unusedSignals(events, api.MaxTimeMs)
+	for _, wait := range followedByNoWait {
+		lastWaits[wait] = true
+	}
 	numberOf := func(wait *api.Event) uint64 { return receipts[placeName(wait.Place)].GetNumber() }
 	slices.SortStableFunc(unused, func(a, b *api.Event) int { return cmp.Compare(numberOf(a), numberOf(b)) })
 	for i, wait := range unused {
 		signal, receipt := r.signalIn(wait), receipts[placeName(wait.Place)]
 		if receipt == nil { // It was read before format 10, and its turn is not known.
 			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_UNREAD)
+			continue
+		}
+		if receipt.Start != nil && !lastWaits[wait] { // The code may have collected it, and a second run would then act on it again.
+			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_IN_DOUBT)
 			continue
 		}
 		if signal.UpdateId != "" && !r.untakeUpdate(signal.Name, signal.UpdateId) {
@@ -111,7 +116,7 @@ func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason)
 	}
 }
 
-// listLosersSignals is for a run that is terminated before all of its losers have learned that they are.
+// listLosersSignals is for a run that is terminated between a race's win and its join.
 func (r *run) listLosersSignals() {
 	var done []string
 	for _, b := range r.Branches {
@@ -122,7 +127,7 @@ func (r *run) listLosersSignals() {
 		done = append(done, loser)
 		events := r.eventsWithin(loser)
 		r.tx.Spend(len(events) * eventWork)
-		unused, waitedOn, doubtful := unusedSignals(events, "", r.beatenAtMs(loser))
+		unused, waitedOn, doubtful := unusedSignals(events, r.beatenAtMs(loser))
 		if r.Lease != 0 || r.Unsettled || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return strings.HasPrefix(o.Step.Place.Branch, loser) }) {
 			unused, doubtful = nil, append(doubtful, unused...)
 		}
@@ -157,15 +162,15 @@ func (r *run) eventsWithin(branch string) (events []*api.Event) {
 	return events
 }
 
-// unusedSignals is given a loser's events, the newest first. It gives the signals and updates that no call, commit or start has
-// followed with success, the oldest first, but for those of the losers within it that have had their turn:
+// unusedSignals is given losers' events, the newest first. It gives the signals and updates that no call, commit or start has
+// followed with success, the oldest first, but for those of inner races, which their own joins have settled:
 //
 //   - waitedOn are those after which it went on to wait or sleep before it was beaten. Its code may have kept them, or not.
 //   - doubtful are those of the rest that a failed call or a compensation follows.
 //
-// A loop of waits has used its signals, as a watchdog uses heartbeats, unless a key shows that each of them matters.
-func unusedSignals(events []*api.Event, loser string, beatenAtMs int64) (unused, waitedOn, doubtful []*api.Event) {
-	var acted, waited, called, undone, innerLosers []string
+// A loop of waits has used its signals, as a watchdog uses heartbeats, or a cart its items.
+func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, doubtful []*api.Event) {
+	var acted, waited, called, undone, joined, innerLosers []string
 	note := func(branches []string, branch string) []string {
 		if slices.Contains(branches, branch) {
 			return branches
@@ -182,7 +187,9 @@ func unusedSignals(events []*api.Event, loser string, beatenAtMs int64) (unused,
 		branch := e.Place.Branch
 		follows := func(later string) bool { return !areSideBySide(branch, later) }
 		switch acts := e.Failure == nil && (couldBeUndone(e) || e.Kind == api.StepKind_STEP_KIND_COMMIT); {
-		case isLoss(e) && branch != loser:
+		case e.Kind == api.StepKind_STEP_KIND_JOIN:
+			joined = append(slices.DeleteFunc(joined, func(later string) bool { return strings.HasPrefix(later, branch) }), innerPrefix(e.Place))
+		case isLoss(e) && slices.ContainsFunc(joined, func(prefix string) bool { return strings.HasPrefix(branch, prefix) }):
 			innerLosers = append(innerLosers, branch)
 		case acts && e.Compensating:
 			undone = note(undone, branch)
@@ -194,7 +201,7 @@ func unusedSignals(events []*api.Event, loser string, beatenAtMs int64) (unused,
 		case e.Compensating && slices.ContainsFunc(undone, follows):
 		case slices.ContainsFunc(innerLosers, func(inner string) bool { return strings.HasPrefix(branch, inner) }):
 		case slices.ContainsFunc(waited, follows):
-			if waits[e.Name] == 1 || e.SignalKey != "" {
+			if waits[e.Name] == 1 {
 				waitedOn = append(waitedOn, e)
 			}
 		case slices.ContainsFunc(called, follows) || slices.ContainsFunc(undone, follows):

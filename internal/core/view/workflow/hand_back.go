@@ -3,7 +3,6 @@ package workflow
 import (
 	"slices"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -14,7 +13,7 @@ import (
 // Both go to the front of the gate's line before the permit is returned, so that no third run gets in while the borrower is half done.
 // The lender repeats this, so any notice may be lost.
 //
-// The limit may be what keeps the two apart, so a borrower that will go on by itself, as from a sleep or a call, keeps the room.
+// The limit may be what keeps the two apart, so a borrower that waits for no signal keeps the room.
 
 const (
 	// Other runs ask with priority 0.
@@ -55,24 +54,14 @@ func (r *run) handBackMessages(stage pb.Held_HandBack, room *pb.Room, to ...stri
 	return messages
 }
 
-// canSpare tells whether the run has a room, and does nothing but wait for signals, with no deadline or again and again.
+// canSpare tells whether the run has a room, has nothing to do, and waits for a signal.
 func (r *run) canSpare(room *pb.Room) bool {
-	if i := r.permitFor(room); i < 0 || r.Permits[i].Ask != 0 || !r.Begun || r.StandsAside || len(r.Open) == 0 || r.needsWorker() {
+	if i := r.permitFor(room); i < 0 || r.Permits[i].Ask != 0 || !r.Begun || r.StandsAside || r.needsWorker() || r.hasRemoteStep() {
 		return false
 	}
-	if o := r.Open[0]; o.Step.Place.Branch == "" {
-		return awaitsAnySignal(o.Step) && (o.Step.WakeAtMs == 0 || r.followsItsOwnTimeout(o.Step))
-	}
-	endsByItself := func(o *pb.Open) bool { return !awaitsAnySignal(o.Step) || o.Step.WakeAtMs != 0 }
-	return (r.Lease == 0 || r.stays()) && !slices.ContainsFunc(r.Open, endsByItself)
-}
-
-func (r *run) followsItsOwnTimeout(wait *api.OpenStep) bool {
-	if wait.Place.Number == 0 {
-		return false
-	}
-	last := r.eventAt(&api.Place{Number: wait.Place.Number - 1})
-	return last.GetName() == wait.Name && last.Kind == wait.Kind && last.Failure.GetKind() == api.Failure_KIND_TIMEOUT
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool {
+		return awaitsAnySignal(o.Step) && (o.Step.Place.Branch == "" || r.Lease == 0 || r.stays()) // The main line waits alone.
+	})
 }
 
 // takeHandBack plays either part, and returns the answer.
@@ -85,11 +74,18 @@ func (r *run) takeHandBack(held *pb.Held) []*pb.Message {
 		if !r.started() || r.ended() {
 			return r.handBackMessages(pb.Held_HAND_BACK_ENDED, held.Room, held.RunId)
 		}
-	case pb.Held_HAND_BACK_OFFERED:
+	case pb.Held_HAND_BACK_MOVED_UP:
+		if i := r.permitFor(held.Room); i >= 0 && r.Permits[i].Ask == 0 && !r.StandsAside && slices.Contains(r.LentTo, held.RunId) {
+			r.OwesRoom = true
+			r.save()
+		}
+	case pb.Held_HAND_BACK_OFFERED, pb.Held_HAND_BACK_MOVE_UP:
 		if i := r.permitFor(held.Room); i >= 0 && r.Permits[i].Ask != 0 {
 			r.Permits = slices.Clone(r.Permits[:i])
 			r.askForPermit(lenderPriority)
-			r.save()
+			if r.save(); held.HandBack == pb.Held_HAND_BACK_MOVE_UP {
+				return r.handBackMessages(pb.Held_HAND_BACK_MOVED_UP, held.Room, held.RunId)
+			}
 			return r.handBackMessages(pb.Held_HAND_BACK_ACCEPTED, held.Room, held.RunId)
 		}
 	case pb.Held_HAND_BACK_ACCEPTED:

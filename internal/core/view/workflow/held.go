@@ -12,8 +12,8 @@ import (
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
-// No run keeps a permit while it waits for a run that is held for that permit. A parent makes room for its own child
-// at once: see permits.go. In all other cases, a run that is held tells those who may wait for it, again and again, and each of them
+// No run keeps a permit while it waits for a run that is held for that permit. What is known at a child's start settles the usual
+// cases at once: see rooms.go. For all others, a run that is held tells those who may wait for it, again and again, and each of them
 // judges by its present state. So it does not matter when a limit was set, when a wait began, or whether a notice was lost.
 
 const (
@@ -119,8 +119,11 @@ func (r *run) waitForHeld(held *pb.Held) (further []*pb.Message) {
 		switch own := (&pb.Room{Workflow: p.Scope.Workflow, Key: p.Scope.Key}); {
 		case r.StandsAside || p.Ask != 0 || own.Workflow == "" || !limit.BoundsRuns(r.tx, own.Workflow, own.Key):
 		case proto.Equal(own, held.Room):
-			r.OwesRoom = true
-			r.noteBorrower(held)
+			if r.noteBorrower(held); r.Lease != 0 && slices.Contains(r.LentTo, held.RunId) { // Only a borrower would hand the room back.
+				further = append(further, r.handBackMessages(pb.Held_HAND_BACK_MOVE_UP, held.Room, held.RunId)...)
+			} else {
+				r.OwesRoom = true
+			}
 		default:
 			further = append(further, reportJam(own, held))
 		}

@@ -118,19 +118,6 @@ func TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
 	wantRoomFor(kid)
 }
 
-func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
-	c, kid := newCluster(t), in(site, "kid")
-	c.limitKey("a", 1)
-	h := c.beginWithKey(in(home, "parent"), "a")
-	h.step("0", childWithKey(kid, "a"))
-	h.step("1", yielding(wait("await", &api.Wait{ChildRunId: kid, ForMs: new(minute)})))
-	c.letHeldRunsTell()
-	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
-	c.pass(minute)
-	c.letHeldRunsTell()
-	c.wantStatus(h.id(), ready)
-}
-
 func TestARunThatWasHeldBeforeTheRaiseTellsItsFollower(t *testing.T) {
 	c, kid := newCluster(t), in(site, "kid")
 	newest := c.at.Format
@@ -179,19 +166,32 @@ func lendRoom(t *testing.T) (c *cluster, parent, kid *held) {
 
 func TestAChildThatPollsForASignalHandsTheRoomBack(t *testing.T) {
 	c, parent, kid := lendRoom(t)
-	kid.step("0", signalOr("stop", 200))
-	c.pass(second)
-	kid.step("1", signalOr("stop", minute))
+	kid.step("0", signalOr("stop", minute))
 	c.letHeldRunsTell()
 	c.wantStatus(parent.id(), ready)
 	c.wantStatus(kid.id(), waiting)
 }
 
 func TestAChildThatWillGoOnByItselfKeepsTheRoom(t *testing.T) {
-	for _, cmd := range []*api.Command{sleep(minute), retry("write", minute), signalOr("approval", minute)} {
+	for _, cmd := range []*api.Command{sleep(minute), retry("write", minute)} {
 		c, parent, kid := lendRoom(t)
 		kid.step("0", yielding(cmd))
 		c.letHeldRunsTell()
 		c.wantStatus(parent.id(), waiting)
 	}
+}
+
+func TestABusyParentsRoomGoesToTheChildThatItWaitsForAndThenBack(t *testing.T) {
+	c, listener, kid := newCluster(t), in(third, "listener"), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.step("0.1/0", childWithKey(listener, "a"))
+	c.settle()
+	h.startAndAwait(0, childWithKey(kid, "a"))
+	c.letHeldRunsTell()
+	h.step("0.1/1", signalOr("tick", 200))
+	c.letHeldRunsTell()
+	c.takeAt(kid).finish("")
+	c.settle()
+	c.wantStatus(h.id(), ready)
 }

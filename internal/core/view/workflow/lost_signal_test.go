@@ -131,7 +131,7 @@ func TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused(t *testing.T) {
 		c.prepare(later)
 		c.pass(second)
 		first.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
-		c.refused(c.try(first), api.Code_CODE_RUN_ENDED)
+		c.refused(c.try(first), api.Code_CODE_CONFLICT)
 		want(t, "a copy from after the refusal is accepted", c.ok(c.try(later)).Results[0].GetSignal().Accepted, true)
 	}
 }
@@ -150,7 +150,7 @@ func (c *cluster) pay(id, key string) (accepted bool) {
 }
 
 func TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat(t *testing.T) {
-	for _, tc := range []struct{ key, next, letters string }{{"k", "pay", "in_doubt:100"}, {"", "approve", "in_doubt:100"}, {"", "pay", ""}} {
+	for _, tc := range []struct{ key, next, letters string }{{"k", "pay", ""}, {"k", "approve", "in_doubt:100"}, {"", "pay", ""}} {
 		c, _, h := anotherStory(t)
 		c.pay(h.id(), tc.key)
 		h.step("0.0/0", signalOr("pay", minute))
@@ -158,6 +158,7 @@ func TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat(t *testing.T)
 		c.pass(second)
 		h.step("0.1/0", win())
 		h.step("0.0/2", win())
+		h.step("0", join())
 		want(t, "letters", c.letters(), tc.letters)
 		want(t, "a repeat is accepted", c.pay(h.id(), tc.key), tc.key == "")
 	}
@@ -181,13 +182,14 @@ func TestAForkTakesTheSignalThatALoserHasNotActedOn(t *testing.T) {
 }
 
 func TestATerminateListsALosersSignalOnce(t *testing.T) {
-	for learned, letters := range map[bool]string{false: "in_doubt:100", true: "unread:100"} {
+	for joined, letters := range map[bool]string{false: "in_doubt:100", true: "unread:100"} {
 		c, _, h := anotherStory(t)
 		c.pay(h.id(), "k")
 		h.step("0.0/0", signalOr("pay", minute))
 		h.step("0.1/0", win())
-		if h.step("0.0/1", commit("book")); learned {
-			h.step("0.0/2", win())
+		h.step("0.0/1", commit("book"))
+		if h.step("0.0/2", win()); joined {
+			h.step("0", join())
 		}
 		c.control(h.id(), terminate)
 		c.pass(second)
@@ -230,12 +232,8 @@ func declinedRefund() *api.Command {
 
 func TestACompensationWhoseCodeHandlesAFailureIsNotListed(t *testing.T) {
 	c, _, h := story(t)
-	h.step("0.0/0", win())
-	h.step("0.1/0", win())
-	h.step("0.1/1", declinedRefund())
-	h.step("0.1/2", compensating(call("transfer", "")))
-	h.step("0", join())
-	h.step("1", declinedRefund())
+	h.step("0", declinedRefund())
+	h.step("1", compensating(call("transfer", "")))
 	h.fail()
 	want(t, "letters", c.letters(), "")
 }
@@ -250,8 +248,13 @@ func TestAFailedCompensationIsListedIfTheRunsEndCannotTellOfIt(t *testing.T) {
 			h.step("0.0/0", win())
 			h.step("0.1/0", win())
 			h.step("0.1/1", declinedRefund())
+			h.step("0.1/2", compensating(call("release", "")))
 			h.step("0", join())
 			h.continueAsNew("next")
+		},
+		"after a long error": func(h *held) {
+			h.step("0", declinedRefund())
+			h.c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Message: largest[:api.MaxTextBytes]}}})
 		},
 		"under a codec": func(h *held) {
 			h.step("0", declinedRefund())
@@ -327,4 +330,28 @@ func TestARepeatIsKnownAfterACodecIsTurnedOn(t *testing.T) {
 	c.do(&api.Signal{RunId: h.id(), Name: "bid", UpdateId: "u", Payload: plain})
 	repeat := &api.Signal{RunId: h.id(), Name: "bid", UpdateId: "u", Payload: sealed, PayloadDigest: digest}
 	want(t, "the update's repeat is accepted", c.do(repeat).GetSignal().Accepted, false)
+}
+
+func TestALoserDoesNotGiveBackASignalThatItsCompensationMayHaveRefunded(t *testing.T) {
+	c, _, h := story(t)
+	c.pay(h.id(), "k")
+	h.step("0.0/0", signalOr("pay", minute))
+	h.step("0.1/0", win())
+	h.step("0.0/1", win())
+	h.step("0.0/2", compensating(call("refund", "")))
+	h.step("0", join())
+	want(t, "the next wait", show(h.step("1", signalOr("pay", minute)).Event), "nothing")
+	want(t, "letters", c.letters(), "in_doubt:100")
+}
+
+func TestASignalThatALoopHasCollectedStartsNoSecondRun(t *testing.T) {
+	c, w, h := story(t)
+	c.send(withStart(h.id(), "item"))
+	h.read("0.0/0")
+	h.step("0.1/0", win())
+	h.read("0.0/1")
+	h.step("0.0/2", win())
+	h.step("0", join())
+	h.finish("")
+	w.findsNothing()
 }

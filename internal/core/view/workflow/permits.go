@@ -28,9 +28,6 @@ func (r *run) settlePermits() {
 		r.OwesRoom, r.StandsAside, r.Permits = false, true, limit.Withdraw(r.tx, r.Permits)
 	}
 	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
-	if r.StandsAside && r.tx.Mended() {
-		r.lendToAwaitedRivals()
-	}
 	r.AwaitsRoomBack = r.AwaitsRoomBack && !r.StandsAside && !r.ended()
 	switch {
 	case r.ended():
@@ -41,6 +38,8 @@ func (r *run) settlePermits() {
 		r.askForPermit(borrowerPriority)
 		r.AwaitsRoomBack = limit.Asking(r.Permits)
 	case r.Begun && !r.StandsAside:
+	case r.needsWorker() && len(r.LentTo) > 0:
+		r.askForPermit(borrowerPriority)
 	case r.needsWorker(), r.Blocks > 0 && r.wantsWorker(): // Other code may take a blocked run at any moment.
 		r.askForPermit(0)
 	default:
@@ -61,16 +60,6 @@ func (r *run) waitsForRival() bool {
 	}
 	isRival := func(s *api.Source) bool { return !r.child(s.ChildRunId, s.ChildUid).GetNeedsNoRoom() }
 	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return slices.ContainsFunc(awaitedChildren(o.Step), isRival) })
-}
-
-func (r *run) lendToAwaitedRivals() {
-	for _, o := range r.Open {
-		for _, s := range awaitedChildren(o.Step) {
-			if len(r.LentTo) < maxBorrowers && !r.child(s.ChildRunId, s.ChildUid).GetNeedsNoRoom() {
-				r.lendTo(s.ChildRunId)
-			}
-		}
-	}
 }
 
 // noteSharedLimit tells whether a child that is being started needs room under one of the run's limits.

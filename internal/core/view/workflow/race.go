@@ -21,12 +21,6 @@ func (r *run) win(step *api.Step) *api.Event {
 	if slices.ContainsFunc(r.Winners, func(w *pb.Winner) bool { return racePrefix(w) == racePrefix(winner) }) {
 		event.Result, event.Failure = nil, lostRace
 		r.record(event)
-		if r.tx.Mended() {
-			events := r.eventsWithin(step.Place.Branch)
-			isStart := func(e *api.Event) bool { return e.Kind == api.StepKind_STEP_KIND_CHILD && e.Failure == nil }
-			r.HasRacedChildren = r.HasRacedChildren || slices.ContainsFunc(events, isStart)
-			r.giveBackSignals(step.Place.Branch, events)
-		}
 		return event
 	}
 	r.record(event)
@@ -40,6 +34,23 @@ func (r *run) win(step *api.Step) *api.Event {
 		})...)
 	}
 	return event
+}
+
+// settleRace is for a join that is about to be recorded. Only now have the losers done their compensations.
+func (r *run) settleRace(join *api.Place) {
+	prefix := innerPrefix(join)
+	i := slices.IndexFunc(r.Winners, func(w *pb.Winner) bool { return racePrefix(w) == prefix })
+	if i < 0 {
+		return
+	}
+	winner := r.Winners[i]
+	events := slices.DeleteFunc(r.eventsWithin(prefix), func(e *api.Event) bool { return !hasBeaten(winner, e.Place.Branch) })
+	r.tx.Spend(len(events) * eventWork)
+	isStart := func(e *api.Event) bool { return e.Kind == api.StepKind_STEP_KIND_CHILD && e.Failure == nil }
+	r.HasRacedChildren = r.HasRacedChildren || slices.ContainsFunc(events, isStart)
+	if slices.ContainsFunc(events, isSignalOrUpdate) {
+		r.giveBackSignals(events)
+	}
 }
 
 // racePrefix begins the names of all branches in a winner's race, and of all within them.

@@ -52,8 +52,8 @@ func CheckNotOvertaken(tx *state.Tx, cmd *api.Command) *api.Error {
 			continue
 		}
 		if duplicate, err := load(tx, s.RunId).judgeRepeat(s); !duplicate && err == nil {
-			return api.Errorf(api.Code_CODE_RUN_ENDED, "a later copy of %q has found no live run %q, and its sender was told so: "+
-				"send it again if it is meant for a new run", s.Name, s.RunId)
+			return api.Errorf(api.Code_CODE_CONFLICT, "a copy of %q that its sender's clock calls later has found no live run %q, "+
+				"and that sender was told so: send it again if it is meant for the present run", s.Name, s.RunId)
 		}
 	}
 	return nil

@@ -135,6 +135,7 @@ func (r *run) aftermath() *pb.Aftermath {
 	return a
 }
 
+// isOver leaves out children that linger. Those may need the room of the run that asks, and could not tell it so.
 func isOver(tx *state.Tx, a *pb.Aftermath) bool {
-	return !relay.HasUnsent(tx, a.FirstMessage, a.LastMessage) && (a.Scope == 0 || loadScope(tx, a.Slot, a.Scope).Lingering == 0)
+	return !relay.HasUnsent(tx, a.FirstMessage, a.LastMessage) && (a.Scope == 0 || loadScope(tx, a.Slot, a.Scope).Remnants == 0)
 }

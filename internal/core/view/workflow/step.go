@@ -107,6 +107,9 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		invariant.Assert(!r.takesEffect(step) || !r.wouldOvertake(r.scope(), step.Place, true),
 			"no compensation takes effect while the work that it undoes still can")
 	}
+	if step.Kind == api.StepKind_STEP_KIND_JOIN && step.Retry == nil && tx.Mended() {
+		r.settleRace(step.Place)
+	}
 	var event *api.Event
 	switch cancel := r.cancelOf(step.Place.Branch, step.Compensating); {
 	case cancel != nil && cancelStops(step):

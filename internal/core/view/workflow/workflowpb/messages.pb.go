@@ -36,6 +36,9 @@ const (
 	Held_HAND_BACK_ACCEPTED Held_HandBack = 3
 	// The borrower need not be asked again.
 	Held_HAND_BACK_ENDED Held_HandBack = 4
+	// Before a busy run gives its room up, the held one is to go to the front of the line, and says that it has.
+	Held_HAND_BACK_MOVE_UP  Held_HandBack = 5
+	Held_HAND_BACK_MOVED_UP Held_HandBack = 6
 )
 
 // Enum value maps for Held_HandBack.
@@ -46,6 +49,8 @@ var (
 		2: "HAND_BACK_OFFERED",
 		3: "HAND_BACK_ACCEPTED",
 		4: "HAND_BACK_ENDED",
+		5: "HAND_BACK_MOVE_UP",
+		6: "HAND_BACK_MOVED_UP",
 	}
 	Held_HandBack_value = map[string]int32{
 		"HAND_BACK_UNSPECIFIED": 0,
@@ -53,6 +58,8 @@ var (
 		"HAND_BACK_OFFERED":     2,
 		"HAND_BACK_ACCEPTED":    3,
 		"HAND_BACK_ENDED":       4,
+		"HAND_BACK_MOVE_UP":     5,
+		"HAND_BACK_MOVED_UP":    6,
 	}
 )
 
@@ -1655,19 +1662,21 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetitionB\x06\n" +
-	"\x04kind\"\xbd\x02\n" +
+	"\x04kind\"\xed\x02\n" +
 	"\x04Held\x12/\n" +
 	"\x04room\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04room\x12\x15\n" +
 	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\x12\x12\n" +
 	"\x04hops\x18\x03 \x01(\rR\x04hops\x12\x15\n" +
 	"\x06run_id\x18\x04 \x01(\tR\x05runId\x12A\n" +
-	"\thand_back\x18\x05 \x01(\x0e2$.keelson.view.workflow.Held.HandBackR\bhandBack\"\x7f\n" +
+	"\thand_back\x18\x05 \x01(\x0e2$.keelson.view.workflow.Held.HandBackR\bhandBack\"\xae\x01\n" +
 	"\bHandBack\x12\x19\n" +
 	"\x15HAND_BACK_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10HAND_BACK_WANTED\x10\x01\x12\x15\n" +
 	"\x11HAND_BACK_OFFERED\x10\x02\x12\x16\n" +
 	"\x12HAND_BACK_ACCEPTED\x10\x03\x12\x13\n" +
-	"\x0fHAND_BACK_ENDED\x10\x04\"\x84\x01\n" +
+	"\x0fHAND_BACK_ENDED\x10\x04\x12\x15\n" +
+	"\x11HAND_BACK_MOVE_UP\x10\x05\x12\x16\n" +
+	"\x12HAND_BACK_MOVED_UP\x10\x06\"\x84\x01\n" +
 	"\x03Jam\x12/\n" +
 	"\x04kept\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04kept\x125\n" +
 	"\aawaited\x18\x02 \x01(\v2\x1b.keelson.view.workflow.RoomR\aawaited\x12\x15\n" +

@@ -2588,7 +2588,7 @@ func (x *Receipts) GetReceipts() []*Receipt {
 type Aftermath struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Its scope, if that has members which linger.
+	// Its scope, for the remnants in that.
 	Scope uint64 `protobuf:"varint,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	// All that it has sent lies between these.
 	FirstMessage  uint64 `protobuf:"varint,3,opt,name=first_message,json=firstMessage,proto3" json:"first_message,omitempty"`
