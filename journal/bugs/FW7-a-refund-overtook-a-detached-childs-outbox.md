@@ -9,4 +9,6 @@ that work is over (`remnant.go`).
 
 **Rejected.** To hold back the end itself would delay every result while some third partition is down.
 
+**Left.** What the detached child's own children have sent is not waited for.
+
 **Test.** `TestACompensationWaitsForTheOutboxOfADetachedChildThatWasWaitedFor`.

@@ -9,7 +9,7 @@ called a signal that had been given back a duplicate.
 **Fix.** One function judges them for a loser, a terminate and a fork (`give_back.go`). A signal after which a loser only waited
 is listed as in doubt. An update goes back, and code that has kept it can still answer it.
 
-**Left.** A signal without a key is not listed if the loser waited for its name more than once. Nothing tells the first of two
+**Left.** A signal is not listed if the loser waited for its name more than once. Nothing tells the first of two
 such payments from a heartbeat, and to list every heartbeat would flood the dead letters.
 
 **Tried and taken back.** A signal was also listed if a cancel stopped the step after it. But the history shows it as read, and the

@@ -10,6 +10,6 @@ waits hands it over. Both go to the front of the gate's line first, so a limit o
 
 **Wrong guess.** Sparing parents that can go on brings WF11 back: nothing tells a loop of selects that will give up from one that will not.
 
-[Two later finds](PR3-PR4-when-a-child-hands-the-room-back.md) changed which children hand it back. A parent remembers 64 of them.
+[Later finds](PR3-PR4-PR7-GB4-GB5-who-hands-the-room-back.md) changed which children hand it back. A parent remembers 64 of them.
 
 **Test.** `TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent`.

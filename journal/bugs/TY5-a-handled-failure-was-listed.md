@@ -4,7 +4,9 @@ Found by an independent test of the listing of failed compensations. An operator
 
 **Cause.** Each failed compensating step was listed as it was recorded, before the code could handle its error.
 
-**Fix.** The run's end decides (`failed_compensation.go`). Its failure says whether a compensation has returned an error. Where it cannot, after a
-terminate or for a race's loser, a failed step counts if no success follows it in its branch. Under the codec of an older SDK any failed step counts.
+**Fix.** The run's end decides (`failed_compensation.go`). Its failure says whether a compensation has returned an error. Where it cannot,
+any failed step counts: after a terminate, for a race's loser, under an older SDK's codec, and if the message may have been cut.
+
+**Wrong guess.** A later success was first taken for a fallback. An independent test showed that it hid real failures (GB6).
 
 **Tests.** `TestACompensationWhoseCodeHandlesAFailureIsNotListed`, and `TestAFailedCompensationIsListedIfTheRunsEndCannotTellOfIt` for what must stay listed.

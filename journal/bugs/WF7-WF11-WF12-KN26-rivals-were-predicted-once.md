@@ -7,10 +7,10 @@ in a loop of short selects, for an existing run, after a continue-as-new, or und
 
 **Fix.** A held run tells those who may wait for it, with a back-off from half a second to a minute, and each judges by its present
 state (`held.go`). Notes that expire find circles of limits (`jam.go`). A parent that its worker keeps is taken away between calls.
-Only the prediction for a run's own child stays. The others are in `format9.go`, which costs a wait through other runs half a second.
+The predictions stay, since [the notices do not replace them](GB1-GB2-GB3-the-predictions-are-needed.md).
 
 **Left.** A wait for a held child's signal keeps its room, since it names no sender.
-[To lend it was unsafe](PR3-PR4-when-a-child-hands-the-room-back.md).
+[To lend it was unsafe](PR3-PR4-PR7-GB4-GB5-who-hands-the-room-back.md).
 
 **Tests.** `TestARunThatWasHeldBeforeTheRaiseTellsItsFollower`,
 `TestAParentMakesRoomWhenAConcurrencyIsAddedLater`, `TestARunMakesRoomForAnExistingOneWithItsKey`,

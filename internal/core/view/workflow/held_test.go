@@ -195,3 +195,15 @@ func TestABusyParentsRoomGoesToTheChildThatItWaitsForAndThenBack(t *testing.T) {
 	c.settle()
 	c.wantStatus(h.id(), ready)
 }
+
+func TestAParentMakesRoomForAGrandchildThatIsOnlyPolled(t *testing.T) {
+	c, leaf := newCluster(t), in(third, "leaf")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	middle := c.startAndTake(h, "0", in(site, "middle"))
+	h.step("1", yielding(awaitChild(middle.id())))
+	middle.step("0", childWithKey(leaf, "a"))
+	middle.step("1", wait("poll", &api.Wait{ChildRunId: leaf, ForMs: new(int64)}))
+	c.letHeldRunsTell()
+	c.wantStatus(leaf, ready)
+}

@@ -131,7 +131,7 @@ func TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused(t *testing.T) {
 		c.prepare(later)
 		c.pass(second)
 		first.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
-		c.refused(c.try(first), api.Code_CODE_CONFLICT)
+		c.refused(c.try(first), api.Code_CODE_RUN_ENDED)
 		want(t, "a copy from after the refusal is accepted", c.ok(c.try(later)).Results[0].GetSignal().Accepted, true)
 	}
 }
@@ -354,4 +354,18 @@ func TestASignalThatALoopHasCollectedStartsNoSecondRun(t *testing.T) {
 	h.step("0", join())
 	h.finish("")
 	w.findsNothing()
+}
+
+func TestASignalThatCameTooEarlyIsTakenFromAnotherSenderWithASlowClock(t *testing.T) {
+	c, id := newCluster(t), in(home, "run")
+	s := &api.Signal{RunId: id, Name: "paid", Key: "k"}
+	own, others := &api.Command{Effects: effects(s)}, &api.Command{Effects: effects(s)}
+	c.prepare(own)
+	c.prepare(others)
+	others.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
+	c.pass(second)
+	c.refused(c.tryEffect(s), api.Code_CODE_NOT_FOUND)
+	c.do(&api.Start{RunId: id, Workflow: flow})
+	c.refused(c.try(own), api.Code_CODE_RUN_ENDED)
+	c.ok(c.try(others))
 }

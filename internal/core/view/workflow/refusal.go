@@ -1,6 +1,8 @@
 package workflow
 
 import (
+	"bytes"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -9,6 +11,7 @@ import (
 // A sender whose repeat of a keyed signal or of an update finds no live run takes that for the fate of its first copy too. But that
 // copy may still be on its way, and the id may get a run meanwhile. So a row in Refusals says when the repeat was sent, for as long
 // as an older request can come. A later one is a new decision, and is not refused.
+// A signal that has come before its run is often sent again by another, whose clock may be slow. So that refusal binds only its own session.
 
 // senderClockMs is how far two senders may disagree about the time. It also spares a request that comes promptly the read.
 const senderClockMs = 100
@@ -31,7 +34,13 @@ func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
 		if row, kept := refusalKey(tx, effect.GetSignal()), new(pb.OldSignalKey); row != nil {
 			tx.Load(row, kept)
 			tx.Reschedule(state.Deadlines, row, kept.ScheduledMs, tx.Now+windowMs)
-			tx.Save(row, &pb.OldSignalKey{SinceMs: max(kept.SinceMs, min(cmd.Id.GetFirstSentMs(), tx.Now)), ScheduledMs: tx.Now + windowMs})
+			var session []byte // The row holds for all senders without one.
+			if why.Code == api.Code_CODE_NOT_FOUND && (kept.ScheduledMs == 0 || len(kept.PayloadMark) > 0) {
+				session = cmd.Id.GetSession()
+			}
+			tx.Save(row, &pb.OldSignalKey{
+				SinceMs: max(kept.SinceMs, min(cmd.Id.GetFirstSentMs(), tx.Now)), ScheduledMs: tx.Now + windowMs, PayloadMark: session,
+			})
 		}
 	}
 }
@@ -48,12 +57,13 @@ func CheckNotOvertaken(tx *state.Tx, cmd *api.Command) *api.Error {
 		if row == nil {
 			continue
 		}
-		if refused := new(pb.OldSignalKey); !tx.Load(row, refused) || sentByMs >= refused.SinceMs {
+		refused := new(pb.OldSignalKey)
+		if !tx.Load(row, refused) || sentByMs >= refused.SinceMs || len(refused.PayloadMark) > 0 && !bytes.Equal(refused.PayloadMark, cmd.Id.Session) {
 			continue
 		}
 		if duplicate, err := load(tx, s.RunId).judgeRepeat(s); !duplicate && err == nil {
-			return api.Errorf(api.Code_CODE_CONFLICT, "a copy of %q that its sender's clock calls later has found no live run %q, "+
-				"and that sender was told so: send it again if it is meant for the present run", s.Name, s.RunId)
+			return api.Errorf(api.Code_CODE_RUN_ENDED, "a later copy of %q has found no live run %q, and its sender was told so: "+
+				"send it again if it is meant for a new run", s.Name, s.RunId)
 		}
 	}
 	return nil

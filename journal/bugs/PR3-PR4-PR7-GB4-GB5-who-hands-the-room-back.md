@@ -1,0 +1,21 @@
+# PR3, PR4, PR7, GB4, GB5: a child handed its room back too seldom, and too often
+
+Found by independent tests of [the fix of TY3](TY3-a-busy-parent-never-got-its-room-back.md) and of its mends. A parent worked in the middle of
+a child that only slept (PR4). A busy parent's room went to another child, which kept it (PR7).
+
+**Cause.** Any wait of the child counted. The room went to whoever was first in line.
+
+**Fix.** Only a child that waits for a signal hands the room over (`hand_back.go`). The held child goes to the front of the line before its
+busy parent gives way, and the parent is next.
+
+| tried and taken back | why |
+|---|---|
+| A parent that stood aside by itself asks for its room too, so that its time-out strikes (PR3). | It then worked in the middle of a child that waited for a webhook (GB5). |
+| Only a wait with no deadline hands the room back. | Children with a deadline never got their parent's signal (GB4). |
+| A busy child hands it over between any two steps, and a parent that waits for a signal lends it (KN26). | Both let two runs into a limit of one where nothing would have hung. |
+
+**Left.** PR3 is open, since nothing says whom a signal will come from, and a hang is better than a lost update. A busy parent can still
+work in the middle of a child that waits for another's signal. A child that works until its parent stops it hangs with that parent.
+
+**Tests.** `TestAChildThatPollsForASignalHandsTheRoomBack`, `TestAChildThatWillGoOnByItselfKeepsTheRoom`,
+`TestABusyParentsRoomGoesToTheChildThatItWaitsForAndThenBack`.

@@ -1,0 +1,12 @@
+# PR8: a live run refused a signal from a sender with a slow clock
+
+Found by an independent test of [the fix of LD4](LD4-a-first-copy-after-its-refused-repeat.md), which caused it. A webhook came before its run,
+and another server's repeat was then taken for an older copy.
+
+**Cause.** Two senders' clocks were compared.
+
+**Fix.** A `not_found` fences only copies of the same session (`refusal.go`). That goes for updates too.
+
+**Left.** After a `run_ended`, clocks of different senders are still compared. After a `not_found`, another sender's first copy can apply late.
+
+**Test.** `TestASignalThatCameTooEarlyIsTakenFromAnotherSenderWithASlowClock`.
