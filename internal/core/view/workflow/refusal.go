@@ -35,7 +35,9 @@ func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
 			tx.Load(row, kept)
 			tx.Reschedule(state.Deadlines, row, kept.ScheduledMs, tx.Now+windowMs)
 			var session []byte // The row holds for all senders without one.
-			if why.Code == api.Code_CODE_NOT_FOUND && (kept.ScheduledMs == 0 || len(kept.PayloadMark) > 0) {
+			if cmd.Id.GetFirstSentMs() < kept.SinceMs {
+				session = kept.PayloadMark
+			} else if why.Code == api.Code_CODE_NOT_FOUND && (kept.ScheduledMs == 0 || len(kept.PayloadMark) > 0) {
 				session = cmd.Id.GetSession()
 			}
 			tx.Save(row, &pb.OldSignalKey{
