@@ -91,3 +91,20 @@ func TestAForkIsPausedIfItsParentHasOnlyCommittedCompensations(t *testing.T) {
 	c.settle()
 	c.wantStatus(in(site, "fork"), paused)
 }
+
+func TestASignalThatALoserReadBeforeTheRaiseKeepsItsKey(t *testing.T) {
+	c := newCluster(t)
+	newest := c.at.Format
+	c.at.Format = format.Last
+	h := c.worker(home, longLease).begin("cart")
+	c.pay(h.id(), "k")
+	h.step("0.0/0", signalOr("pay", minute))
+	h.step("0.0/1", signalOr("pay", minute))
+	c.at.Format = newest
+	c.pass(second)
+	h.step("0.1/0", win())
+	h.step("0.0/2", win())
+	h.step("0", join())
+	want(t, "letters", c.letters(), "")
+	want(t, "a repeat is accepted", c.pay(h.id(), "k"), false)
+}

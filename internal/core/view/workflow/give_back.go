@@ -29,8 +29,10 @@ func (r *run) giveBackSignals(events []*api.Event) {
 	slices.SortStableFunc(unused, func(a, b *api.Event) int { return cmp.Compare(numberOf(a), numberOf(b)) })
 	for i, wait := range unused {
 		signal, receipt := r.signalIn(wait), receipts[placeName(wait.Place)]
-		if receipt == nil { // It was read before format 10, and its turn is not known.
-			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_UNREAD)
+		if receipt == nil { // It was read before format 10, and neither its turn nor the beginning of the next wait is known.
+			if lastWaits[wait] {
+				r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_IN_DOUBT)
+			}
 			continue
 		}
 		if receipt.Start != nil && !lastWaits[wait] { // The code may have collected it, and a second run would then act on it again.

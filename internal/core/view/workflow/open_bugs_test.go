@@ -1,0 +1,92 @@
+//go:build open
+
+package workflow_test
+
+import (
+	"fmt"
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+func TestALoserListsTheFirstOfTwoPayments(t *testing.T) {
+	c, _, h := story(t)
+	c.pay(h.id(), "")
+	h.step("0.0/0", signalOr("pay", minute))
+	h.step("0.0/1", signalOr("pay", minute))
+	c.pass(second)
+	h.step("0.1/0", win())
+	h.step("0.0/2", win())
+	want(t, "signals that are unread or listed", len(c.describe(h.id()).UnreadSignals)+len(c.lettersAtHome()), 1)
+}
+
+func TestALoopFarBelowAReleasedRunIsPausedOverNewKeys(t *testing.T) {
+	c, _, h := afterLoss(t)
+	c.releaseRuns("")
+	for i := range 5 {
+		h = c.startAndTake(h, "0", in(site, fmt.Sprint("kid", i)))
+	}
+	h.step("0", commit("tidy"))
+	h.continueAsNew("")
+	c.takeAt(h.id()).step("0", opening("charge"))
+	c.wantNewKey(h.id(), true)
+}
+
+func TestAParentThatWaitsForItsHeldChildsSignalMakesRoom(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.step("0", childWithKey(kid, "a"))
+	h.step("1", yielding(wait("ready", &api.Wait{Signal: "ready"})))
+	c.letHeldRunsTell()
+	c.wantStatus(kid, ready)
+}
+
+func TestALimitCountsTheRunsThatBeganBeforeIt(t *testing.T) {
+	c, next := newCluster(t), in(site, "next")
+	c.beginWithKey(in(home, "first"), "a")
+	c.limitKey("a", 1)
+	c.do(&api.Start{RunId: next, Workflow: flow, FairnessKey: "a"})
+	c.letHeldRunsTell()
+	c.wantStatus(next, waiting)
+}
+
+func TestParallelWaitsTakeLargeSignals(t *testing.T) {
+	const waits = 12
+	c, _, h := story(t)
+	for i := range waits {
+		h.step(fmt.Sprintf("0.%d/0", i), signalOr("s", minute))
+	}
+	for i := range waits {
+		c.signal(h.id(), "s", largest)
+		want(t, "waits that have ended", int(c.describe(h.id()).Steps), i+1)
+	}
+}
+
+func TestAStartsRepeatIsKnownAfterACodecIsTurnedOn(t *testing.T) {
+	c, _, h := story(t)
+	c.do(&api.Start{RunId: h.id(), Workflow: flow, Input: []byte(api.SealedPrefix + " order"), InputDigest: make([]byte, 32)})
+}
+
+func TestARunIsNotPausedForWorkersThatWereOnlyCutOff(t *testing.T) {
+	c, id := lostOnce(t)
+	for range 4 {
+		var cutOff *held
+		c.loseWith(func(h *held) { cutOff = h; h.beginProbation() })
+		cutOff.handBack() // The worker shows that it is alive.
+	}
+	c.wantStatus(id, ready)
+}
+
+func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.step("0", childWithKey(kid, "a"))
+	h.step("1", yielding(wait("await", &api.Wait{ChildRunId: kid, ForMs: new(minute)})))
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.pass(minute)
+	c.letHeldRunsTell()
+	c.wantStatus(h.id(), ready)
+}
