@@ -50,7 +50,7 @@ func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
 			var session []byte // The row holds for all senders without one.
 			if cmd.Id.GetFirstSentMs() < kept.SinceMs {
 				session = kept.PayloadMark
-			} else if why.Code == api.Code_CODE_NOT_FOUND && (kept.ScheduledMs == 0 || len(kept.PayloadMark) > 0) {
+			} else if code == api.Code_CODE_NOT_FOUND && (kept.ScheduledMs == 0 || len(kept.PayloadMark) > 0) {
 				session = cmd.Id.GetSession()
 			}
 			tx.Save(row, &pb.OldSignalKey{
