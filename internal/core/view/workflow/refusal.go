@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"bytes"
 	"strings"
 
 	"keelson.dev/keelson/api"
@@ -11,6 +12,7 @@ import (
 // A sender whose repeat of a keyed signal or of an update finds no live run takes that for the fate of its first copy too. But that
 // copy may still be on its way, and the id may get a run meanwhile. So a row in Refusals says when the repeat was sent, for as long
 // as an older request can come. A later one is a new decision, and is not refused.
+// A signal that has come before its run is often sent again by another, whose clock may be slow. So that refusal binds only its own session.
 
 // senderClockMs is how far two senders may disagree about the time. It also spares a request that comes promptly the read.
 const senderClockMs = 100
@@ -45,7 +47,15 @@ func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
 			kept := new(pb.OldSignalKey)
 			tx.Load(row, kept)
 			tx.Reschedule(state.Deadlines, row, kept.ScheduledMs, tx.Now+windowMs)
-			tx.Save(row, &pb.OldSignalKey{SinceMs: max(kept.SinceMs, min(cmd.Id.GetFirstSentMs(), tx.Now)), ScheduledMs: tx.Now + windowMs})
+			var session []byte // The row holds for all senders without one.
+			if cmd.Id.GetFirstSentMs() < kept.SinceMs {
+				session = kept.PayloadMark
+			} else if code == api.Code_CODE_NOT_FOUND && (kept.ScheduledMs == 0 || len(kept.PayloadMark) > 0) {
+				session = cmd.Id.GetSession()
+			}
+			tx.Save(row, &pb.OldSignalKey{
+				SinceMs: max(kept.SinceMs, min(cmd.Id.GetFirstSentMs(), tx.Now)), ScheduledMs: tx.Now + windowMs, PayloadMark: session,
+			})
 		}
 	}
 	note(onceRefusalKey(tx, cmd))
@@ -74,7 +84,8 @@ func CheckNotOvertaken(tx *state.Tx, cmd *api.Command) *api.Error {
 		if row == nil {
 			continue
 		}
-		if refused := new(pb.OldSignalKey); !tx.Load(row, refused) || sentByMs >= refused.SinceMs {
+		refused := new(pb.OldSignalKey)
+		if !tx.Load(row, refused) || sentByMs >= refused.SinceMs || len(refused.PayloadMark) > 0 && !bytes.Equal(refused.PayloadMark, cmd.Id.Session) {
 			continue
 		}
 		if duplicate, err := load(tx, s.RunId).judgeRepeat(s); !duplicate && err == nil {
