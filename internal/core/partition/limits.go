@@ -164,9 +164,6 @@ const (
 	busyKeys     = 4096
 	turnsInLine  = 4096
 	turnPatience = time.Second
-	// The turns of up to slowClients on a key may grow to longestTurn.
-	slowClients = 16
-	longestTurn = 4 * time.Second
 	// Past this in one turn of the loop, they get no guess at what the writes on their way will leave.
 	guessBytesPerRound = 16 << 20
 

@@ -45,10 +45,6 @@ type busyKey struct {
 	holder    clientID
 	turnUntil time.Duration
 	busyUntil time.Duration
-	// length is that of the turn. outlasted has those of the turns that others have taken over, by their holders. A slow
-	// function would lose each time, so such a client's next turn after a conflict is twice as long.
-	length    time.Duration
-	outlasted map[clientID]time.Duration
 	// exclusive is set if the holder will not hand its turn on to a claimed run.
 	exclusive bool
 	// favored is set if the last reader to be answered held turns on other keys.
@@ -62,7 +58,7 @@ func newTurns(p *Partition) *turns {
 // join puts a reader in line, and reports false if it should simply be answered.
 func (t *turns) join(r *Request) bool {
 	name := keyName{r.query.Namespace, r.query.GetGet().Key}
-	lost := hasLost(r)
+	lost := r.query.Turn == api.Turn_TURN_AFTER_CONFLICT || wantsSeveral(r)
 	k := t.busy[name]
 	if k == nil && lost {
 		// The names lie in a buffer that should not be kept for long.
@@ -100,10 +96,6 @@ func (t *turns) noteLoss(name keyName) {
 	}
 }
 
-func hasLost(r *Request) bool {
-	return r.query.GetTurn() == api.Turn_TURN_AFTER_CONFLICT || wantsSeveral(r)
-}
-
 func wantsSeveral(r *Request) bool {
 	return r.query.GetTurn() == api.Turn_TURN_FIRST_OF_SEVERAL || holdsOthers(r)
 }
@@ -138,18 +130,7 @@ func (k *busyKey) isHeld(now time.Duration) bool { return k.turn != 0 && now < k
 func (t *turns) give(k *busyKey, r *Request, now time.Duration) (turn uint64) {
 	delete(t.held, k.turn)
 	t.last++
-	if k.turn != 0 && !k.isHeld(now) && k.length < longestTurn { // One that no turn helps must not keep the key to itself.
-		if k.outlasted == nil || len(k.outlasted) >= slowClients {
-			k.outlasted = map[clientID]time.Duration{}
-		}
-		k.outlasted[k.holder] = k.length
-	}
-	k.holder, k.length = clientID{r.caller, r.client}, api.TurnTime
-	if last, isSlow := k.outlasted[k.holder]; isSlow && hasLost(r) {
-		k.length = 2 * last
-		delete(k.outlasted, k.holder)
-	}
-	k.turn, k.turnUntil = t.last, now+k.length
+	k.turn, k.turnUntil, k.holder = t.last, now+api.TurnTime, clientID{r.caller, r.client}
 	k.exclusive = wantsSeveral(r)
 	t.held[k.turn] = k
 	return k.turn
@@ -199,12 +180,7 @@ func (t *turns) grant() {
 	t.wanted = slices.DeleteFunc(t.wanted, func(k *busyKey) bool {
 		// One that has waited this long is about to be sent again, and would leave its turn unused.
 		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
-			if k.isHeld(now) && k.length > api.TurnTime { // It would beat the slow holder, so it must ask again.
-				t.refuse(k.line[0], errBusy)
-				k.line = slices.Delete(k.line, 0, 1)
-			} else {
-				t.answerFirst(k, 0)
-			}
+			t.answerFirst(k, 0)
 		}
 		if len(k.line) > 0 && !k.isHeld(now) && k.line[0].fetch.Over() && k.chooseNext(now) {
 			t.answerFirst(k, t.give(k, k.line[0], now))

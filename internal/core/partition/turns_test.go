@@ -66,30 +66,3 @@ func TestAReaderOfSeveralKeysGetsEveryOtherTurnAndACommittedValue(t *testing.T) 
 	d.commit()
 	want(t, "the key", string(d.reply(last).GetKey().GetValue()), "abc")
 }
-
-func TestASlowFunctionGetsATurnThatIsLongEnough(t *testing.T) {
-	for _, takes := range []time.Duration{400 * time.Millisecond, 3 * time.Second} {
-		d := newDesk(t)
-		var rival uint64
-		for attempt := 0; !bytes.Contains(d.reply(d.read(0)).GetKey().GetValue(), []byte("s")); attempt++ {
-			want(t, "the slow function has lost too often", attempt > 4, false)
-			slow := d.read(api.Turn_TURN_AFTER_CONFLICT)
-			for range takes / (100 * time.Millisecond) {
-				if rival == 0 {
-					rival = d.read(api.Turn_TURN_IF_BUSY)
-				}
-				if d.pass(100 * time.Millisecond); d.answers[rival] == nil {
-					continue
-				}
-				if reply := new(api.Reply); reply.UnmarshalVT(d.answers[rival].Reply) == nil && reply.Error == nil {
-					d.appendTo(rival, 'r')
-					d.commit()
-				}
-				rival = 0
-			}
-			d.appendTo(slow, 's')
-			d.commit()
-		}
-		want(t, "the rival goes on at once", rival == 0 || d.reply(rival).GetTurn() != 0, true)
-	}
-}
