@@ -139,10 +139,5 @@ func waitForSignal[T any](run *Run, name string, wait *api.Wait, decode func(wor
 }
 
 func decodePayload[T any](run *Run, event worker.Outcome) (T, error) {
-	data := run.open(event.Result)
-	payload, err := codec.DecodeForRun[T](data)
-	if err == nil && run.branch.IsFirstHere() { // An earlier release may have accepted it.
-		err = codec.CheckSpelling[T](data)
-	}
-	return payload, err
+	return codec.DecodeForRun[T](run.open(event.Result))
 }

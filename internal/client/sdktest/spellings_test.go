@@ -28,35 +28,6 @@ func TestARepeatOfWhatAnotherSDKHasSpelledIsTheSameRequest(t *testing.T) {
 	f.ok(errorOf(keelson.NewWorkflow[struct{}, int]("w").Start(f.ctx, f.client, "b", struct{}{})))
 }
 
-func TestAMisspelledSignalIsSetAsideUnlessARunHasActedOnIt(t *testing.T) {
-	f := newFixture(t, inMemory)
-	type payment struct{ Amount int }
-	typed, till := keelson.NewSignal[[]byte]("pay"), keelson.NewWorkflow[string, []int]("till")
-	send := func(payload string) { f.ok(errorOf(typed.Send(f.ctx, f.client, "r", []byte(payload)))) }
-	lenient, strict := keelson.NewWorker(f.client), keelson.NewWorker(f.client)
-	till.Handle(lenient, func(run *keelson.Run, _ string) ([]int, error) {
-		_, _ = typed.Wait(run, keelson.Forever)
-		return nil, errorOf(typed.Wait(run, keelson.Forever))
-	})
-	till.Handle(strict, func(run *keelson.Run, _ string) ([]int, error) {
-		first, _ := keelson.NewSignal[payment]("pay").Wait(run, keelson.Forever)
-		second, err := keelson.NewSignal[payment]("pay").Wait(run, keelson.Forever)
-		return []int{first.Amount, second.Amount}, err
-	})
-	stop := f.background(lenient.Run)
-	f.ok(errorOf(till.Start(f.ctx, f.client, "r", "")))
-	send(`{"amuont":1}`)
-	f.cluster.Await("the second wait", func() bool {
-		info, _ := f.client.DescribeRun(f.ctx, "r")
-		return info.Steps == 1 && len(info.OpenSteps) == 1
-	})
-	stop()
-	send(`{"amuont":2}`)
-	send(`{"amount":3}`)
-	f.background(strict.Run)
-	f.gives([]int{0, 3})(till.Await(f.ctx, f.client, "r"))
-}
-
 func TestNewerCodeCanSwapByValueAfterOlderCodeHasCarriedItsField(t *testing.T) {
 	f := newFixture(t, inMemory)
 	type older struct{ B, D int }

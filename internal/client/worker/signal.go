@@ -42,11 +42,6 @@ func (b *Branch) WaitForSignal(name string, wait *api.Wait, decode func(signal O
 	}
 }
 
-// IsFirstHere tells whether no former holder can have acted on the branch's last step.
-func (b *Branch) IsFirstHere() bool {
-	return b.run.lease != nil && !b.passedBefore() && (b.advanced || b.run.Settled)
-}
-
 // unseenByNewer tells whether an event was recorded after the last holder with a higher version had gone.
 func unseenByNewer(a *api.Activation, event Outcome) bool {
 	return a.SeenByNewer != nil && slices.ContainsFunc(a.History[min(int(*a.SeenByNewer), len(a.History)):], func(e *api.Event) bool {
