@@ -89,7 +89,9 @@ type FromWorker struct {
 	//	*FromWorker_Read
 	//	*FromWorker_HeldUp
 	//	*FromWorker_Result
-	Kind          isFromWorker_Kind `protobuf_oneof:"kind"`
+	Kind isFromWorker_Kind `protobuf_oneof:"kind"`
+	// With held_up: for how long the cluster has held the attempt up so far, as the worker has seen it.
+	WaitedUs      int64 `protobuf:"varint,30,opt,name=waited_us,json=waitedUs,proto3" json:"waited_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *FromWorker) GetResult() *RemoteResult {
 		}
 	}
 	return nil
+}
+
+func (x *FromWorker) GetWaitedUs() int64 {
+	if x != nil {
+		return x.WaitedUs
+	}
+	return 0
 }
 
 type isFromWorker_Kind interface {
@@ -735,7 +744,7 @@ type RemoteResult struct {
 	Permanent bool      `protobuf:"varint,3,opt,name=permanent,proto3" json:"permanent,omitempty"`
 	Effects   []*Effect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	Sent      []*Effect `protobuf:"bytes,5,rep,name=sent,proto3" json:"sent,omitempty"`
-	// The code has not begun, and never will.
+	// The code will never begin, or the end of its program has cut it short.
 	Late          bool `protobuf:"varint,6,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1350,7 +1359,7 @@ var File_api_remote_proto protoreflect.FileDescriptor
 const file_api_remote_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/remote.proto\x12\n" +
-	"keelson.v1\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\"\xd3\x03\n" +
+	"keelson.v1\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\"\xf0\x03\n" +
 	"\n" +
 	"FromWorker\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.keelson.v1.RemoteHelloH\x00R\x05hello\x12,\n" +
@@ -1363,7 +1372,8 @@ const file_api_remote_proto_rawDesc = "" +
 	"\x05block\x18\r \x01(\v2\x13.keelson.v1.FailureH\x00R\x05block\x12,\n" +
 	"\x04read\x18\x14 \x01(\v2\x16.keelson.v1.RemoteReadH\x00R\x04read\x12\x19\n" +
 	"\aheld_up\x18\x15 \x01(\bH\x00R\x06heldUp\x122\n" +
-	"\x06result\x18\x16 \x01(\v2\x18.keelson.v1.RemoteResultH\x00R\x06resultB\x06\n" +
+	"\x06result\x18\x16 \x01(\v2\x18.keelson.v1.RemoteResultH\x00R\x06result\x12\x1b\n" +
+	"\twaited_us\x18\x1e \x01(\x03R\bwaitedUsB\x06\n" +
 	"\x04kind\"\xcf\x01\n" +
 	"\vRemoteHello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +

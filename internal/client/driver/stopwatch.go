@@ -50,6 +50,13 @@ func (d *Driver) beginWait(ctx context.Context) *Stopwatch {
 	return s.beginWait()
 }
 
+// AtLeast takes the total of a stopwatch that is nearer to the caller, and so has seen the requests' way there and back too.
+func (s *Stopwatch) AtLeast(total time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.earlier = max(s.earlier, total-s.stall(time.Now()))
+}
+
 // Wait counts a wait that no Driver sees, until end is called.
 func (s *Stopwatch) Wait() (end func()) { return s.beginWait().endWait }
 

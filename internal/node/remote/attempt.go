@@ -72,13 +72,16 @@ type attempt struct {
 	hasRead     bool
 	began       time.Time
 	lagBeforeUs int64
+	// lagAtAbortUs is set with aborted.
+	lagAtAbortUs int64
 }
 
-// lostTimeToLag tells whether the time is up, and a tenth of it or more was a stall of the link. The clock went on
+// lostTimeToLag tells whether the time is up, and a stall of the link has taken a tenth of it, or its end. The clock went on
 // then, since the frame that would have stopped it was on its way.
 func (a *attempt) lostTimeToLag() bool {
 	lag := time.Duration(a.worker.lagUs.Load()-a.lagBeforeUs) * time.Microsecond
-	return (a.hasRead || a.requests.made.Load()) && errors.Is(a.ctx.Err(), context.DeadlineExceeded) && 10*lag >= time.Since(a.began)
+	stalled := 10*lag >= time.Since(a.began) || a.aborted && a.worker.lagUs.Load() > a.lagAtAbortUs
+	return (a.hasRead || a.requests.made.Load()) && errors.Is(a.ctx.Err(), context.DeadlineExceeded) && stalled
 }
 
 // run returns only once the code has, is sure never to begin, or has been abandoned.
@@ -154,7 +157,7 @@ func (b *branch) awaitResult(ended func(result []byte, succeeded bool)) {
 
 func (a *attempt) abort() {
 	if err := a.ctx.Err(); err != nil && !a.aborted {
-		a.aborted = true
+		a.aborted, a.lagAtAbortUs = true, a.worker.lagUs.Load()
 		a.send(&api.ToWorker{Kind: &api.ToWorker_Abort{Abort: errors.Is(err, context.DeadlineExceeded)}})
 	}
 }
@@ -211,11 +214,14 @@ func (r *requests) chargeTo(ctx context.Context) {
 	r.ctx = ctx
 }
 
-func (r *requests) note(outstanding bool) {
+func (r *requests) note(outstanding bool, waited time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.made.Store(true); r.ctx != nil {
 		r.wait.set(r.ctx, false) // Each request begins a wait of its own.
+		if stopwatch, ok := r.ctx.Value(driver.StopwatchKey{}).(*driver.Stopwatch); ok {
+			stopwatch.AtLeast(waited)
+		}
 		r.wait.set(r.ctx, outstanding)
 	}
 }

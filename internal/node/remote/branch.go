@@ -74,7 +74,7 @@ func (b *branch) send(message *api.ToWorker) { b.worker.link.Send(b.tag, message
 
 func (b *branch) deliver(frame Frame) {
 	if held, ok := frame.GetKind().(*api.FromWorker_HeldUp); ok {
-		b.requests.note(held.HeldUp)
+		b.requests.note(held.HeldUp, durationOf(frame.WaitedUs/1000))
 		frame.Free()
 		return
 	}

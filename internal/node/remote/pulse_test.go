@@ -102,3 +102,17 @@ func TestANodeAsksEveryPartitionBeforeItTakesItselfForCutOff(t *testing.T) {
 		t.Errorf("it asks only %v", asked)
 	}
 }
+
+func TestAShortStallExcusesATimeOutOnlyIfItTookItsEnd(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	w := New(t.Context(), Link{Send: func(uint64, *api.ToWorker) {}})
+	a := &attempt{branch: &branch{worker: w}, ctx: ctx, began: time.Now().Add(-time.Hour), hasRead: true}
+	w.lagUs.Add(time.Second.Microseconds())
+	if a.abort(); a.lostTimeToLag() {
+		t.Error("an earlier stall has excused it")
+	}
+	if w.lagUs.Add(time.Second.Microseconds()); !a.lostTimeToLag() {
+		t.Error("a stall at its end has not excused it")
+	}
+}

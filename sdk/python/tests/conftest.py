@@ -69,6 +69,7 @@ class Proxy:
     def __init__(self, node):
         self.node, self.loses, self.links = node, lambda request, response: False, []
         self.sees, self.heads = lambda request: None, []
+        self.delays = lambda response: 0
 
     async def serve(self, from_client, to_client):
         self.links.append(asyncio.current_task())
@@ -89,6 +90,8 @@ class Proxy:
             sink.write(self.heads[-1])
             while True:
                 look(message := kind.FromString(await source.readexactly(int.from_bytes(await source.readexactly(4)))))
+                if kind is Response and (seconds := self.delays(message)):
+                    await asyncio.sleep(seconds)
                 sink.write(message.ByteSize().to_bytes(4) + message.SerializeToString())
 
         with contextlib.suppress(ExceptionGroup), contextlib.closing(to_client):

@@ -376,3 +376,19 @@ def test_an_exit_from_a_signals_handler_is_told_from_the_codes_own():
             assert _failures.stops_the_program(caught.value) == is_stop
     finally:
         signal.signal(signal.SIGUSR1, old)
+
+
+@pytest.mark.xfail(strict=True, reason="PT15: the second step might end the exception, so the first is taken")
+async def test_a_bug_leaves_none_of_several_steps_before_its_raise(client):
+    async def code(run):
+        try:
+            run.uper()
+        except Exception:
+            await run.call("notify", str)
+            await run.now()
+            raise
+
+    await flow.start(client, "r", None)
+    async with working(client, code):
+        await await_block(client, "uper")
+    assert (await client.runs.describe("r")).steps == 0

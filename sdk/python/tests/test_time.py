@@ -166,3 +166,16 @@ async def test_a_name_is_not_always_dialed_at_its_first_number(client, monkeypat
 
     monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", two_numbers)
     assert len({(await client._connection._look_up("nodes:7420"))[0] for _ in range(60)}) == 2
+
+
+async def test_short_stalls_of_the_link_are_not_charged(proxy):
+    """Each read's answer takes 150 ms longer, and the pings show nothing of that."""
+    proxy.delays = lambda response: 0.15 * response.worker.HasField("read")
+
+    async def read_all(tx):
+        for i in range(24):
+            await keelson.Keys("{r}/", str).get(tx, str(i))
+        return "read"
+
+    async with keelson.connect(proxy.addr) as client:
+        assert await execute(client, lambda run: run.commit("read", read_all, timeout=3, max_attempts=1)) == "read"

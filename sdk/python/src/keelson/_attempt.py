@@ -84,6 +84,9 @@ class _StepTx(Tx):
         return int((await self._attempt.read(end_of_stream=stream)).stream.end)
 
 
+# So much of each wait is the price of making a request.
+_USUAL_WAIT_SECONDS = 0.01
+
 _within: ContextVar["Attempt | None"] = ContextVar("keelson_attempt", default=None)
 
 
@@ -101,7 +104,7 @@ class Attempt:
         self._started = self._owes_result = self._ended = self._aborted = self._timed_out = False
         self._tx: Tx | None = None
         self._reply: asyncio.Future[Message] | None = None
-        self._waits = 0
+        self._waits, self._last_began, self._waited = 0, 0.0, 0.0
         self._task = asyncio.get_running_loop().create_task(self._run(), context=branch.context.copy())
         branch.dispatcher.tasks.add(self._task)
         self._task.add_done_callback(branch.dispatcher.tasks.discard)
@@ -121,7 +124,12 @@ class Attempt:
             raise asyncio.CancelledError
         self._reply = asyncio.get_running_loop().create_future()
         self._send(read=read)
-        reply, self._reply = await self._reply, None
+        self._time_wait(begins=True)
+        try:
+            reply, self._reply = await self._reply, None
+        finally:
+            if self._time_wait(begins=False):
+                self._send_waits()
         if reply.HasField("error"):
             raise KeelsonError(word(reply.error, "code", "CODE_"), reply.error.message)
         return reply
@@ -130,10 +138,21 @@ class Attempt:
         if self._reply and not self._reply.done():
             self._reply.set_result(reply)
 
+    def _time_wait(self, *, begins: bool) -> bool:
+        """Measures as the node does, which cannot see the frames' way there and back. It tells whether the sum has grown."""
+        now, before = time.monotonic(), self._waited
+        if self._waits if begins else self._waits == 1:
+            self._waited += max(now - self._last_began - _USUAL_WAIT_SECONDS, 0)
+        self._waits, self._last_began = (self._waits + 1, now) if begins else (self._waits - 1, self._last_began)
+        return self._waited > before
+
+    def _send_waits(self) -> None:
+        self._send(held_up=self._waits > 0, waited_us=int(self._waited * 1e6))
+
     def _count_wait(self, begins: bool) -> None:
-        self._waits += 1 if begins else -1
+        self._time_wait(begins=begins)
         if begins or not self._waits:
-            self._send(held_up=begins)
+            self._send_waits()
 
     def _clear(self) -> None:
         """Comes just before the code, on its thread."""
