@@ -474,6 +474,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended](GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended.md) | A misuse of the SDK fails the run for good in a compensation, and cannot be mended in a `Parallel` |
 | [GO9-a-call-that-has-run-fails-as-refused](GO9-a-call-that-has-run-fails-as-refused.md) | A call whose code has run fails with `ErrRefused`, which says that it has not |
 | [IF2-large-reads-were-not-confirmed](IF2-large-reads-were-not-confirmed.md) | Reads of over 32 MiB were never confirmed |
+| [IF8-abandoned-calls-kept-their-histories](IF8-abandoned-calls-kept-their-histories.md) | Each hung attempt of a Python call kept its history in the node |
 | [KN15-a-later-call-is-made-for-a-lost-job](KN15-a-later-call-is-made-for-a-lost-job.md) | A run charges for a job that another consumer has meanwhile popped and acked |
 | [KN17-a-change-without-a-version-goes-unnoticed](KN17-a-change-without-a-version-goes-unnoticed.md) | A change without a version can charge twice, or take a failed parent forward, and blocks neither run |
 | [KN22-a-key-was-read-after-a-sleep](KN22-a-key-was-read-after-a-sleep.md) | A key was read after its TTL if its leader's machine had slept |
@@ -501,6 +502,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [PT26-PT27-reads-filled-a-thin-link](PT26-PT27-reads-filled-a-thin-link.md) | Reads took all of a thin link's memory |
 | [PT28-PT30-LD17-CB5-CB6-pythons-values](PT28-PT30-LD17-CB5-CB6-pythons-values.md) | Python misread or refused sound values |
 | [PT4-PT13-who-blocks-the-loop](PT4-PT13-who-blocks-the-loop.md) | The wrong attempt was charged for a blocked event loop |
+| [PT5-computing-calls-starved-the-pings](PT5-computing-calls-starved-the-pings.md) | Calls that computed on many threads cost a Python worker its leases |
+| [CN1-CN2-CN3-CN4-CN5-CN7-pythons-part](CN1-CN2-CN3-CN4-CN5-CN7-pythons-part.md) | What the fixes of the Python SDK broke or left out |
 | [PT6-a-cut-page-left-quiet-partitions-behind](PT6-a-cut-page-left-quiet-partitions-behind.md) | A busy Python watch failed as truncated |
 | [PT9-PT31-CB9-pythons-branches](PT9-PT31-CB9-pythons-branches.md) | A Python worker spun, blocked a canceled run, or kept its tasks |
 | [RC1-the-same-text-is-another-input](RC1-the-same-text-is-another-input.md) | The repeat of a start is refused as "another input" if that input is a text such as "10045" |
