@@ -138,7 +138,7 @@ func TestNearTheMarkFewEntriesAreInFlight(t *testing.T) {
 		return entries
 	}
 	c.restore(0)
-	if entries := inFlight(); entries != 1 {
+	if entries := inFlight(); entries != partition.EntriesInFlight {
 		t.Errorf("just after a restore, %d entries are in flight", entries)
 	}
 	for range 11 * time.Second / replica.TickInterval {
