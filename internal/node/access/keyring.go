@@ -83,8 +83,12 @@ func (k *Keyring) Identify(ctx context.Context, secret string) (Caller, *api.Err
 		k.firstUse.Do(func() { k.catchUp(ctx) })
 	}
 	caller, refusal := k.admit(id, hash(secret))
-	if refusal == errSuspended && k.catchUp(ctx) { // It may have been reinstated a moment ago.
-		return k.admit(id, hash(secret))
+	if refusal != errSuspended {
+		return caller, refusal
+	}
+	caughtUp := k.catchUp(ctx) // It may have been reinstated a moment ago.
+	if caller, refusal = k.admit(id, hash(secret)); refusal == errSuspended && !caughtUp {
+		return Caller{}, errMaybeReinstated
 	}
 	return caller, refusal
 }

@@ -130,10 +130,11 @@ func ended(t *api.Token, now time.Time) *api.Error {
 
 // No error repeats what the caller sent.
 var (
-	errUnknown    = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "this cluster has no such token")
-	errRevoked    = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has been revoked")
-	errExpired    = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has expired")
-	errSuspended  = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token comes from a backup, and may have been revoked since: an operator must run `keelson token reinstate`")
-	errNoSuchName = api.Errorf(api.Code_CODE_NOT_FOUND, "no token has that name: see `keelson token ls`")
-	errUnheard    = api.Errorf(api.Code_CODE_UNAVAILABLE, "the token may be newer than all that this node has heard, and the directory does not answer")
+	errUnknown         = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "this cluster has no such token")
+	errRevoked         = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has been revoked")
+	errExpired         = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has expired")
+	errSuspended       = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token comes from a backup, and may have been revoked since: an operator must run `keelson token reinstate`")
+	errMaybeReinstated = api.Errorf(api.Code_CODE_UNAVAILABLE, "a restore has suspended the token, and the directory, which knows whether it has been reinstated, does not answer")
+	errNoSuchName      = api.Errorf(api.Code_CODE_NOT_FOUND, "no token has that name: see `keelson token ls`")
+	errUnheard         = api.Errorf(api.Code_CODE_UNAVAILABLE, "the token may be newer than all that this node has heard, and the directory does not answer")
 )

@@ -82,6 +82,16 @@ func TestANodeAsksTheDirectoryBeforeItTrustsTheTokensOnItsDisk(t *testing.T) {
 	}
 }
 
+func TestASuspendedTokenIsNotRefusedForGoodWithoutTheDirectory(t *testing.T) {
+	saved := new(api.Layout)
+	created, _ := create(saved, "app")
+	saved.Version, saved.Tokens[0].Suspended = 1, true
+	keyring := NewKeyring(saved, func(context.Context) (*api.Layout, error) { return nil, context.DeadlineExceeded })
+	if _, refusal := keyring.Identify(t.Context(), created.Secret); refusal.GetCode() != api.Code_CODE_UNAVAILABLE {
+		t.Errorf("got %v", refusal)
+	}
+}
+
 func TestARevokedTokenIsNotReinstated(t *testing.T) {
 	layout := &api.Layout{Tokens: []*api.Token{{Name: "stolen", Suspended: true, RevokedAtMs: 1}, {Name: "good", Suspended: true}}}
 	for _, names := range [][]string{nil, {"good", "stolen"}, {"good", "misspelled"}} {
