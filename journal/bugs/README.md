@@ -536,3 +536,52 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [ND2-a-seed-under-another-name](ND2-a-seed-under-another-name.md) | A wiped node never returned if --join had a removed node under a name |
 | [TY9-a-repeat-with-reordered-fields-was-refused](TY9-a-repeat-with-reordered-fields-was-refused.md) | A signal's repeat was refused for the order of its fields |
 | [a-salt-that-no-seed-chose](a-salt-that-no-seed-chose.md) | One seed of the simulator gave two different runs |
+| [CB2-a-pop-without-the-key-cost-an-attempt](CB2-a-pop-without-the-key-cost-an-attempt.md) | In Go, a pop without the codec's key cost the job an attempt |
+| [CB3-a-repeat-after-a-codec-was-turned-on](CB3-a-repeat-after-a-codec-was-turned-on.md) | After a codec was turned on, a true repeat was refused |
+| [CN1-typescript-lost-a-message-to-a-codec-error](CN1-typescript-lost-a-message-to-a-codec-error.md) | In TypeScript, a passing error of the codec replaced a failure's message |
+| [CN2-go-dials-only-the-first-node-of-a-name](CN2-go-dials-only-the-first-node-of-a-name.md) | No Go client connected while the first node of a name was paused |
+| [CN6-CN8-typescript-called-for-lost-jobs](CN6-CN8-typescript-called-for-lost-jobs.md) | TypeScript made calls for jobs that another consumer had |
+| [CN9-typescript-dropped-empty-guards](CN9-typescript-dropped-empty-guards.md) | TypeScript dropped `uid: ""` and `createdBefore: 0` |
+| [DK1-DK5-a-short-pause-stopped-lone-voters-for-good](DK1-DK5-a-short-pause-stopped-lone-voters-for-good.md) | A short pause stopped lone voters for good |
+| [DK6-a-reinstated-token-was-refused](DK6-a-reinstated-token-was-refused.md) | A reinstated token was refused for good |
+| [FW7-a-refund-overtook-a-detached-childs-outbox](FW7-a-refund-overtook-a-detached-childs-outbox.md) | A refund overtook the outbox of a detached child that its parent had waited for |
+| [GB1-GB2-GB3-the-predictions-are-needed](GB1-GB2-GB3-the-predictions-are-needed.md) | Without the predictions of rivals, three families deadlocked |
+| [GB9-the-raise-forgot-a-used-signals-key](GB9-the-raise-forgot-a-used-signals-key.md) | A race that spanned the raise listed a used signal as unread |
+| [KN1-TY4-signals-that-nobody-acted-on](KN1-TY4-signals-that-nobody-acted-on.md) | Signals that were read and not acted on were neither given back nor listed |
+| [KN13-older-children-and-late-forks](KN13-older-children-and-late-forks.md) | A child from before format 9 paid after its parent had refunded |
+| [KN14-continue-as-new-dropped-compensations](KN14-continue-as-new-dropped-compensations.md) | Continue-as-new dropped compensations in silence |
+| [KN16-a-misspelled-field-reads-as-zero](KN16-a-misspelled-field-reads-as-zero.md) | In Go, a misspelled field read as zero |
+| [KN18-a-refused-step-came-back-by-itself](KN18-a-refused-step-came-back-by-itself.md) | A refused step applied later, once most of its site's disks were old |
+| [KN19-a-ttl-of-zero-meant-for-ever](KN19-a-ttl-of-zero-meant-for-ever.md) | In Go, a TTL that came to 0 made its key permanent |
+| [KN23-a-deposed-leaders-numbers-could-meet-its-successors](KN23-a-deposed-leaders-numbers-could-meet-its-successors.md) | A deposed leader's numbers could meet its successor's after a recovery |
+| [KN27-two-quick-kills-quarantined-a-sound-replica](KN27-two-quick-kills-quarantined-a-sound-replica.md) | Two quick kills quarantined a sound replica |
+| [KN28-a-fan-out-depended-on-its-order](KN28-a-fan-out-depended-on-its-order.md) | A fan-out with large results blocked, depending on the order of its branches |
+| [KN29-a-slow-transaction-never-commits](KN29-a-slow-transaction-never-commits.md) | A slow transaction on a busy key never committed |
+| [KN32-KN42-memory-for-each-partition](KN32-KN42-memory-for-each-partition.md) | Large puts over many partitions took memory that nothing counted |
+| [KN40-an-offer-too-long-for-a-message](KN40-an-offer-too-long-for-a-message.md) | A very large partition could not be rebuilt |
+| [KN44-a-revoked-token-worked-again](KN44-a-revoked-token-worked-again.md) | A revoked token worked again |
+| [KN50-a-limit-forgot-its-work-after-a-recovery](KN50-a-limit-forgot-its-work-after-a-recovery.md) | After a recovery, a limit forgot all work that was under way |
+| [KN7-an-unseen-job-died-during-a-fault](KN7-an-unseen-job-died-during-a-fault.md) | A job that nobody had seen became a dead letter during a fault |
+| [LG3-OP7-KN31-full-disks](LG3-OP7-KN31-full-disks.md) | Plain appends filled the disks, and then not even a drain worked |
+| [LG4-a-start-holds-whole-segments](LG4-a-start-holds-whole-segments.md) | A node took twice its memory at every start |
+| [ND3-a-replaced-process-served-while-its-successor-was-down](ND3-a-replaced-process-served-while-its-successor-was-down.md) | A replaced process with lone voters served while its successor was down |
+| [OP3-status-and-vouch-failed-with-many-partitions](OP3-status-and-vouch-failed-with-many-partitions.md) | With hundreds of partitions, the status and a vouch failed after a power cut |
+| [OP8-a-leader-that-could-not-dial-kept-its-lead](OP8-a-leader-that-could-not-dial-kept-its-lead.md) | A leader that could open no connection kept its lead |
+| [PR1-PR2-a-given-back-signal-lost-its-turn-and-its-start](PR1-PR2-a-given-back-signal-lost-its-turn-and-its-start.md) | A signal that was given back lost its turn and its start |
+| [PR3-PR4-PR7-GB4-GB5-who-hands-the-room-back](PR3-PR4-PR7-GB4-GB5-who-hands-the-room-back.md) | A child handed its room back too seldom, and too often |
+| [PR5-a-held-join-panicked-in-typescript](PR5-a-held-join-panicked-in-typescript.md) | A TypeScript race that waited for its loser's child blocked its run |
+| [PR6-GB7-a-given-back-signal-was-used-twice](PR6-GB7-a-given-back-signal-was-used-twice.md) | A signal that a loser had used was given back |
+| [PR8-a-slow-sender-was-refused](PR8-a-slow-sender-was-refused.md) | A live run refused a signal from a sender with a slow clock |
+| [PR9-a-fork-after-a-refund-by-commit](PR9-a-fork-after-a-refund-by-commit.md) | A child's fork was not paused after its parent had refunded by a commit |
+| [QO1-an-unseen-job-came-back-out-of-order](QO1-an-unseen-job-came-back-out-of-order.md) | An unseen job came back behind later jobs of its order key |
+| [ST2-waits-keep-out-a-large-answer](ST2-waits-keep-out-a-large-answer.md) | Other clients' waits kept a large run from its worker |
+| [TY5-a-handled-failure-was-listed](TY5-a-handled-failure-was-listed.md) | A compensation that succeeded through a fallback was listed as failed |
+| [UP1-the-old-build-refused-a-backup-after-a-removal](UP1-the-old-build-refused-a-backup-after-a-removal.md) | After a node's removal, the old build refused a backup from before the raise |
+| [UP2-a-late-fork-was-not-paused](UP2-a-late-fork-was-not-paused.md) | A canceled child's fork charged after the refund, if its parent had moved on |
+| [UP4-UP5-UP6-gaps-in-the-pause-over-new-keys](UP4-UP5-UP6-gaps-in-the-pause-over-new-keys.md) | Gaps in the pause over keys that may be new |
+| [a-fork-dropped-its-jobs-room](a-fork-dropped-its-jobs-room.md) | A fork dropped its job's room under a queue's limit |
+| [a-rivals-folder-was-deleted-by-a-move](a-rivals-folder-was-deleted-by-a-move.md) | A move deleted the folder of a rival history of the same era |
+| [a-vouch-and-a-recovery-broke-off-at-a-cut-link](a-vouch-and-a-recovery-broke-off-at-a-cut-link.md) | A vouch for all and a recovery broke off at a cut link |
+| [lead-a-carried-field-failed-a-swap-by-value](lead-a-carried-field-failed-a-swap-by-value.md) | A field that older Go code had carried failed every swap by value |
+| [refuse-blamed-the-directory](refuse-blamed-the-directory.md) | `cluster refuse` blamed a directory that was well |
+| [typescript-after-a-long-outage-and-typos-in-groups](typescript-after-a-long-outage-and-typos-in-groups.md) | A long outage ended a TypeScript consumer, and a typo under `Promise.any` ended a run |
