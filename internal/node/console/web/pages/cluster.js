@@ -18,7 +18,7 @@ export function cluster(page) {
     const { layout = {}, nodes = [], operations } = await page.call("Cluster/Status", {});
     const replicas = nodes.flatMap(({ node, replicas = [] }) => replicas.map((replica) => ({ ...replica, node: node.id, zone: node.zone })));
     const byPartition = Map.groupBy(replicas, (replica) => num(replica.partition));
-    const partitions = (layout.partitions ?? []).map((partition) => survey(partition, byPartition.get(num(partition.id)) ?? []));
+    const partitions = (layout.partitions ?? []).map((partition) => survey(partition, byPartition.get(num(partition.id)) ?? [], num(layout.replicas)));
     const now = { at, work: new Map(replicas.map((r) => [`${r.node}/${r.partition}`, r.led ?? {}])) };
     if (before) samples.add(between(before, now));
     [before, nodeCount] = [now, nodes.length];
@@ -36,11 +36,11 @@ export function cluster(page) {
 }
 
 // survey finds a partition's leader. A deposed one may not know yet, so the latest term wins.
-function survey(partition, replicas) {
+function survey(partition, replicas, wanted) {
   const [leader] = replicas.filter((r) => r.role === "leader").sort((a, b) => num(b.term) - num(a.term));
   const members = partition.nodes.map((node) => replicas.find((r) => r.node === node) ?? { node, problem: "no answer" });
   const bytes = Math.max(0, ...members.map((m) => num(m.bytes))); // Data without a leader is still there.
-  return { ...partition, leader, members, bytes, whole: members.every((m) => !m.problem && !leader?.behind?.includes(m.node)) };
+  return { ...partition, leader, members, bytes, whole: members.length >= wanted && members.every((m) => !m.problem && !leader?.behind?.includes(m.node)) };
 }
 
 // between gives the rates and latencies from one look to the next. A replica that has restarted counts from zero again, and is left out once.
