@@ -241,12 +241,15 @@ export class Client {
     Tx.checkOutside();
     if (idempotencyKey === "") throw invalid("the idempotency key is empty, so it would not make the write apply once");
     const [{ sealer }, effect] = [this, create(EffectSchema, { kind: make() })];
-    const expected = effect.kind.case === "put" ? effect.kind.value.ifValue : undefined;
+    const put = effect.kind.case === "put" ? effect.kind.value : undefined;
+    const expected = put?.ifValue;
+    // The caller may have changed its value by the time of a later attempt.
+    const copy = (): EffectInit => ({ case: "put", value: { ...put! } });
     if (sealer.codec && !plain && expected) {
       // The cluster cannot compare values that have been through a codec, but a transaction can.
       if (idempotencyKey)
         throw invalid("with a payload codec, a put with ifValue can have no idempotency key: use ifVersion or transactOnce");
-      return this.transact((tx) => tx.write(make), { signal });
+      return this.transact((tx) => tx.write(copy), { signal });
     }
     const requestDigest = plain ? undefined : sealer.requestDigest(idempotencyKey, effect);
     const effects = [plain ? effect : sealer.sealEffect(effect)];
@@ -258,7 +261,7 @@ export class Client {
       if (!expected || !current?.version || !isExpected(expected, current.value)) throw error;
       // The key has the expected value in another spelling.
       if (idempotencyKey) throw invalid(`the key "${current.key}" has that value in another spelling: use ifVersion or transactOnce`);
-      return this.transact((tx) => tx.write(make, { plain }), { signal });
+      return this.transact((tx) => tx.write(copy, { plain }), { signal });
     }
   }
 

@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bytes, checked, keys, workflow } from "keelson";
+import type { Driver } from "../src/driver/driver.js";
+import { refuse } from "../src/errors.js";
+import { Code } from "../src/gen/api/errors_pb.js";
 import { open, serve, until } from "./fixture.js";
 
 const [raw, plain] = [keys("trucks/", bytes), keys<any>("trucks/")];
@@ -48,4 +51,17 @@ test("nor does a run's next input", async (t) => {
   await workflow("loop", { input: bytes, output: bytes }).start(client, "r", precise);
   const { failure } = await until(client, "r", (run) => run.failure || run.status === "completed");
   assert.match(failure?.message ?? "", /would round/);
+});
+
+test("a swap under a codec stores the value as it was at the call", async (t) => {
+  const same = (data: Uint8Array) => data;
+  const [client, carts] = [await open(t, { codec: { encode: same, decode: same, digest: same } }), keys<{ items: number }>("carts/")];
+  await carts.put(client, "ann", { items: 1 });
+  const { driver } = client as unknown as { driver: Driver };
+  t.mock.method(driver, "apply", () => Promise.reject(refuse(Code.CONFLICT, "another has written the same value")), { times: 1 });
+  const cart = { items: 2 };
+  const swapping = carts.put(client, "ann", cart, { ifValue: { items: 1 } });
+  cart.items = 3;
+  await swapping;
+  assert.deepEqual(await carts.get(client, "ann"), { items: 2 });
 });
