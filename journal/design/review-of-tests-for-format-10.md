@@ -46,3 +46,29 @@ No replacements were found. The fixes' author ran the original checks, and the l
 
 The new unit tests add to those checks, and cannot stand in for them. BU9's lists by workflow, but has no count by status and no real raise.
 LD16's counts the paused runs exactly for each format, which the check does not. But it has no real restore, and compares no keys.
+
+## A second review: the changes since `2736c2dd`
+
+This too is a model's review, by a reader who wrote none of the changes. It goes up to `f1ac9d40`. The verdicts come from reading,
+unless a row says otherwise. New tests were not judged.
+
+| change | verdict | why |
+|---|---|---|
+| The test that a write from an outbox is not taken for a step is gone. | loosened | A new test overwrote its file. It was run, and still passes. To repair: restore it. |
+| The mixed trials resume runs whose keys may be new. | loosened | The pause is right, but any run is resumed, however often. To repair: resume only errands and their children, once each. |
+| `TestRandomRuns` fails a run that home has blocked past its failure. | loosened | KN17 needs that, but it believes home, so a wrong block passes too. To repair: demand that a compensation was sent. |
+| PT5's expected failure gave way to `test_pings_go_on_while_many_calls_compute`. | loosened | The new test has the SDK's threads, and counts pings where the old bounded their gaps. By its author's account the old one, with the user's threads, still fails. To repair: keep both. |
+| Large results of children: `full_test.go` plays all 20 waits, and the conformance test forces no order. | rightly changed | They expected or avoided KN28's refusal. |
+| A restored token works only once it is reinstated. | rightly changed | The old demand was KN44. Both refusals are demanded too. |
+| Two tests of the log damage both manifests. | rightly changed | One alone now costs nothing, which `TestADamagedManifestCostsNoLog` demands. |
+| Opening a long log may take 99 reads, up from 67. | rightly changed | LG4's fix reads two segments in 32 windows. Reading all 128 entries would still fail. |
+| A field that older code carries keeps its place. | rightly changed | The same fields and values are demanded, byte for byte. |
+| The views' harness stamps the newest format. The story `lease` has other words, and the last audit waits for lapsed leases. | rightly changed | They tried only the unmended logic. That now rests on the guard of format 9 and on the tests that name a format. |
+| Four tests of leases that ran out discard the dead job. | as strict | An unseen job now comes back. Handing out the stale one still fails them. |
+| A child that only waits has no deadline. | as strict | The demands are the same. `TestAChildThatPollsForASignalHandsTheRoomBack` has the timed wait. |
+| The mutant `split-overtakes-no-heir` has a new text. | as strict | It is the same fault. It was run, and `TestTheTermsOfANewHalfDoNotOvertakeTheOldOnesHeir` catches it. |
+| The test of a new leader's counted time starts all clocks a minute back. | as strict | The old cases keep their demands, and one is added. |
+| The open checks of FW7, IF8, KN17 to KN19, LG3, LG4, ND3, OP3, OP7, OP8, PT5, RC1, ST2, TY4 and TY5 are gone. | rightly changed | Each bug's file names a plain test. The checks were not run again for this review. |
+| `verify` and the Go subject leave out a TTL of zero. The benchmark has `--drain`. The suite prints less of a failed package. | as strict | The requests, the default of 60 s and the verdicts are the same. |
+| Format 10's saved data was made again. | rightly changed | It is not released. That of older formats is untouched. |
+| Tests of heirs, recalls, two vouches, pace, a crowd of steps and rights follow new signatures, helpers or routes. | as strict | No case or limit is changed. The crowd's count is now checked too. Other old tests only gained cases. |
