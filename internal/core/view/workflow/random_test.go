@@ -44,8 +44,8 @@ func TestRandomRuns(t *testing.T) {
 }
 
 type simulation struct {
-	// failed has the incarnations for which mustFail holds.
-	failed []string
+	// failed has the incarnations for which mustFail holds, and undoing those for which a worker has sent a compensation.
+	failed, undoing []string
 
 	*cluster
 	rand     *rand.Rand
@@ -293,6 +293,9 @@ func (s *simulation) move(h *hold) bool {
 		reply = h.await(b.at())
 	} else if cmd := s.nextStep(h, b); cmd != nil {
 		cmd.Step.Compensating = s.oneIn(10) || s.mustFail(h)
+		if cmd.Step.Compensating {
+			s.undoing = append(s.undoing, string(h.Incarnation))
+		}
 		cmd.Step.Yield = len(active) == 1 && s.oneIn(2)
 		reply = h.try(b.at(), cmd)
 	} else {
@@ -313,6 +316,7 @@ func (s *simulation) move(h *hold) bool {
 // mustFail tells whether the run has been blocked for going on after its failure. Workers then have the code that failed.
 func (s *simulation) mustFail(h *hold) bool {
 	if strings.Contains(s.describe(h.id()).GetFailure().GetMessage(), "has failed and canceled its children") {
+		want(s.t, "a run that is blocked past its failure has begun a compensation", slices.Contains(s.undoing, string(h.Incarnation)), true)
 		s.failed = append(s.failed, string(h.Incarnation))
 	}
 	return slices.Contains(s.failed, string(h.Incarnation))
