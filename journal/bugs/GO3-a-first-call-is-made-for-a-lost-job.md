@@ -5,6 +5,6 @@ Found by a test of the Go worker from outside. A first call was made for a job t
 **Cause.** Any refusal passed for that of an ack, a join forgot its arms' jobs, and a call that was put off passed for begun.
 
 **Fix.** Only a lost lease counts as such a refusal, a join takes the jobs over, and a put-off says `not_begun`. Opening the call
-only once it has a slot would have held that slot through a commit. TypeScript still has the old rule.
+only once it has a slot would have held that slot through a commit. TypeScript now has the same rule.
 
 **Test.** `TestNoFirstCallBeginsForALostJobWhateverCameBetween` has the first two cases.

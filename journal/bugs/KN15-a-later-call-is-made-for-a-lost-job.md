@@ -6,6 +6,6 @@ Found by a test of the Go worker from outside. A run charged for a job whose lea
 first call.
 
 **Fix.** An extended lease that runs out leaves a mark for 30 days, and every call that has not begun is refused by that. A step
-that writes a payload still ends the check, since it may pass the lease on. TypeScript still has the old rule.
+that writes a payload still ends the check, since it may pass the lease on. TypeScript now has the same rule.
 
 **Test.** `TestNoLaterCallBeginsForAJobThatAnotherConsumerHasHadMeanwhile`.

@@ -1,96 +1,99 @@
 # Open bugs
 
+Each line says what is still wrong. An id with a star is fixed in part, and [its own file](README.md) says what was done or tried.
+[The verdicts](verdicts.md) also have the leads that nobody has tried, and the limits that have no fix.
+
 ## With a check
 
 `make open-checks` shows each of these on real processes.
 
-- IF8: Each attempt of a Python call that hangs in a parallel branch leaves its run's history in the node, uncounted
-- KN9: With default options, a call of over five minutes is begun again beside itself, and its success is dropped
-- KN13: A child that was started before the raise pays after its canceled parent has refunded
-- KN17: A change without a version can charge twice, or take a failed parent forward, and blocks neither run
-- KN18: A step that was refused applies later, with no act of an operator's, once most of its site's disks are old copies
-- KN19: In Go, a TTL that comes to 0 makes its key permanent
-- KN21: Before the raise, setting one bound silently drops the others, and an older schedule keeps its wrong days afterwards
-- LG3: A node whose disk is full cannot be drained if it has a partition's only replica, or if its peers are full too
-- LG4: A node with many partitions that keeps to its memory under load takes about twice as much at every start
-- OP3: With hundreds of partitions, `cluster status` and `cluster vouch --all` fail after a power cut
-- OP7: With one replica, the drain of a node with a full disk waits for ever
-- OP8: A leader that can open no connection keeps its lead, and runs with steps across partitions hang
-- PT5: A Python worker whose calls compute on many threads loses its leases, and makes those calls again and again
-- RC1: The repeat of a start is refused as "another input" if that input is a text such as "10045"
-- ST2: While other clients follow many streams, a run with a large history never reaches its worker
+- DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works
+- GB10: Under a limit for each key and one for all, a busy parent never gets its room back from its child, which is new in format 10
+- GO26\*: A call that kills its worker after its run was let go kills workers without end
+- KN9\*: With default options, a call of over five minutes is begun again beside itself
+- KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 10, and after it if a middle generation started the child
+- KN21\*: At format 5, setting one bound silently drops the others
+- KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition
+- SD2: Python blocks sound code in a `with` whose exit raises a failure through another function, which is new in format 10
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run
-- ND3: A replaced process with lone replicas that wakes while its successor is down acknowledges writes that are lost
-- TY4: A fork calls a signal that was given back a duplicate, and never gets it
-- TY5: A compensation that succeeds through a fallback is listed as failed, which is new in format 10
-- FW7: A refund overtakes the outbox of a detached child that its parent has waited for
+- UP3: A drain puts two replicas into one zone if the drained node's whole zone is away for six seconds, so that the loss of one zone needs a recovery
+- UP7: After a restore, a wiped node whose `--join` names a removed node never takes up its place, which is new in format 10
 
-`make open-bugs` shows these.
+## With a test that is expected to fail
 
-- KN27: Two quick kills quarantine a sound replica
+`make open-bugs` shows these, and [the guarantees](../../docs/guarantees.md#known-issues) name the tests. A test shows only the first
+sentence of its line.
+
+- CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused. So is that of a write from before format 10
+- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. So does the replaced node of a cluster of one
+- GO2\*, CL2\*: In Go, a struct that replaces another and shares a value with it inherits its unknown fields. So does an embedded struct without a text, or of one field
+- KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted
+- KN11\*: After a restore and a release, a run more than four starts below a released one can have new keys with no pause. So can a generation that ends later than the lost one, and a lost run that a client starts again
+- KN16: In Go, a renamed field reads as zero. So does a misspelled one. A fix was taken back
+- KN24: After an outage, shown times are behind while one clock is slow and a third node is down. No fix is known
+- KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. A fix was taken back
+- KN27\*: Two quick kills quarantine a sound replica, which stays closed if it is alone or no peer has applied the entry
+- KN28\*: Parallel signals of over 9 MiB in all block their run. In a full history, so does any step of a branch but a child's start or its wait
+- KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. A fix was taken back
 - KN30: A crowd of swapping steps on one key takes minutes
+- KN34: A sound run is paused if four of its workers in a row are cut off. The death of a Python worker's node counts too
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
-
-## Fixed in part
-
-The case that first showed each now holds. What is left has no test yet.
-
-- CL2: Go leaves the unknown fields of a struct that is embedded at the top of a value there
-- CR1: A replaced process with lone replicas acknowledges writes for a second after it wakes, or while it reaches no peer
-- DV1: The fix lacks TypeScript, and transactions in Python and over HTTP
-- GO2: A replaced struct that shares a value with the old one inherits its unknown fields
-- GO26: The fix lacks TypeScript and errors under a codec
-- IF2: A read-only transaction in Python may span routes
-- KN1: A race's loser that has read one signal and waits for another keeps the first, unlisted
-- KN6: A damaged manifest or last write of a node's log costs all its busy replicas
-- KN7: A job that nobody has seen can still become a dead letter
-- KN11: After a loss, some keys can be new with no pause
-- KN22: A key can be read for half a second after its TTL, if its leader has slept
-- KN26: A parent that waits for a signal of its held child hangs
-- KN41: A starved TypeScript worker can lose leases
-- LD4: A refused repeat of `TransactOnce` can be followed by its first copy
-- ND2: A wiped node waits if its `--join` has a removed node under a name that leads to no address of the layout, which is new in format 10
-- OT4: Old disks ask at most 16 further nodes about a later leader, and wait for no silent one
-- PT10: A Python run that can never fit a node's memory is handed back for ever
-- PT15: A Python step in a `with` block is taken during a bug
-- PT19: Go's repeat of Python's bytes or empty input is refused
-- RC3: A Python attempt is charged short stalls of its link
-- SK2: A Go worker begins no new code while its scheduling lags by over 375 ms
-- TY3: Under a limit, a child that stays busy does not hand its parent's room back, which is new in format 10
-- TY7: Go refuses some edits of older code that lose nothing, which is new in format 10
-- TY9: A keyed signal is refused if it is repeated in another spelling, which is new in format 10
+- KN36: A leader with lossy links keeps the lead
+- KN39: After a power cut, a sound partition can wait for another that has no majority
+- KN50\*: A limit does not count work from before it was set. After a recovery, popped jobs can come on top, and so can runs after some vouches
+- KN51: A call can act after a cancel, a pause or a terminate has returned. Only an order that waits for calls to end could close that
+- KN53: One wrong clock can hold up all messages between two partitions
+- ND2\*: A wiped node waits if its `--join` has a removed node under a name that leads to no address of the layout, which is new in format 10
+- PR3: Under a full limit, a parent's time-out on its waiting child never strikes. A fix was taken back
+- TY7\*: Go refuses older code's edit if a map's entry gets just the data that another had, and their unknown fields differ, which is new in format 10
 
 ## Without a test
 
-CT2 and CT3 were seen only once.
+What is left of these bugs has no test.
 
-- CB2: In Go, a job that `Pop` cannot open for want of the codec's key loses its attempts
-- CB3: After a payload codec is turned on, the repeat of a start or a keyed write is refused
-- CT2: After a restore, open pages of the console show lost steps and records
-- CT3: After a recovery, the console says that partitions with one copy have every replica
-- KN4: `stream consume` through a filter skips records for its group
-- KN14: Continue-as-new drops compensations
-- KN16: In Go, a misspelled or renamed field reads as zero
-- KN23: A deposed leader's versions and fencing tokens may meet its successor's after a recovery
-- KN24: Shown times can be far behind
+- CB2\*: In Go, a job that `PopTx` cannot open for want of the codec's key loses an attempt
+- CN7\*: Python refuses a value with a lazy cache that has a class default
+- DK1\*: After a pause of a second, a node's lone replicas wait while all other nodes are silent, which is new in format 10
+- FW7\*: A refund can overtake what a detached child's own children have sent
+- KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
+- KN7\*: An unseen job still loses an attempt if its client dies with the answer, or closes during an outage, and a dead letter with an order key stays dead. Python lacks the fix for long outages
+- KN23\*: That a deposed leader's versions and fencing tokens never meet its successor's after a recovery is not proved. A further fix was taken back
+- KN31\*: Placement ignores free room, so a move to a full node waits for `--replace-after`. Schedules go on starting runs on full disks
+- KN32\*: `--memory` is no hard bound, and no container's limit was tried
+- KN41\*: A starved TypeScript worker can lose leases
+- KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
+- LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
+- OT4\*, KN18\*: Old disks do not wait for a partition that is down, which may know of a later leader. A write can then be lost, or a refused step come back
+- PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal
+- PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
+- PT5\*: A Python worker can lose leases to threads that the user's code starts, or to a thousand calls that compute at one instant
+- PT10\*: A Python commit whose reads never fit the node's memory is put off for ever
+- PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception
+- PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, over 64 KiB of JSON, or anything under a codec
+- TY3\*: Under a limit, a child that works until its parent stops it hangs with that parent, which is new in format 10
+- TY5\*: A compensation whose code has handled a failed step is still listed after a terminate, for a race's loser, under an older SDK's codec, and if the run's error is very long
+- UP4\*, UP5\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. A bulk resume ends every reason for a pause
+
+Nothing was mended of these.
+
+- CT2: After a restore, open pages of the console show lost steps and records. It was seen once
+- KN4: `stream consume` skips records for its group through a socket, on macOS, and behind a filter. The last has no fix
 - KN25: The cluster collapses when its state outgrows memory
-- KN28: A fan-out with large results can block for good, depending on the order in which children end
-- KN29: A slow transaction on a busy key never commits
-- KN31: Logs have no bound for a node, and filled two real disks
-- KN32: A node's memory is not shown to be bounded
-- KN34: Innocent runs are paused for their workers' deaths
-- KN36: A leader with lossy links keeps the lead
 - KN37: A second `stream consume --limit` can hang for an hour
-- KN39: After a power cut, sound groups can wait for an operator
-- KN40: A very large partition may be impossible to rebuild
-- KN42: One token can take the cluster down for all namespaces
-- KN44: A revoked token can work again
+- KN52: Takeover within five seconds does not hold for Python
+- KN54: One partition may disturb others on a shared link. It was never reproduced
+- KN55: Priorities hold only within a partition, `cluster init` fails while nodes are starting, a frozen node holds up a backup for 90 s, a branch's wait can lose its span, and `KeelsonNodeDown` can be silent
+- KN56: `cold.json` failed its audit, with 1,053,255 cases against "each job became exactly one booking"
+
+These would take new features.
+
 - KN45: A stolen operator's certificate is an admin for two years
 - KN46: Tokens that a stolen admin token has made survive its revocation
 - KN47: A payload codec accepts values that were never encoded
-- KN50: A limit is not always an upper bound
-- KN51: A call can begin after a cancel, a pause or a terminate has returned
-- KN52: Takeover within five seconds does not hold for Python
-- KN53: One wrong clock can hold up all messages between two partitions
-- KN54: One partition can disturb others on a shared link
-- KN56: `cold.json` failed its audit, with 1,053,255 cases against "each job became exactly one booking"
+
+These have shown, and have no id.
+
+- A cancel swallows a signal that its run has read and not acted on. [Listing it was taken back](KN1-TY4-signals-that-nobody-acted-on.md)
+- A move [deletes the folder of a rival history](a-rivals-folder-was-deleted-by-a-move.md) for one in 256 pairs of rival vouches
+- A second damage to a node's log deletes the first `damaged-log`, which a closed replica may still need
+- `examples/transfer` accepts a payee whose balance an add refuses, such as the largest integer, so the deposit would be undelivered
