@@ -585,3 +585,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [lead-a-carried-field-failed-a-swap-by-value](lead-a-carried-field-failed-a-swap-by-value.md) | A field that older Go code had carried failed every swap by value |
 | [refuse-blamed-the-directory](refuse-blamed-the-directory.md) | `cluster refuse` blamed a directory that was well |
 | [typescript-after-a-long-outage-and-typos-in-groups](typescript-after-a-long-outage-and-typos-in-groups.md) | A long outage ended a TypeScript consumer, and a typo under `Promise.any` ended a run |
+| [CT3-the-console-counted-lone-copies-as-whole](CT3-the-console-counted-lone-copies-as-whole.md) | After a recovery, the console said that partitions with one copy had every replica |
+| [a-typescript-swap-stored-a-later-value](a-typescript-swap-stored-a-later-value.md) | A TypeScript swap stored a change that was made to its value after the call |
+| [verdicts](verdicts.md) | A verdict on each known item, lead and caveat of format 9 |
