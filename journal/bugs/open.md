@@ -15,6 +15,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN21\*: At format 5, setting one bound silently drops the others
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition
 - SD2: Python blocks sound code in a `with` whose exit raises a failure through another function, which is new in format 10
+- SD3: Older Go code is refused an edit of two embedded statuses if one takes the text that the other had, which is new in format 10
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run
 - UP3: A drain puts two replicas into one zone if the drained node's whole zone is away for six seconds, so that the loss of one zone needs a recovery
 - UP7: After a restore, a wiped node whose `--join` names a removed node never takes up its place, which is new in format 10
@@ -65,6 +66,7 @@ What is left of these bugs has no test.
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
 - OT4\*, KN18\*: Old disks do not wait for a partition that is down, which may know of a later leader. A write can then be lost, or a refused step come back
 - PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal
+- PR5\*: The TypeScript SDK of format 9 blocks a run for a back-off at each race that waits for its loser's child, and repeats the calls beside it, which is new in format 10
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
 - PT5\*: A Python worker can lose leases to threads that the user's code starts, or to a thousand calls that compute at one instant
 - PT10\*: A Python commit whose reads never fit the node's memory is put off for ever
