@@ -43,14 +43,17 @@ func (t mixed) cutPower(nodes ...*cluster.Node) {
 }
 
 // keepDeciding is an operator after a loss. A run of an older format gives its children keys by their steps' numbers, so one that
-// starts a child only after the raise is paused over keys that may be new. No release ends that, so those runs alone are resumed.
+// starts a child only after the raise is paused over keys that may be new. No release ends that, so those runs alone are resumed, once each.
 func (t mixed) keepDeciding() {
 	t.keepReleasing(t.Addrs())
-	client := t.connect(t.Nodes[0])
+	client, resumed := t.connect(t.Nodes[0]), map[string]bool{}
 	t.keepDoing(func(ctx context.Context) {
 		for run, err := range client.Runs(ctx, keelson.RunFilter{Status: keelson.RunPaused}) {
-			if err == nil && run.Err != nil && strings.Contains(run.Err.Error(), "may be new") {
-				_ = client.ResumeRun(ctx, run.ID)
+			if err != nil || resumed[run.ID] || run.Workflow != "errand" && run.Workflow != "chore" {
+				continue
+			}
+			if run.Err != nil && strings.Contains(run.Err.Error(), "may be new") {
+				resumed[run.ID] = client.ResumeRun(ctx, run.ID) == nil
 			}
 		}
 	})
