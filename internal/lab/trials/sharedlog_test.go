@@ -50,8 +50,15 @@ func TestANodeWhoseSharedLogIsDamagedIsRebuilt(tt *testing.T) {
 		t.Fatal("a kill has cost a rebuild")
 	}
 
+	manifest := filepath.Join(n.Dir, "log", "manifest")
 	t.killWhileSharing(n)
-	t.check(os.Truncate(filepath.Join(n.Dir, "log", "manifest"), 20), n.Start(t.ctx))
+	t.check(os.Truncate(manifest, 20), n.Start(t.ctx), t.AwaitCaughtUp(t.ctx))
+	if t.replica(n).GetMemberId() != before.MemberId {
+		t.Fatal("a damaged manifest with a sound copy has cost a rebuild")
+	}
+
+	t.killWhileSharing(n)
+	t.check(os.Truncate(manifest, 20), os.Truncate(manifest+".copy", 20), n.Start(t.ctx))
 	t.awaitRebuilt(n, before)
 	t.judge(load, history.Durable, history.Linearizable)
 }

@@ -65,8 +65,15 @@ class Held:
 
 
 class Released(Held):
+    async def __aexit__(self, *_):
+        await self.run.now()
+
+
+class Rejected(Held):
     async def __aexit__(self, kind, *_):
-        await (self.run.now() if kind is None else self.run.random())
+        if kind is not None:
+            await self.run.now()
+            fail_with("rejected")
 
 
 class Translated(Held):
@@ -192,6 +199,12 @@ async def test_code_that_catches_an_exception_may_take_steps_meanwhile(client):
 
     await flow.start(client, "r", None)
     assert await execute(client, code) == "caught"
+
+
+async def test_an_exit_may_take_a_step_and_then_fail_the_run_through_a_helper(client):
+    async with working(client, typo_within(holding, Rejected)):
+        with pytest.raises(keelson.Failure, match="rejected"):
+            await flow.execute(client, "r", None)
 
 
 async def translates(run):

@@ -133,13 +133,14 @@ def _lets_pass(method: Any, error: BaseException) -> bool:
         return type(manager).__module__ in ("_thread", "_io", "decimal")
     arguments = inspect.getargs(code)
     given = {*arguments.args[1:], arguments.varargs}
+    calls = any(step.opname.startswith("CALL") for step in dis.get_instructions(code))
     for before, step in itertools.pairwise(dis.get_instructions(code)):
         returned = before if step.opname == "RETURN_VALUE" and not step.is_jump_target else step
         if step.opname in _RETURNS and (not returned.opname.endswith("_CONST") or returned.argval):
             return False
-        # It may ask whether there is an exception. If it hands that on, other code may raise a failure in its place.
+        # It may ask whether there is an exception. If it hands that on, or calls anything, other code may raise a failure in its place.
         looks = before.opcode in (*dis.haslocal, *dis.hasfree) and not given.isdisjoint(_names_in(before))
-        if (looks and not step.opname.startswith(("POP_JUMP", "TO_BOOL"))) or (step.opname == "RAISE_VARARGS" and step.arg):
+        if (looks and (calls or not step.opname.startswith(("POP_JUMP", "TO_BOOL")))) or (step.opname == "RAISE_VARARGS" and step.arg):
             return False
     return True
 
