@@ -588,3 +588,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [CT3-the-console-counted-lone-copies-as-whole](CT3-the-console-counted-lone-copies-as-whole.md) | After a recovery, the console said that partitions with one copy had every replica |
 | [a-typescript-swap-stored-a-later-value](a-typescript-swap-stored-a-later-value.md) | A TypeScript swap stored a change that was made to its value after the call |
 | [verdicts](verdicts.md) | A verdict on each known item, lead and caveat of format 9 |
+| [SD2-an-exit-that-fails-through-a-helper](SD2-an-exit-that-fails-through-a-helper.md) | Python blocked an exit that fails through a helper |
