@@ -342,3 +342,7 @@ It has since got [a story in the simulator](review-of-changed-tests.md).
 It was slow on a slow disk because the skips went on while requests were under way. By reading, each is over the 10 s that a client's clock may jump, so the next command is first refused and then sent again, and the lease is overdue.
 
 It now skips 16 s after each look that the worker takes at the stuck run, which makes two skips in all, and fails at once if the third look does not block the run. On three idle cores it takes 1.0 s, where it took 2.9 s. With a patience of 40 s in the SDK it fails, and the old test passed.
+
+## A link between two leaders, with only one
+
+At a load of 500 on 32 cores, `TestEveryKindOfFault` failed once because one node led both partitions half a second in, so that its first fault had no target. That the first elections had gone so is inferred. A benchmark with such a fault now waits for two leaders before its load begins. A later election could still have the fault miss.

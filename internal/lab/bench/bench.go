@@ -167,6 +167,9 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 		if r.cluster, err = cluster.Start(ctx, opts); err != nil {
 			return err
 		}
+		if err := r.awaitTwoLeaders(ctx); err != nil {
+			return err
+		}
 		src.CheckLogs = func() error { return cluster.CheckLogs(r.cluster.All()) }
 		addr, r.credentials = strings.Join(r.cluster.Addrs(), ","), r.cluster.Credentials
 	}

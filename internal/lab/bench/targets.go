@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,8 +11,10 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // target is a process that a fault is aimed at.
@@ -108,6 +111,25 @@ func (f *injection) findTwoLeaders(ctx context.Context) (nodes []*cluster.Node, 
 		}
 	}
 	return nil, fmt.Errorf("%w: one node leads every partition", cluster.ErrMissed)
+}
+
+// awaitTwoLeaders is for a workload that needs them. On a crowded machine, one node can win all the first elections.
+func (r *run) awaitTwoLeaders(ctx context.Context) error {
+	partitions := r.cluster.Layout.DataPartitions()
+	if !slices.ContainsFunc(r.Workload.Faults, func(f workload.Fault) bool { return f.Who == "two_leaders" }) ||
+		!slices.ContainsFunc(partitions, func(p *api.Partition) bool { return p.Nodes[0] != partitions[0].Nodes[0] }) {
+		return nil
+	}
+	return wait.Until(ctx, func() error {
+		leaders := map[*cluster.Node]bool{}
+		for _, p := range partitions {
+			n, err := r.cluster.Leader(ctx, p.Id)
+			if leaders[n] = true; err != nil || len(leaders) > 1 {
+				return err
+			}
+		}
+		return errors.New("one node leads every partition")
+	})
 }
 
 // findGatewayAndLeader draws the gateway from the nodes that reservations pass through: those of the workers
