@@ -132,9 +132,12 @@ func (r *round) freeTarget(g *group, from *node) *node {
 }
 
 // awaitedTarget is a node that is away, though not lost, and whose zone holds fewer of g's replicas than that of the best
-// node at hand. It is nil if g lacks redundancy, and so cannot wait.
+// node at hand. It is nil if g lacks redundancy, and so cannot wait. But a drain alone makes no silent node's repair more urgent.
 func (s *survey) awaitedTarget(g *group, from, atHand *node) *node {
-	if atHand == nil || len(g.members) < 3 || g.unwell() != "" || slices.Contains(g.stalled, from) {
+	isUrgent := func(n *node) bool {
+		return !g.well(n) && (n != from || n.Duty != api.Duty_DUTY_DRAIN || n.Lost || n.answers())
+	}
+	if atHand == nil || len(g.members) < 3 || g.leader == nil || slices.ContainsFunc(g.members, isUrgent) || slices.Contains(g.stalled, from) {
 		return nil
 	}
 	for _, n := range s.layout.Nodes {
