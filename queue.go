@@ -112,7 +112,7 @@ type PopOptions struct {
 // Pop waits until a job is ready in any partition, and leases it. Most programs want [Queue.Consume].
 // It passes over a job whose lease ran out on its way here, so ask for far more than a round trip.
 // If the payload is not a T, the job comes with the error, so that it can be released.
-// So it does if the [PayloadCodec] cannot open it, and that lease does not count as an attempt.
+// So it does if the [PayloadCodec] cannot open it, and that lease counts as an attempt only if you release the job.
 func (q Queue[T]) Pop(ctx context.Context, c *Client, options ...PopOptions) (job Job[T], err error) {
 	opts, err := optionsOf(options)
 	if err != nil {

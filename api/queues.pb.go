@@ -732,7 +732,7 @@ type Extend struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Lease   string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	LeaseMs int64                  `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	// The holder's payload codec cannot open the job. However this lease ends, it does not count as an attempt.
+	// The holder's payload codec cannot open the job. If this lease runs out, it does not count as an attempt.
 	Unseen        bool `protobuf:"varint,3,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

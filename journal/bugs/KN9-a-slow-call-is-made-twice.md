@@ -5,8 +5,8 @@ Found by a test of the Go worker from outside. A slow call was made again, and i
 **Cause.** Nothing took the result of abandoned code.
 
 **Fix.** In part. The worker records it in place of its next attempt. If it is not making one, it sends the success to
-home (`Step.late_for`), which records it while the call is open, and takes the run from any holder. That cuts short the calls of other
-branches, which are made again.
+home (`Step.late_for`), which records it while the call is open, and takes the run from any holder. It does not do that for a call in a parallel
+branch.
 
 **Left.** The next attempt may have begun. A slow call looks like one that hangs, so any longer wait would only move the limit.
 

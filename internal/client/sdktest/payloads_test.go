@@ -208,9 +208,11 @@ func TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck(t *testing.T) {
 		f.gives(1)(job.Attempt, nil)
 		return job
 	}
-	f.ok(pop(time.Hour).ReleaseAfter(f.ctx, f.client, nil, 0))
-	f.gives(keelson.QueueInfo{Ready: 1})(chores.Describe(f.ctx, f.client))
 	pop(500 * time.Millisecond)
 	f.ok(pop(time.Hour).Ack(f.ctx, f.client))
 	f.gives(keelson.QueueInfo{})(chores.Describe(f.ctx, f.client))
+
+	f.ok(errorOf(chores.Push(f.ctx, f.encoding(keyring(1)).client, 1, keelson.PushOptions{MaxAttempts: 1})))
+	f.ok(pop(time.Hour).ReleaseAfter(f.ctx, f.client, nil, 0))
+	f.gives(keelson.QueueInfo{Dead: 1})(chores.Describe(f.ctx, f.client))
 }

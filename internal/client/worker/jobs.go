@@ -130,9 +130,15 @@ func (p *poppedJobs) join(arms []*Branch) {
 			theirs.called = theirs.called || held.called
 		}
 	}
-	if len(theirs.jobs) > 0 {
-		*p = theirs
+	if len(theirs.jobs) == 0 {
+		return
 	}
+	for _, own := range p.jobs { // They are still extended, and an arm may have acked them before it popped.
+		if theirs.passedOn = true; !slices.Contains(theirs.jobs, own) {
+			theirs.jobs = append(theirs.jobs, own)
+		}
+	}
+	*p = theirs
 }
 
 // areNeeded tells whether a call may begin only while the leases are live.

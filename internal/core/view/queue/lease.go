@@ -70,7 +70,7 @@ func Release(tx *state.Tx, release *api.Release) *api.Error {
 	if release.DelayMs != nil {
 		delay = *release.DelayMs
 	}
-	j.LastError = release.Error
+	j.LastError, j.Unseen = release.Error, false // Its holder has judged it.
 	j.fail(tx, delay)
 	return nil
 }

@@ -17,7 +17,10 @@ func recordLate(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutc
 		o.Step.Kind != api.StepKind_STEP_KIND_CALL || o.Step.Name != late.Name || o.Step.Remote || late.ThenWait != nil || late.Failure != nil {
 		return nil, errNotHeld(late.Hold)
 	}
-	step := &api.Step{Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating, Result: late.Result}
+	if r.Lease != 0 && o.Step.Place.Branch != "" { // Its holder may be making a call in another branch, whose outcome would be lost.
+		return nil, errNotHeld(late.Hold)
+	}
+	step := &api.Step{Hold: late.Hold, Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating, Result: late.Result}
 	if err := r.checkLimits(step, true); err != nil {
 		return nil, err
 	}

@@ -102,7 +102,11 @@ export class PoppedJobs {
   /** Takes account of the arms of a parallel step, which have ended. Their last pops together count as one. */
   join(arms: readonly PoppedJobs[]): void {
     const poppers = arms.filter((arm) => arm.#hasPopped && !arm.#lostRace && (arm.areHeld || arm.#ranOut));
-    if (poppers.length > 0) this.#begin(poppers.flatMap((arm) => arm.#jobs));
+    if (poppers.length > 0) {
+      const own = this.#jobs; // They are still extended, and an arm may have acked them before it popped.
+      this.#begin([...new Set([...poppers.flatMap((arm) => arm.#jobs), ...own])]);
+      this.#passedOn = own.length > 0;
+    }
     for (const arm of poppers.length > 0 ? poppers : arms) {
       const ranOut = poppers.length > 0 || !arm.#hasPopped ? arm.#ranOut : undefined;
       const hasAcked = poppers.length === 0 && !ranOut && this.#jobs.some((job) => !arm.#jobs.includes(job));

@@ -448,7 +448,7 @@ export type Extend = Message<"keelson.v1.Extend"> & {
   leaseMs: bigint;
 
   /**
-   * The holder's payload codec cannot open the job. However this lease ends, it does not count as an attempt.
+   * The holder's payload codec cannot open the job. If this lease runs out, it does not count as an attempt.
    *
    * @generated from field: bool unseen = 3;
    */
