@@ -49,18 +49,18 @@ LD16's counts the paused runs exactly for each format, which the check does not.
 
 ## A second review: the changes since `2736c2dd`
 
-This too is a model's review, by a reader who wrote none of the changes. It goes up to `f1ac9d40`. The verdicts come from reading,
-unless a row says otherwise. New tests were not judged.
+This too is a model's review, by a reader who wrote none of the changes. It goes up to `14ef2555`. The verdicts come from reading,
+unless a row says otherwise. New tests were not judged. The repairs are the reviewer's, and have had no second reader.
 
 | change | verdict | why |
 |---|---|---|
-| The test that a write from an outbox is not taken for a step is gone. | loosened | A new test overwrote its file. It was run, and still passes. To repair: restore it. |
-| The mixed trials resume runs whose keys may be new. | loosened | The pause is right, but any run is resumed, however often. To repair: resume only errands and their children, once each. |
-| `TestRandomRuns` fails a run that home has blocked past its failure. | loosened | KN17 needs that, but it believes home, so a wrong block passes too. To repair: demand that a compensation was sent. |
-| PT5's expected failure gave way to `test_pings_go_on_while_many_calls_compute`. | loosened | The new test has the SDK's threads, and counts pings where the old bounded their gaps. By its author's account the old one, with the user's threads, still fails. To repair: keep both. |
+| The test that a write from an outbox is not taken for a step was deleted. | loosened, and repaired | A new test overwrote its file. `TestAWriteFromAnOutboxIsNotTakenForAStep` is back unchanged, and passes. |
+| The mixed trials resume runs whose keys may be new. | loosened, and repaired | The pause is right, but any run was resumed, however often. Now only errands and their children are, once each. The trial with a vouch passed twice, and the one with an heir was not run. |
+| `TestRandomRuns` fails a run that home has blocked past its failure. | loosened, and repaired | KN17 needs that, but it believed home, so a wrong block passed too. It now demands that a compensation was sent, and passes. It does not check that the run had children. |
+| PT5's expected failure gave way to `test_pings_go_on_while_many_calls_compute`. | loosened | The new test has the SDK's threads, and counts pings where the old bounded their gaps. The old one, with the user's threads, was run and still fails: a gap of 3.3 s cost the lease. The repair is to keep both. |
 | Large results of children: `full_test.go` plays all 20 waits, and the conformance test forces no order. | rightly changed | They expected or avoided KN28's refusal. |
 | A restored token works only once it is reinstated. | rightly changed | The old demand was KN44. Both refusals are demanded too. |
-| Two tests of the log damage both manifests. | rightly changed | One alone now costs nothing, which `TestADamagedManifestCostsNoLog` demands. |
+| Two tests of the log, and the trial of a damaged shared log, damage both manifests. | rightly changed | One alone now costs nothing, which `TestADamagedManifestCostsNoLog` and the trial demand. |
 | Opening a long log may take 99 reads, up from 67. | rightly changed | LG4's fix reads two segments in 32 windows. Reading all 128 entries would still fail. |
 | A field that older code carries keeps its place. | rightly changed | The same fields and values are demanded, byte for byte. |
 | The views' harness stamps the newest format. The story `lease` has other words, and the last audit waits for lapsed leases. | rightly changed | They tried only the unmended logic. That now rests on the guard of format 9 and on the tests that name a format. |
