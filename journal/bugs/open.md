@@ -14,7 +14,13 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 10, and after it if a middle generation started the child
 - KN21\*: At format 5, setting one bound silently drops the others
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition
-- SD2: Python blocks sound code in a `with` whose exit raises a failure through another function, which is new in format 10
+- LF1: One branch's late success drops another branch's successful call, which is made twice, or in a race is never compensated. That is new in format 10
+- LF2: A late success that does not fit the history meets a contained panic on every replica, which is new in format 10
+- LF3: After a codec is turned on, the repeat of a keyed delete is refused
+- LF4: An update that is repeated with its fields in another order is refused
+- LF5: In a loop of `Pop` and `Release`, a job that no key opens never dies, and stops its order key, which is new in format 10
+- LF6: After a parallel step whose branches pop, the run's own job is not extended, and goes to a second consumer, which is new in format 10
+- LF7: A signal that a race's loser has read is neither given back nor listed if another loser waits for the same name
 - SD3: Older Go code is refused an edit of two embedded statuses if one takes the text that the other had, which is new in format 10
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run
 - UP3: A drain puts two replicas into one zone if the drained node's whole zone is away for six seconds, so that the loss of one zone needs a recovery
@@ -70,7 +76,7 @@ What is left of these bugs has no test.
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
 - PT5\*: A Python worker can lose leases to threads that the user's code starts, or to a thousand calls that compute at one instant
 - PT10\*: A Python commit whose reads never fit the node's memory is put off for ever
-- PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception
+- PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception, as an exit that tests for it might
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, over 64 KiB of JSON, or anything under a codec
 - TY3\*: Under a limit, a child that works until its parent stops it hangs with that parent, which is new in format 10
 - TY5\*: A compensation whose code has handled a failed step is still listed after a terminate, for a race's loser, under an older SDK's codec, and if the run's error is very long
