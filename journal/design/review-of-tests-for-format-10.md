@@ -57,7 +57,7 @@ unless a row says otherwise. New tests were not judged. The repairs are the revi
 | The test that a write from an outbox is not taken for a step was deleted. | loosened, and repaired | A new test overwrote its file. `TestAWriteFromAnOutboxIsNotTakenForAStep` is back unchanged, and passes. |
 | The mixed trials resume runs whose keys may be new. | loosened, and repaired | The pause is right, but any run was resumed, however often. Now only errands and their children are, once each. The trial with a vouch passed twice, and the one with an heir was not run. |
 | `TestRandomRuns` fails a run that home has blocked past its failure. | loosened, and repaired | KN17 needs that, but it believed home, so a wrong block passed too. It now demands that a compensation was sent, and passes. It does not check that the run had children. |
-| PT5's expected failure gave way to `test_pings_go_on_while_many_calls_compute`. | loosened | The new test has the SDK's threads, and counts pings where the old bounded their gaps. The old one, with the user's threads, was run and still fails: a gap of 3.3 s cost the lease. The repair is to keep both. |
+| PT5's expected failure gave way to `test_pings_go_on_while_many_calls_compute`. | loosened, and repaired | The new test has the SDK's threads, and counts pings where the old bounded their gaps. The old one, with the user's threads, was run and still fails: a gap of 3.3 s cost the lease. Both are kept. |
 | Large results of children: `full_test.go` plays all 20 waits, and the conformance test forces no order. | rightly changed | They expected or avoided KN28's refusal. |
 | A restored token works only once it is reinstated. | rightly changed | The old demand was KN44. Both refusals are demanded too. |
 | Two tests of the log, and the trial of a damaged shared log, damage both manifests. | rightly changed | One alone now costs nothing, which `TestADamagedManifestCostsNoLog` and the trial demand. |

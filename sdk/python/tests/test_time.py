@@ -1,6 +1,7 @@
 """An attempt is charged only its own time, and old news permits nothing."""
 
 import asyncio
+import itertools
 import socket
 import threading
 import time
@@ -137,6 +138,34 @@ async def test_a_client_names_its_cluster_when_it_dials_again(proxy):
         client._connection._link.end()
         await keelson.Counters("").get(client, "n")
         assert f"Keelson-Cluster: {client._connection.layout.cluster_id}".encode() in b"".join(proxy.heads)
+
+
+@pytest.mark.xfail(reason="PT5: the thread of the pings must win the interpreter's lock against threads that a call has started")
+async def test_pings_go_on_while_many_threads_compute(client, pings):
+    def compute():
+        go.wait()
+        time.sleep(0.5)
+        while time.monotonic() < until:
+            pass
+
+    async def call(_) -> str:
+        nonlocal until
+        threads = [threading.Thread(target=compute) for _ in range(200)]
+        for thread in threads:
+            thread.start()
+        until = time.monotonic() + 6
+        go.set()
+        for thread in threads:
+            thread.join()
+        block_for(pings, 1)
+        done.set()
+        return ""
+
+    go, done, until = threading.Event(), asyncio.Event(), 0
+    await flow.start(client, "r", None)
+    async with working(client, lambda run: run.call("compute", call), stop_timeout=0):
+        await done.wait()
+    assert max(b["clock_us"] - a["clock_us"] for a, b in itertools.pairwise(pings)) < 1_000_000
 
 
 async def test_pings_go_on_while_many_calls_compute(client, pings):
