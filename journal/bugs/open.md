@@ -10,20 +10,16 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works
 - GB10: Under a limit for each key and one for all, a busy parent never gets its room back from its child, which is new in format 10
 - GO26\*: A call that kills its worker after its run was let go kills workers without end
-- KN9\*: With default options, a call of over five minutes is begun again beside itself
+- KN9\*: With default options, a call of over five minutes is begun again beside itself. In a branch, its late success can still be dropped
 - KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 10, and after it if a middle generation started the child
 - KN21\*: At format 5, setting one bound silently drops the others
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition
-- LF1: One branch's late success drops another branch's successful call, which is made twice, or in a race is never compensated. That is new in format 10
-- LF2: A late success that does not fit the history meets a contained panic on every replica, which is new in format 10
 - LF3: After a codec is turned on, the repeat of a keyed delete is refused
 - LF4: An update that is repeated with its fields in another order is refused
-- LF5: In a loop of `Pop` and `Release`, a job that no key opens never dies, and stops its order key, which is new in format 10
-- LF6: After a parallel step whose branches pop, the run's own job is not extended, and goes to a second consumer, which is new in format 10
 - LF7: A signal that a race's loser has read is neither given back nor listed if another loser waits for the same name
+- LF8: A job that an ended branch has left to run out fails the run's later, unrelated call, which is new in format 10
 - SD3: Older Go code is refused an edit of two embedded statuses if one takes the text that the other had, which is new in format 10
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run
-- UP3: A drain puts two replicas into one zone if the drained node's whole zone is away for six seconds, so that the loss of one zone needs a recovery
 - UP7: After a restore, a wiped node whose `--join` names a removed node never takes up its place, which is new in format 10
 
 ## With a test that is expected to fail
@@ -54,11 +50,15 @@ sentence of its line.
 - PR3: Under a full limit, a parent's time-out on its waiting child never strikes. A fix was taken back
 - TY7\*: Go refuses older code's edit if a map's entry gets just the data that another had, and their unknown fields differ, which is new in format 10
 
+Python's own tests have one more, `test_pings_go_on_while_many_threads_compute`.
+
+- PT5\*: A Python worker can lose leases to threads that the user's code starts. So it can to a thousand calls that compute at one instant
+
 ## Without a test
 
 What is left of these bugs has no test.
 
-- CB2\*: In Go, a job that `PopTx` cannot open for want of the codec's key loses an attempt
+- CB2\*: In Go, a job that `PopTx` cannot open for want of the codec's key loses an attempt. So does one that is popped and released
 - CN7\*: Python refuses a value with a lazy cache that has a class default
 - DK1\*: After a pause of a second, a node's lone replicas wait while all other nodes are silent, which is new in format 10
 - FW7\*: A refund can overtake what a detached child's own children have sent
@@ -70,16 +70,17 @@ What is left of these bugs has no test.
 - KN41\*: A starved TypeScript worker can lose leases
 - KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
+- LF6\*: If a run has popped a job, and the branches of a later parallel step pop too, no call after their join is refused over a lost lease
 - OT4\*, KN18\*: Old disks do not wait for a partition that is down, which may know of a later leader. A write can then be lost, or a refused step come back
 - PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal
 - PR5\*: The TypeScript SDK of format 9 blocks a run for a back-off at each race that waits for its loser's child, and repeats the calls beside it, which is new in format 10
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
-- PT5\*: A Python worker can lose leases to threads that the user's code starts, or to a thousand calls that compute at one instant
 - PT10\*: A Python commit whose reads never fit the node's memory is put off for ever
 - PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception, as an exit that tests for it might
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, over 64 KiB of JSON, or anything under a codec
 - TY3\*: Under a limit, a child that works until its parent stops it hangs with that parent, which is new in format 10
 - TY5\*: A compensation whose code has handled a failed step is still listed after a terminate, for a race's loser, under an older SDK's codec, and if the run's error is very long
+- UP3\*: A group that grows from one replica while a zone is away gets two replicas in one zone, whose loss then needs a recovery
 - UP4\*, UP5\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. A bulk resume ends every reason for a pause
 
 Nothing was mended of these.
