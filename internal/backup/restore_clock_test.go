@@ -3,7 +3,9 @@ package backup_test
 import (
 	"context"
 	"net"
+	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,4 +47,20 @@ func TestARestoreDoesNotTakeASlowLookUpForAWrongClock(t *testing.T) {
 	defer job.Client.CloseIdleConnections()
 	_, err := job.Restore(t.Context(), s.Addrs, 0)
 	s.check(err)
+}
+
+func TestARestoreReadsTheClocksAgainAfterAStall(t *testing.T) {
+	t.Parallel()
+	var stall sync.Once
+	dir := start(t, nodetest.Options{}).take()
+	start(t, nodetest.Options{Empty: true, Configure: func(_ int, cfg *node.Config) {
+		cfg.Wrap = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, "/Reserve") {
+					stall.Do(func() { time.Sleep(1200 * time.Millisecond) })
+				}
+				next.ServeHTTP(w, r)
+			})
+		}
+	}}).restore(dir)
 }

@@ -591,3 +591,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [SD2-an-exit-that-fails-through-a-helper](SD2-an-exit-that-fails-through-a-helper.md) | Python blocked an exit that fails through a helper |
 | [LF1-LF2-LF5-LF6-regressions-in-late-successes-and-jobs](LF1-LF2-LF5-LF6-regressions-in-late-successes-and-jobs.md) | Regressions from the fixes of late successes and of popped jobs |
 | [UP3-a-blip-of-a-zone-during-a-drain](UP3-a-blip-of-a-zone-during-a-drain.md) | A short absence of a drained node's zone put two replicas into another |
+| [a-stall-failed-a-restore](a-stall-failed-a-restore.md) | A stall of a second failed a restore |

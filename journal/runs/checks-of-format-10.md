@@ -19,3 +19,14 @@ One record of clients' requests was judged against the promises before most fixe
 
 The fault trials caught one wrong fix. To give an unseen job back after it had become a dead letter broke the order of its key.
 On a machine loaded five times over, `TestAWaitingReadDoesNotKeepTheFrameThatItCameIn` failed once with a broken pipe. The cause was not traced.
+
+## The next seven tests
+
+Seven more independent tests found 53 bugs: 25 at `2736c2dd` (PR, CN and UP), and 28 in the fixes that followed (GB, DK, SD and LF).
+About thirty were regressions. Most of the fixes named above as untried were only read. One record, at `2736c2dd`, was judged against
+the promises: 146 held, 33 were broken and 72 were not judged.
+
+Nobody has tried the fixes of the DK, SD, LF and UP bugs, nor those of QO1, KN40, LG4, ST2, OP3, OP8 and KN27. Nobody has read the last
+changes to `TestANodeWhoseSharedLogIsDamagedIsRebuilt`, to the tests of SD2 and LF5, or the benchmark's wait for two leaders.
+
+The unseen job that broke its key's order was not mended after all, or came back: see [QO1](../bugs/QO1-an-unseen-job-came-back-out-of-order.md).

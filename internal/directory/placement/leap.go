@@ -21,6 +21,20 @@ type ClockReading struct {
 	ShownMs, AskedMs, AnsweredMs int64
 }
 
+// ReadClock takes a reading again, a few times at most, if a stall has made it too slow to judge.
+func ReadClock(read func() (ClockReading, *api.Error)) (c ClockReading, err *api.Error) {
+	for range 5 {
+		if c, err = read(); err != nil || !c.tookTooLong() {
+			break
+		}
+	}
+	return c, err
+}
+
+func (c ClockReading) tookTooLong() bool {
+	return c.ShownMs > c.AskedMs+clockToleranceMs && c.ShownMs <= c.AnsweredMs+clockToleranceMs
+}
+
 // WaitToLeap tells how long after the reading the clock may make a leap that the operator ordered at orderedMs,
 // past numbers that are known to be from no later than reachedMs. It refuses a wrong clock, and a wait of more than a moment.
 func (c ClockReading) WaitToLeap(orderedMs, reachedMs int64) (time.Duration, *api.Error) {
@@ -29,7 +43,7 @@ func (c ClockReading) WaitToLeap(orderedMs, reachedMs int64) (time.Duration, *ap
 		return 0, api.Errorf(api.Code_CODE_CONFLICT, "%s shows %s, and yours %s. Versions and tokens leap by the clock, so the two may differ by "+
 			"at most %d ms: set the wrong one right, and try again. If both are right, the request was that long on its way: "+
 			"send it from a machine nearer to the nodes", c.Name, showTime(c.ShownMs), showTime(c.AnsweredMs), clockToleranceMs)
-	case c.ShownMs > c.AskedMs+clockToleranceMs:
+	case c.tookTooLong():
 		return 0, api.Errorf(api.Code_CODE_UNAVAILABLE, "reading %s took %d ms, which is too long to tell whether it is fast: try again",
 			c.Name, c.AnsweredMs-c.AskedMs)
 	case reachedMs > c.ShownMs+2*clockToleranceMs:

@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node/member"
@@ -107,12 +108,18 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 		}
 		return &api.Restoration{Layout: founded.Public(), Founded: true, Repeated: true}, err
 	}
-	clock := placement.ClockReading{Name: "the median of the nodes' clocks", AskedMs: operator.NowMs()}
-	reserved, err := s.reserveAndSpread(ctx, plan)
-	if err != nil {
-		return nil, err
+	var reserved []*nodepb.Reservation
+	clock, refusal := placement.ReadClock(func() (placement.ClockReading, *api.Error) {
+		clock := placement.ClockReading{Name: "the median of the nodes' clocks", AskedMs: operator.NowMs()}
+		if reserved, err = s.reserveAndSpread(ctx, plan); err != nil {
+			return clock, driver.Refusal(err)
+		}
+		clock.ShownMs, clock.AnsweredMs = medianTime(reserved), operator.NowMs()
+		return clock, nil
+	})
+	if refusal != nil {
+		return nil, refusal
 	}
-	clock.ShownMs, clock.AnsweredMs = medianTime(reserved), operator.NowMs()
 	wait, refusal := clock.WaitToLeap(wish.OperatorTimeMs, lastLeapMs(wish.Manifest.Layout))
 	if refusal != nil {
 		return nil, refusal

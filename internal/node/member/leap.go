@@ -53,19 +53,25 @@ func (m *Member) AwaitLeaps(ctx context.Context, operator OperatorClock, layout 
 }
 
 func (m *Member) waitToLeap(ctx context.Context, operator OperatorClock, layout *api.Layout, node *api.Node, partitions []uint32) (time.Duration, *api.Error) {
-	reading := placement.ClockReading{AskedMs: operator.NowMs()}
-	status := m.Ask(ctx, node)
-	reading.AnsweredMs = operator.NowMs()
-	reachedMs := int64(-1)
-	for _, id := range partitions {
-		h := placement.Statuses{node.Id: status}.Replica(node.Id, id).GetHolding()
-		if h == nil {
-			return 0, api.Errorf(api.Code_CODE_UNAVAILABLE, "the replica of partition %d on node %d has ceased to answer: try again", id, node.Id)
+	var reachedMs int64
+	reading, err := placement.ReadClock(func() (placement.ClockReading, *api.Error) {
+		reading := placement.ClockReading{AskedMs: operator.NowMs()}
+		status := m.Ask(ctx, node)
+		reading.AnsweredMs, reachedMs = operator.NowMs(), -1
+		for _, id := range partitions {
+			h := placement.Statuses{node.Id: status}.Replica(node.Id, id).GetHolding()
+			if h == nil {
+				return reading, api.Errorf(api.Code_CODE_UNAVAILABLE, "the replica of partition %d on node %d has ceased to answer: try again", id, node.Id)
+			}
+			if ms := placement.ReachedMs(layout, id, h); ms > reachedMs {
+				reachedMs, reading.ShownMs = ms, h.ClockMs
+				reading.Name = fmt.Sprintf("the clock of partition %d on node %d", id, node.Id)
+			}
 		}
-		if ms := placement.ReachedMs(layout, id, h); ms > reachedMs {
-			reachedMs, reading.ShownMs = ms, h.ClockMs
-			reading.Name = fmt.Sprintf("the clock of partition %d on node %d", id, node.Id)
-		}
+		return reading, nil
+	})
+	if err != nil {
+		return 0, err
 	}
 	return reading.WaitToLeap(operator.sentMs, reachedMs)
 }
