@@ -118,6 +118,6 @@ func (g *globals) clusterReplicas() *cobra.Command {
 			return s.follow(layout, "replicas", count, fmt.Sprint("replicas of each partition: ", count),
 				func(end *api.Layout) bool { return end.Replicas == count })
 		})
-	cmd.Flags().BoolVar(&force, "force", false, "confirm a lower number")
+	cmd.Flags().BoolVar(&force, "force", false, "confirm a lower number, or one that puts most replicas into one zone")
 	return cmd
 }

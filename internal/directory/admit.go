@@ -3,6 +3,7 @@ package directory
 import (
 	"net"
 	"regexp"
+	"slices"
 
 	"keelson.dev/keelson/api"
 )
@@ -59,7 +60,15 @@ func Admit(layout *api.Layout, addr, zone string) *api.Error {
 	if refusal := CheckNewcomer(layout, addr); refusal != nil {
 		return refusal
 	}
+	if zone == "" && isSpreadOverZones(layout) {
+		return api.Errorf(api.Code_CODE_INVALID, "all other nodes name their zones, such as %q, and two replicas of a partition could "+
+			"end up in this one's: give it --zone", layout.Nodes[0].Zone)
+	}
 	layout.LastNode++
 	layout.Nodes = append(layout.Nodes, &api.Node{Id: layout.LastNode, Addr: addr, Zone: zone})
 	return nil
+}
+
+func isSpreadOverZones(layout *api.Layout) bool {
+	return !slices.ContainsFunc(layout.Nodes, func(n *api.Node) bool { return n.Zone == "" }) && len(layout.Zones()) > 1
 }

@@ -132,12 +132,12 @@ func (r *round) freeTarget(g *group, from *node) *node {
 }
 
 // awaitedTarget is a node that is away, though not lost, and whose zone holds fewer of g's replicas than that of the best
-// node at hand. It is nil if g lacks redundancy, and so cannot wait. But a drain alone makes no silent node's repair more urgent.
+// node at hand. It is nil if g has lost redundancy, and so cannot wait. But a drain alone makes no silent node's repair more urgent.
 func (s *survey) awaitedTarget(g *group, from, atHand *node) *node {
 	isUrgent := func(n *node) bool {
-		return !g.well(n) && (n != from || n.Duty != api.Duty_DUTY_DRAIN || n.Lost || n.answers())
+		return slices.Contains(g.Nodes, n.Id) && !g.well(n) && (n != from || n.Duty != api.Duty_DUTY_DRAIN || n.Lost || n.answers())
 	}
-	if atHand == nil || len(g.members) < 3 || g.leader == nil || slices.ContainsFunc(g.members, isUrgent) || slices.Contains(g.stalled, from) {
+	if atHand == nil || g.isLoneHeir() || g.leader == nil || slices.ContainsFunc(g.members, isUrgent) || slices.Contains(g.stalled, from) {
 		return nil
 	}
 	for _, n := range s.layout.Nodes {
@@ -148,7 +148,10 @@ func (s *survey) awaitedTarget(g *group, from, atHand *node) *node {
 	return nil
 }
 
+func (g *group) isLoneHeir() bool { return g.Recoveries > 0 && len(g.members) == 1 }
+
 // grow adds all that are missing in one move, so that a group of one does not stay a group of two.
+// But an heir's second copy does not wait for the zone of its third.
 func (r *round) grow(g *group, want int) {
 	var added []*node
 	for len(g.members) < want && r.hasRoom(g) {
@@ -160,15 +163,16 @@ func (r *round) grow(g *group, want int) {
 		added = append(added, to)
 	}
 	complete := len(g.members) == want
+	awaitsZone := !complete && len(added) > 0 && r.awaitedTarget(g, nil, r.target(g, nil, anyNode)) != nil
 	for _, n := range added {
 		g.drop(n)
 	}
-	if complete {
+	if complete || awaitsZone && g.isLoneHeir() {
 		r.move(g, "it has too few replicas", nil, added)
 	}
 }
 
-// shrink drops first the nodes that are not wanted, then those in crowded zones, then the heaviest, and the leader last of equals.
+// shrink drops first the nodes in crowded zones, then those that are not wanted, then the heaviest, and the leader last of equals.
 func (r *round) shrink(g *group, want int) {
 	if !r.hasRoom(g) {
 		return
@@ -177,6 +181,7 @@ func (r *round) shrink(g *group, want int) {
 	for len(g.members) > want {
 		worst := slices.MaxFunc(g.members, func(a, b *node) int {
 			return cmp.Or(
+				cmp.Compare(g.inZone(a.Zone, a), g.inZone(b.Zone, b)),
 				compareBools(!a.wanted(), !b.wanted()), cmp.Compare(g.crowd(a.Zone, a), g.crowd(b.Zone, b)),
 				cmp.Compare(a.load, b.load), compareBools(a != g.leader, b != g.leader))
 		})

@@ -108,16 +108,30 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 		case obstacle != "" && g.broken(s.layout.Replicas) == nil:
 			return obstacle
 		}
-		for _, from := range g.members {
-			if from.wanted() {
-				continue
-			}
-			if n := s.awaitedTarget(g, from, s.target(g, from, anyNode)); n != nil && n.status != nil {
-				return fmt.Sprintf("node %d, which is away and has the right zone", n.Id)
-			}
+		if n := s.awaitedBy(g); n != nil && n.status != nil {
+			return fmt.Sprintf("node %d, which is away and has the right zone", n.Id)
 		}
 	}
 	return ownTurn
+}
+
+// awaitedBy is the awaitedTarget of any replica that g has yet to get.
+func (s *survey) awaitedBy(g *group) *node {
+	for _, from := range g.members {
+		if !from.wanted() {
+			if n := s.awaitedTarget(g, from, s.target(g, from, anyNode)); n != nil {
+				return n
+			}
+		}
+	}
+	to := s.target(g, nil, anyNode)
+	if to == nil || len(g.members) >= int(s.layout.Replicas) {
+		return nil
+	}
+	awaited := s.awaitedTarget(g, nil, to)
+	g.add(to)
+	defer g.drop(to)
+	return cmp.Or(awaited, s.awaitedBy(g))
 }
 
 // course says where a move goes.

@@ -45,6 +45,9 @@ func SetDuty(layout *api.Layout, wish *api.SetDuty) *api.Error {
 		case zones < min(zonesNow, replicas) && !wish.Force:
 			return api.Errorf(api.Code_CODE_INVALID, "without node %d, the %d replicas of each partition would have to share %d zones: "+
 				"first add a node in zone %q or in a new one, or confirm with --force", n.Id, replicas, zones, n.Zone)
+		case OutlastsAZone(layout, nil) && !OutlastsAZone(layout, n) && !wish.Force:
+			return api.Errorf(api.Code_CODE_INVALID, "without node %d, one zone would hold most of the %d replicas of each partition: "+
+				"first add a node in zone %q or in a new one, or confirm with --force", n.Id, replicas, n.Zone)
 		}
 	}
 	n.Duty = wish.Duty
@@ -133,4 +136,17 @@ func capacity(layout *api.Layout, apartFrom *api.Node) (nodes, zones int) {
 		seen[n.Zone] = true
 	}
 	return nodes, zones
+}
+
+// OutlastsAZone tells whether the nodes, apart from one, can hold a group without most of it being in one zone.
+func OutlastsAZone(layout *api.Layout, apartFrom *api.Node) bool {
+	var places uint32
+	inZone := map[string]uint32{}
+	for _, n := range layout.Nodes {
+		if n != apartFrom && n.Duty == api.Duty_DUTY_HOST && !n.Lost && (n.Zone == "" || inZone[n.Zone] < layout.Replicas/2) {
+			inZone[n.Zone]++
+			places++
+		}
+	}
+	return layout.Replicas > 1 && places >= layout.Replicas
 }

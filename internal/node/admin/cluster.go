@@ -93,10 +93,13 @@ func (s clusterService) SetDuty(ctx context.Context, wish *api.SetDuty) (*api.La
 
 func (s clusterService) SetReplicas(ctx context.Context, wish *api.SetReplicas) (*api.Layout, error) {
 	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error {
-		before := layout.Replicas
+		before, outlasted := layout.Replicas, placement.OutlastsAZone(layout, nil)
 		refusal := placement.SetReplicas(layout, wish.Replicas)
 		if refusal == nil && wish.KeepCopies && wish.Replicas < before {
 			return api.Errorf(api.Code_CODE_INVALID, "going from %d replicas to %d deletes copies of all data: confirm with --force", before, wish.Replicas)
+		} else if refusal == nil && wish.KeepCopies && outlasted && !placement.OutlastsAZone(layout, nil) {
+			return api.Errorf(api.Code_CODE_INVALID, "one zone would hold most of the %d replicas of each partition: "+
+				"first add nodes in the other zones, or confirm with --force", wish.Replicas)
 		}
 		return refusal
 	})
