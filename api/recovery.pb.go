@@ -314,7 +314,9 @@ type Holding struct {
 	// It is left out while the replica has a leader, or if its log cannot be read.
 	Tail *LogTail `protobuf:"bytes,32,opt,name=tail,proto3" json:"tail,omitempty"`
 	// The term of the last entry that it knows to be committed. A build of format 5 leaves it out.
-	CommitTerm    uint64 `protobuf:"varint,33,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitTerm uint64 `protobuf:"varint,33,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// The term with which the last vouch that it has applied began its era. A build of format 9 leaves it out.
+	EraStart      uint64 `protobuf:"varint,34,opt,name=era_start,json=eraStart,proto3" json:"era_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +463,13 @@ func (x *Holding) GetCommitTerm() uint64 {
 	return 0
 }
 
+func (x *Holding) GetEraStart() uint64 {
+	if x != nil {
+		return x.EraStart
+	}
+	return 0
+}
+
 // LogTail describes the end of a replica's log.
 type LogTail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +600,7 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\bSurvivor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
 	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\x12\x18\n" +
-	"\adamaged\x18\x03 \x01(\bR\adamaged\"\xf3\x03\n" +
+	"\adamaged\x18\x03 \x01(\bR\adamaged\"\x90\x04\n" +
 	"\aHolding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x01 \x01(\rR\n" +
@@ -613,7 +622,8 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\acounter\x18\x1f \x01(\x04R\acounter\x12'\n" +
 	"\x04tail\x18  \x01(\v2\x13.keelson.v1.LogTailR\x04tail\x12\x1f\n" +
 	"\vcommit_term\x18! \x01(\x04R\n" +
-	"commitTerm\"A\n" +
+	"commitTerm\x12\x1b\n" +
+	"\tera_start\x18\" \x01(\x04R\beraStart\"A\n" +
 	"\aLogTail\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +

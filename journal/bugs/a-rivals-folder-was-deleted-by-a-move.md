@@ -5,7 +5,8 @@ same era. The folder of the side that lost counted as covered, though it had the
 
 **Cause.** `Served.covers` compared only eras.
 
-**Fix.** After a vouch, the group's term must also be at most 4,096 beyond the log's. Each vouch draws its first term from a million,
-so one such pair in 256 is still not told apart. To close that, a status would have to carry the lineage.
+**Fix.** The leader's status names the term with which its era began, and the folder's state or log must show the same. That is how
+running replicas tell rivals apart too. A first fix only bounded the distance between the terms, and missed one pair in 256. It
+remains for leaders of format 9.
 
 **Test.** `TestARivalOfTheSameEraKeepsItsFolderWhenItIsMovedAway`.

@@ -4,17 +4,53 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/storage/durable"
 	"keelson.dev/keelson/internal/storage/raftlog"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // A member's folder goes only once a serving group is shown to hold all that it has acknowledged. Raft shows that, unless
 // a vouch or a recovery lies between the two. Any other folder is kept for an operator, with the prefix of a diverged one.
 
 // Served is how far a group has come that has a leader.
-type Served struct{ Term, Index uint64 }
+type Served struct {
+	Term, Index uint64
+	// EraStart is the term with which a vouch began the era of its last applied entry, or 0 if that is not known.
+	EraStart uint64
+}
+
+// holds is true if no override separates the group from a member's folder, and both have their era from the same vouch.
+func (s Served) holds(f folder, name string) bool {
+	terms, index := raftlog.KnownTerms(f.fs, f.path(name, logName))
+	end := position{terms[len(terms)-1], index}
+	if covered := s.covers(end); !covered || s.EraStart == 0 {
+		return covered
+	}
+	state := f.peekState(name)
+	if state == nil {
+		return end.term >= s.EraStart
+	} else if eraOf(state.Applied.GetTerm()) == eraOf(end.term) {
+		return eraStart(state.Lineage, end.term) == s.EraStart
+	}
+	return terms[slices.IndexFunc(terms, func(term uint64) bool { return eraOf(term) == eraOf(end.term) })] == s.EraStart
+}
+
+// peekState reads the state of a member's folder and changes nothing. It is nil if that fails, as in a damaged one.
+func (f folder) peekState(name string) (state *replicapb.State) {
+	names, _ := f.fs.List(f.path(name))
+	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, statePrefix) }); len(names) == 0 {
+		return nil
+	}
+	if survey, err := store.OpenSurvey(f.fs, f.path(name, slices.Max(names))); err == nil {
+		state, _ = ReadState(survey)
+		_ = survey.Close() // Nothing was written.
+	}
+	return state
+}
 
 // covers is true if no override separates the group from a log that ends there. A vouch begins an era, and a recovery leaps the index.
 func (s Served) covers(end position) bool {
@@ -28,8 +64,7 @@ func (s Served) covers(end position) bool {
 // keepUnlessCovered judges one member's folder. One whose log cannot be read is covered only by a group that was never overridden.
 func (cfg *Config) keepUnlessCovered(name string, group Served) (kept bool, _ error) {
 	f := folder{cfg.FS, cfg.Dir}
-	term, index := raftlog.KnownEnd(f.fs, f.path(name, logName))
-	if group.covers(position{term, index}) {
+	if group.holds(f, name) {
 		return false, nil
 	}
 	aside := f.path(fmt.Sprintf("%s%s-%x", divergedPrefix, name, group.Index))
@@ -47,7 +82,7 @@ func (r *Replica) removeLeftovers() {
 	if len(r.leftover) == 0 || !r.Serving() {
 		return
 	}
-	cfg, group := r.cfg, Served{r.applied.term, r.applied.index}
+	cfg, group := r.cfg, Served{r.applied.term, r.applied.index, eraStart(r.eras, r.applied.term)}
 	for _, name := range r.leftover {
 		cleared, path := name == r.cleared.name(), r.folder().path(name)
 		r.background(func() error {
@@ -73,7 +108,7 @@ func KeepUncovered(cfg Config, group Served) error {
 	f := folder{cfg.FS, cfg.Dir}
 	homes, names, err := f.members()
 	for i, h := range homes {
-		if term, index := raftlog.KnownEnd(f.fs, f.logDir(h)); i == len(homes)-1 && !group.covers(position{term, index}) {
+		if i == len(homes)-1 && !group.holds(f, h.name()) {
 			err = Detach(cfg)
 		}
 		names = append(names, h.name())

@@ -30,6 +30,16 @@ func withEra(l *replicapb.Lineage, last uint64, start position) *replicapb.Linea
 	return next
 }
 
+// eraStart is the term of the entry that began the era of term, or 0 if the lineage does not name it.
+func eraStart(l *replicapb.Lineage, term uint64) uint64 {
+	for _, start := range l.GetStarts() {
+		if eraOf(start.Term) == eraOf(term) {
+			return start.Term
+		}
+	}
+	return 0
+}
+
 // lineage is that of the whole log, or nil if no entry has begun an era.
 func (r *Replica) lineage() *replicapb.Lineage {
 	if r.log == nil {

@@ -31,6 +31,8 @@ type Holding struct {
 	Time        int64
 	// CommitTerm is that of the entry at the commit index.
 	CommitTerm uint64
+	// EraStart is as in Served.
+	EraStart uint64
 	// Of the newest table that it has heard of.
 	Table, TableRecoveries uint32
 	TableEra               uint64 // the latest in which it has held: others from before that are void
@@ -48,7 +50,7 @@ func (r *Replica) Holding() *Holding {
 	}
 	table := confState(r.newestTable)
 	h := &Holding{
-		Recoveries: r.members.Recoveries, Time: r.clock.last.time,
+		Recoveries: r.members.Recoveries, Time: r.clock.last.time, EraStart: eraStart(r.eras, r.applied.term),
 		Table: r.newestTable.Version, Voters: table.Voters, OldVoters: table.VotersOutgoing,
 		TableRecoveries: r.newestTable.Recoveries, TableEra: eraOf(max(r.newestTable.GetAt().GetTerm(), r.applied.term)),
 		Lost: r.doubt != nil && r.doubt.lost && !r.doubt.vouched,

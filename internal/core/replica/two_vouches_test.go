@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"keelson.dev/keelson/internal/core/replica"
@@ -103,14 +102,25 @@ func vouchedTwiceInOneEra(t *testing.T, seed uint64) *group {
 }
 
 func TestARivalOfTheSameEraKeepsItsFolderWhenItIsMovedAway(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 1) // One pair of vouches in 256 draws terms that are too close to tell apart.
 	for seed := range uint64(4) {
 		g := vouchedTwiceInOneEra(t, seed)
-		leader := g.status(g.awaitLeader(2, 3))
-		if err := replica.KeepUncovered(replica.Config{Node: 1, FS: g.Node(1).Disk(), Dir: dataDir}, replica.Served{Term: leader.Term, Index: leader.Applied}); err != nil || len(g.files(1, "diverged-")) == 0 {
-			t.Errorf("seed %d: the only copy of acknowledged writes would be deleted: %v", seed, err)
-		}
+		leader := g.awaitLeader(2, 3)
+		g.Run(time.Duration(seed%2) * 3 * time.Minute) // so that a flush has the era, or only the log
+		group := replica.Served{Index: g.status(leader).Applied, EraStart: g.procs[leader].r.Holding().EraStart}
+		terms := map[uint32]uint64{leader: g.status(leader).Term}
 		g.kill(2, 3)
+		g.start(1)
+		g.Run(time.Second + time.Duration(seed/2)*3*time.Minute)
+		terms[1] = g.status(1).Term
+		g.kill(1)
+		for id, term := range terms {
+			group.Term = term + 1 // The group's elections have brought it close to this log's term.
+			before := len(g.files(id, "diverged-"))
+			err := replica.KeepUncovered(replica.Config{Node: id, FS: g.Node(id).Disk(), Dir: dataDir}, group)
+			if kept := len(g.files(id, "diverged-")) > before; err != nil || kept != (id == 1) {
+				t.Errorf("seed %d: whether the folder of node %d is kept is %t, with the error %v", seed, id, kept, err)
+			}
+		}
 	}
 }
 

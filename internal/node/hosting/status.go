@@ -94,7 +94,7 @@ func holding(h *replica.Holding, counter uint64, clock time.Time) *api.Holding {
 	return &api.Holding{
 		Recoveries: h.Recoveries, LastTerm: h.LastTerm, LastIndex: h.LastIndex, Unconfirmed: h.Unconfirmed, TimeMs: h.Time / 1000,
 		Table: h.Table, TableRecoveries: h.TableRecoveries, TableEra: h.TableEra, Voters: h.Voters, OldVoters: h.OldVoters, Lost: h.Lost,
-		ClockMs: clock.UnixMilli(), Fences: fences, Counter: counter, CommitTerm: h.CommitTerm,
+		ClockMs: clock.UnixMilli(), Fences: fences, Counter: counter, CommitTerm: h.CommitTerm, EraStart: h.EraStart,
 	}
 }
 

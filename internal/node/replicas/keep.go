@@ -169,6 +169,7 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 type leftGroup struct {
 	// term is that of its leader, or 0, and applied is how far that has come.
 	term, applied uint64
+	eraStart      uint64
 	// needsStray says that the history which the vouch began has yet to leave this node.
 	needsStray bool
 	// furthest is the host with that history's newest table of members.
@@ -189,7 +190,7 @@ func (s *Set) askGroup(ctx context.Context, id uint32) (g leftGroup) {
 	var newest *api.ReplicaStatus
 	for _, r := range reports {
 		if r.Leads() && r.Term > g.term {
-			g.term, g.applied = r.Term, r.AppliedIndex
+			g.term, g.applied, g.eraStart = r.Term, r.AppliedIndex, r.Holding.GetEraStart()
 		}
 		if r.Holding != nil && (newest == nil || placement.CompareTables(r.Holding, newest.Holding) > 0) {
 			newest = r
@@ -213,7 +214,7 @@ func (s *Set) dismissOrRecall(id uint32, g leftGroup) error {
 	if !g.needsStray && (g.term != 0 || !s.recalled[id]) {
 		delete(s.recalled, id)
 		s.stop(id)
-		return s.dismiss(id, replica.Served{Term: g.term, Index: g.applied})
+		return s.dismiss(id, replica.Served{Term: g.term, Index: g.applied, EraStart: g.eraStart})
 	}
 	if g.allAnswered {
 		s.recalled[id] = true

@@ -253,19 +253,21 @@ func (d *disk) verify() error {
 	return nil
 }
 
-// KnownEnd is the last entry that a closed log's own files show, as far as they can be read. It changes nothing.
-func KnownEnd(fs vfs.FS, dir string) (term, index uint64) {
+// KnownTerms gives the terms, of which there is at least one, and the last index that a closed log's own files show,
+// as far as they can be read. It changes nothing.
+func KnownTerms(fs vfs.FS, dir string) (terms []uint64, last uint64) {
 	d := &disk{folder: folder{fs, dir}}
 	manifest, err := d.readFile(manifestName, 0, toEnd)
 	if err == nil {
 		d.layout, err = decodeLayout(manifest)
 	}
 	if err != nil {
-		return 0, 0
+		return []uint64{0}, 0
 	}
 	_, _ = d.replay() // It has applied all that came before the damage.
-	if spans := d.layout.spans; len(spans) > 0 {
-		return spans[len(spans)-1].Term, d.layout.Last
+	terms = []uint64{d.layout.State.BaseTerm}
+	for _, span := range d.layout.spans {
+		terms = append(terms, span.Term)
 	}
-	return d.layout.State.BaseTerm, d.layout.Last
+	return terms, d.layout.Last
 }
