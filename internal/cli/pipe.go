@@ -17,7 +17,7 @@ import (
 // firstReadPatience is how long output that has an end waits for a pipe's reader to begin.
 const firstReadPatience = 3 * time.Second
 
-// pipeReader is the other end of a pipe that a group's records go into. A write to one succeeds whether or not it will be read.
+// pipeReader is the other end of a pipe or a local socket that a group's records go into. A write succeeds whether or not it will be read.
 //
 // So each line is waited for. But a reader may read only once the command has exited. It then gets all lines, and the group is
 // kept before them until the pipe is empty: by amend while the command runs, and after that by its successor.
@@ -37,7 +37,7 @@ type pipeReader struct {
 
 // readerOf is told whether the output ends by itself. Nobody waits for the exit of a command that never ends.
 func readerOf(out io.Writer, ends bool) *pipeReader {
-	if file, ok := out.(*os.File); ok && isKind(file, fs.ModeNamedPipe) {
+	if file, ok := out.(*os.File); ok && (isKind(file, fs.ModeNamedPipe) || isLocalSocket(file)) {
 		return &pipeReader{pipe: file, mayAwaitExit: ends, unread: map[string]*api.Position{}}
 	}
 	return new(pipeReader)
@@ -54,6 +54,10 @@ func (r *pipeReader) await(ctx context.Context, record *api.Position) error {
 		defer cancel()
 		if err := awaitDrained(patience, r.pipe); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return err
+		}
+		if isLocalSocket(r.pipe) { // A successor could not hold it without keeping its reader from the end.
+			r.pipe = nil
+			return nil
 		}
 		r.awaitingExit = readingAncestor(r.pipe) // The next command of a pipeline is only slow to start.
 	}

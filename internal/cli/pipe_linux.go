@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -18,6 +19,9 @@ const pipePollMs = 100
 
 // awaitDrained returns once all that was written to a pipe has been read. It gives EPIPE if the reader went before that.
 func awaitDrained(ctx context.Context, pipe *os.File) error {
+	if isLocalSocket(pipe) {
+		return awaitReceived(ctx, int(pipe.Fd()))
+	}
 	fd := pipe.Fd()
 	if size, err := unix.FcntlInt(fd, unix.F_GETPIPE_SZ, 0); err == nil {
 		defer func() { _, _ = unix.FcntlInt(fd, unix.F_SETPIPE_SZ, size) }() // A pipe that stays small still works.
@@ -40,6 +44,31 @@ func awaitDrained(ctx context.Context, pipe *os.File) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		}
+	}
+}
+
+// isLocalSocket tells whether a file is what ksh and Node.js give a command in place of a pipe.
+func isLocalSocket(file *os.File) bool {
+	domain, err := unix.GetsockoptInt(int(file.Fd()), unix.SOL_SOCKET, unix.SO_DOMAIN)
+	return err == nil && domain == unix.AF_UNIX
+}
+
+// awaitReceived is awaitDrained for a local socket. Nothing waits until one is empty, so it looks less and less often.
+func awaitReceived(ctx context.Context, socket int) error {
+	for pause := 10 * time.Microsecond; ; pause = min(2*pause, pipePollMs*time.Millisecond) {
+		switch unread, err := unix.IoctlGetUint32(socket, unix.SIOCOUTQ); {
+		case err != nil:
+			return err
+		case unread == 0: // A reader that goes empties the socket too, but leaves an error first.
+			failure, err := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ERROR)
+			if failure != 0 {
+				return syscall.EPIPE
+			}
+			return err
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+		time.Sleep(pause)
 	}
 }
 

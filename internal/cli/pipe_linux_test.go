@@ -10,7 +10,10 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -37,6 +40,32 @@ func TestAGroupGoesOnAfterTheLastLineThatLeftThePipe(t *testing.T) {
 		out.Close()
 		if err := consume.Wait(); err != nil || !strings.HasSuffix(line, "\t"+want+"\n") {
 			t.Fatalf("the line is %.60q, want the record %.10q: %v", line, want, err)
+		}
+	}
+}
+
+func TestAGroupGoesOnAfterTheLastLineThatLeftASocket(t *testing.T) {
+	t.Parallel()
+	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]
+	records := []string{"first", "second", "third", "fourth"}
+	piped(t, addr, "", append([]string{"stream", "append", "events"}, records...)...)
+	for _, want := range records[:3] {
+		ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		out, in := os.NewFile(uintptr(ends[0]), "out"), os.NewFile(uintptr(ends[1]), "in")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		consume := exec.CommandContext(ctx, "keelson", "stream", "consume", "billing", "events", "--limit", "2", "--addr", addr)
+		consume.Stdout = in
+		if err := errors.Join(consume.Start(), in.Close()); err != nil {
+			t.Fatal(err)
+		}
+		line, _ := bufio.NewReader(iotest.OneByteReader(out)).ReadString('\n')
+		_, _, err = unix.Recvfrom(ends[0], make([]byte, 1), unix.MSG_PEEK) // The next line is there, and stays unread.
+		if err := errors.Join(err, out.Close(), consume.Wait()); err != nil || !strings.HasSuffix(line, "\t"+want+"\n") {
+			t.Fatalf("the line is %q, want the record %q: %v", line, want, err)
 		}
 	}
 }

@@ -129,7 +129,7 @@ func (g *globals) streamConsume() *cobra.Command {
 
 Each line has a stream, an offset, a time and the data. The streams are added to the group if it
 lacks them. The group remembers what was printed, so the next member goes on after it.
-On Linux, a line that goes into a pipe counts only once the other end has read it.
+On Linux, a line that goes into a pipe or a local socket counts only once the other end has read it.
 With --limit, a program that starts this command may also read after the exit. If it has not
 begun within ` + firstReadPatience.String() + `, it gets all lines, and a process stays behind until they are read,
 for an hour at most. It keeps the streams, so read the lines before the next consume.`
