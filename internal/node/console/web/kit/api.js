@@ -12,7 +12,9 @@ export const session = {
   },
   // What Tokens/WhoAmI said, or null before signing in.
   rights: null,
-  // Called when the token has been revoked, or has expired.
+  // The id of the cluster that answered last.
+  cluster: null,
+  // Called when the token has been revoked or has expired, and when another cluster answers, as after a restore.
   onlapse() {},
 };
 
@@ -44,10 +46,18 @@ function sentence(message) {
   return `${text[0].toUpperCase()}${text.slice(1)}.`;
 }
 
+// A session's header ends with its cluster's id. What a page remembers of another cluster may have been lost.
+function noteCluster(response) {
+  const known = session.cluster;
+  session.cluster = response.headers.get("Keelson-Session")?.split("@")[1] ?? known;
+  if (known && known !== session.cluster) session.onlapse();
+}
+
 // call throws an Error with the stable code, and with whether the request may have been applied all the same.
 export async function call(method, request, namespace, leaving) {
   const signal = AbortSignal.any([leaving, AbortSignal.timeout(patienceMs + (request.waitMs ?? 0))]);
-  const headers = { "Content-Type": "application/json", "Keelson-Namespace": latin1(namespace) };
+  if (/^ | $/.test(namespace)) throw new Error("HTTP cannot name a namespace that begins or ends with a space.");
+  const headers = { "Content-Type": "application/json", "Keelson-Namespace": latin1(namespace), "Keelson-Session": "new" };
   if (session.token) headers.Authorization = `Bearer ${latin1(session.token)}`;
   const json = JSON.stringify(request, (_, value) => value ?? undefined); // The API refuses null, which is what a page reads for a parameter that its address lacks.
   let response, body;
@@ -57,6 +67,7 @@ export async function call(method, request, namespace, leaving) {
   } catch {
     throw Object.assign(new Error(`No answer from ${location.host}. Any other node serves the same console.`), { unknown: true });
   }
+  noteCluster(response);
   if (response.ok) return body;
   const code = response.headers.get("Keelson-Code");
   if (code === "unauthenticated" && session.rights) {

@@ -19,7 +19,10 @@ export function run(page) {
   let history, fetchedSteps;
   const draw = async () => {
     fetchedSteps = 0;
-    let run = await unlessAbsent(page.call("Workflows/Describe", { runId, uid }));
+    let run = await unlessAbsent(page.call("Workflows/Describe", { runId, uid })).catch((error) => {
+      history = null; // The outage may end in a recovery, which loses steps.
+      throw error;
+    });
     if (!run) return absent(runId);
     if (!history || progress(history.run) !== progress(run)) {
       // One that is too large to send must not keep the run's state from its reader.

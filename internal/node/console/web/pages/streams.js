@@ -73,10 +73,15 @@ function recordsFrom(page, stream, first) {
 function tail(page, stream) {
   const [rows, foot] = [table(recordColumns, []), h("div.foot", loading())];
   const body = rows.tBodies[0];
-  let paused = false;
+  let paused = false, epoch;
   const toggle = h("button", { onclick: () => patch(toggle, (paused = !paused) ? "Follow" : "Pause") }, "Pause");
   const readOn = async (next) => {
     const info = await page.call("Streams/Describe", { stream });
+    if (epoch !== info.epoch) { // A recovery may have lost what is shown.
+      epoch = info.epoch;
+      body.replaceChildren();
+      return 0;
+    }
     const offset = Math.max(next, num(info.firstOffset), num(info.end) - pageSize);
     patch(foot, body.rows.length === 0 && offset === num(info.end) && empty("No records yet. New ones appear here."));
     const { records = [] } = await page.call("Streams/Read", { stream, offset, epoch: info.epoch ?? 0, limit: pageSize, waitMs: 20_000 });
