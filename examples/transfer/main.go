@@ -28,7 +28,11 @@ func account(name string) string { return "{" + name + "}" }
 
 func send(run *keelson.Run, p Payment) (paid bool, err error) {
 	err = run.Commit("check the payee", func(tx *keelson.Tx) error {
-		_, err := balances.GetTx(tx, account(p.To))
+		if _, err := balances.GetTx(tx, account(p.To)); err != nil {
+			return err
+		}
+		// An add fails where a deposit would. The bound leaves room for all that are on their way.
+		_, err := balances.AddWithinTx(tx, account(p.To), 0, math.MinInt64, math.MaxInt64/2)
 		return err
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"keelson.dev/keelson"
@@ -23,6 +24,7 @@ func TestATransferIsWholeWhereverItIsTerminated(t *testing.T) {
 		"after the move":   {"move", keelson.StepAcknowledged, Payment{"ada", "bob", 20}, keelson.ErrTerminated, 20},
 		"never":            {payment: Payment{"ada", "bob", 20}, moved: 20},
 		"no such payee":    {payment: Payment{"ada", "eve", 20}, end: keelson.ErrNotFound},
+		"a full payee":     {payment: Payment{"ada", "max", 20}, end: keelson.ErrOutOfBounds},
 		"too little money": {payment: Payment{"ada", "bob", 51}, end: keelson.ErrOutOfBounds},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -37,7 +39,8 @@ func TestATransferIsWholeWhereverItIsTerminated(t *testing.T) {
 				}
 			}}})
 			transfer.Handle(env.Worker, send)
-			if err := errors.Join(balances.Put(ctx, env.Client, "{ada}", 50), balances.Put(ctx, env.Client, "{bob}", 0)); err != nil {
+			if err := errors.Join(balances.Put(ctx, env.Client, "{ada}", 50), balances.Put(ctx, env.Client, "{bob}", 0),
+				balances.Put(ctx, env.Client, "{max}", math.MaxInt64)); err != nil {
 				t.Fatal(err)
 			}
 			if _, err := transfer.Execute(ctx, env.Client, "transfer-1", test.payment); !errors.Is(err, test.end) {
