@@ -35,6 +35,9 @@ type session map[uint32]uint64
 // since its header is sent before all that the stream will show.
 const everywhere = math.MaxUint32
 
+// maxSessionBytes leaves room within the 8 KiB of headers that gRPC clients accept, and within nginx's 4 KiB.
+const maxSessionBytes = 3 << 10
+
 type responseHeaderKey struct{}
 
 // keepSession gives a response its request's session, so that even one from the door has it. setSession replaces that.
@@ -108,5 +111,9 @@ func (s session) with(indexes map[uint32]uint64, cluster string) string {
 	for _, partition := range slices.Sorted(maps.Keys(s)) {
 		pairs = append(pairs, fmt.Sprintf("%d:%d", partition, s[partition]))
 	}
-	return strings.Join(pairs, ",") + "@" + cluster
+	text := strings.Join(pairs, ",")
+	if _, ok := s[everywhere]; ok || len(text) > maxSessionBytes {
+		text = fmt.Sprintf("%d:1", uint32(everywhere))
+	}
+	return text + "@" + cluster
 }
