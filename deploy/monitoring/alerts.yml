@@ -12,6 +12,15 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/monitoring.md#keelsonnodedown
 
+      # The other nodes miss one that has no target, or whose job has another name.
+      - alert: KeelsonNodesMissing
+        expr: max by (job, cluster_id) (keelson_nodes) - count by (job, cluster_id) (keelson_node_info) > 0 unless on (job) up{job=~".*keelson.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes of cluster {{ $labels.cluster_id }} send no metrics"
+          runbook: docs/monitoring.md#keelsonnodesmissing
+
       # A node that is down has no series, so the other alerts are blind to what only such nodes hold.
       - alert: KeelsonClusterDown
         expr: max by (job) (up{job=~".*keelson.*"}) == 0

@@ -12,6 +12,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelson_nodes{job="pods",cluster_id="bad"}', values: 2x30}
+      - {series: 'keelson_node_info{job="pods",cluster_id="bad",node_id="1"}', values: 1x30}
+      - {series: 'keelson_node_info{job="pods",cluster_id="bad",node_id="2"}', values: 1x5}
+      - {series: 'keelson_nodes{job="pods",cluster_id="good"}', values: 2x5 1x24}
+      - {series: 'keelson_node_info{job="pods",cluster_id="good",node_id="1"}', values: 1x30}
+      - {series: 'keelson_node_info{job="pods",cluster_id="good",node_id="2"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, cluster_id) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonNodesMissing",cluster_id="bad"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'up{instance="a",job="keelson-bad"}', values: 0x30}
       - {series: 'up{instance="a",job="keelson-good"}', values: 0x30}
       - {series: 'up{instance="b",job="keelson-good"}', values: 1x30}

@@ -592,3 +592,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [LF1-LF2-LF5-LF6-regressions-in-late-successes-and-jobs](LF1-LF2-LF5-LF6-regressions-in-late-successes-and-jobs.md) | Regressions from the fixes of late successes and of popped jobs |
 | [UP3-a-blip-of-a-zone-during-a-drain](UP3-a-blip-of-a-zone-during-a-drain.md) | A short absence of a drained node's zone put two replicas into another |
 | [a-stall-failed-a-restore](a-stall-failed-a-restore.md) | A stall of a second failed a restore |
+| [CT2-the-console-showed-what-was-lost](CT2-the-console-showed-what-was-lost.md) | After a restore, open pages of the console showed lost steps and records |
+| [KN4-consume-into-a-socket](KN4-consume-into-a-socket.md) | `stream consume` skipped records when its output was a socket |
+| [KN55-no-alert-for-a-node-without-a-target](KN55-no-alert-for-a-node-without-a-target.md) | No alert fired for a node without a target |
+| [a-session-outgrew-its-header](a-session-outgrew-its-header.md) | A session over many partitions outgrew its header |
+| [a-transfer-to-a-full-account](a-transfer-to-a-full-account.md) | The transfer example accepted a payee whose balance no deposit fits |

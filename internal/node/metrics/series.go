@@ -40,6 +40,7 @@ func (s series) node(n *Node) {
 	}
 	if n.Layout != nil {
 		s.with("cluster_id", n.Layout.ClusterId).with("node_id", n.ID).gauge("node_info", 1, "Which node of which cluster this is.")
+		s.with("cluster_id", n.Layout.ClusterId).gauge("nodes", float64(len(n.Layout.Nodes)), "How many nodes that cluster has.")
 		s.gauge("layout_version", float64(n.Layout.Version), "The newest layout that the node has heard of.")
 		s.flag("layout_diverged", n.Diverged, "Whether the node knows that the cluster has two histories.")
 		s.gauge("partitions", float64(len(n.Layout.Partitions)), "How many that layout has, with the directory.")
