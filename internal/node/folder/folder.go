@@ -7,7 +7,7 @@
 //	reserve-N      room for saving the identity on a full disk (reserve.go)
 //	ballast        room for opening the replicas on a full disk (room.go)
 //	log            the newest writes of the replicas' logs, which share their syncs there
-//	damaged-log    the last such log in which damage was found
+//	damaged-log    the last such log in which damage was found; earlier ones are damaged-log-N
 //	partition-N    a replica, whose contents are package replica's business
 //	deleted-N      a replica that is being deleted
 //	diverged-...   a replica or a member that may have writes which its group lacks; only an operator deletes it

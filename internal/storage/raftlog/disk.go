@@ -134,6 +134,14 @@ func (d *disk) roll() error {
 	if err := d.closeHead(); err != nil {
 		return err
 	}
+	// A spare that has been lost had nothing in it yet.
+	err := d.checkSize(d.layout.Spare)
+	if errors.Is(err, ErrDamaged) {
+		err = d.createSegment(d.layout.Spare)
+	}
+	if err != nil {
+		return err
+	}
 	d.layout.roll()
 	return d.openHead()
 }

@@ -151,6 +151,20 @@ func (f folder) createSegment(s segment) error {
 	return durable.SyncDir(f.fs, f.dir)
 }
 
+// checkSize is ErrDamaged if a segment is missing or cut short. File 0 stands for none.
+func (f folder) checkSize(s segment) error {
+	if s.File == 0 {
+		return nil
+	}
+	var found []segment
+	if info, err := f.fs.Stat(f.path(segmentName(s.File))); err == nil {
+		found = append(found, segment{s.File, info.Size()})
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return checkSizes(map[uint64]int64{s.File: s.Size}, found)
+}
+
 // adoptSegment makes an unused file's size durable, in case it is left from a
 // createSegment that was cut short. Its old records do no harm.
 func (f folder) adoptSegment(s segment) error {

@@ -69,14 +69,10 @@ func (r *remains) lost(name Name) (index uint64) {
 func (s *Shared) salvage(through vfs.FS, name Name, own *layout, refusal error) (account, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if s.remains == nil {
-		from := folder{through, s.dir}
-		if s.damage == nil {
-			from.dir = s.aside()
-		}
-		r, err := readRemains(from)
-		if err != nil {
-			return account{}, refusal
+	if s.remains == nil || s.remains.salt != own.sequel.Salt {
+		r, err := s.findRemains(through, own.sequel.Salt)
+		if r == nil {
+			return account{}, cmp.Or(err, refusal)
 		}
 		s.mu.Lock()
 		s.remains = r
@@ -87,7 +83,7 @@ func (s *Shared) salvage(through vfs.FS, name Name, own *layout, refusal error) 
 	r, at, next := s.remains, own.revision(), own.sequel
 	a, known := r.accounts[name], s.accounts[name]
 	switch {
-	case next.Salt != r.salt, s.end.Shared && s.end.Salt == r.salt, next.Index > r.last, known != nil && known.after.Writes >= at.Writes:
+	case s.end.Shared && s.end.Salt == r.salt, next.Index > r.last, known != nil && known.after.Writes >= at.Writes:
 		return account{}, refusal
 	case a != nil && a.after == at:
 		return a.clone(), nil
@@ -97,14 +93,27 @@ func (s *Shared) salvage(through vfs.FS, name Name, own *layout, refusal error) 
 	return account{}, fmt.Errorf("%w, and the notes after %d are not enough", refusal, r.lost(name))
 }
 
-func readRemains(f folder) (*remains, error) {
-	l, err := f.readLayout(manifestName)
-	if err != nil { // Only then, since the last release does not keep the copy up to date.
-		l, err = f.readLayout(manifestCopyName)
+// findRemains needs writing. It reads the damaged log that has a salt, and gives nil if none can be read.
+func (s *Shared) findRemains(through vfs.FS, salt uint32) (*remains, error) {
+	dirs, err := s.asides()
+	if s.damage != nil {
+		dirs = slices.Insert(dirs, 0, s.dir)
 	}
-	if err != nil {
-		return nil, err
+	for _, dir := range dirs {
+		f := folder{through, dir}
+		l, unread := f.readLayout(manifestName)
+		if unread != nil { // Only then, since the last release does not keep the copy up to date.
+			l, unread = f.readLayout(manifestCopyName)
+		}
+		if unread == nil && l.Salt == salt {
+			r, _ := f.readRemains(l) // Any other with that salt is a copy, which may be older.
+			return r, nil
+		}
 	}
+	return nil, err
+}
+
+func (f folder) readRemains(l layout) (*remains, error) {
 	records, err := f.findRecords(&l)
 	if err != nil {
 		return nil, err

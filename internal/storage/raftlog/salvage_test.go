@@ -255,3 +255,20 @@ func TestAnOldCopyOfTheManifestHidesNoMissingSegment(t *testing.T) {
 	must(t, fs.Remove(n.shared.path(segmentName(l.Head.File))))
 	n.wantRefused(t, fs, 0, 1)
 }
+
+func TestALogThatStaysClosedIsSalvagedAfterLaterDamages(t *testing.T) {
+	t.Parallel()
+	n, fs := crashWithOldDamage(t, 10)
+	n.groups = append(n.groups, &group{name: Name{3, 7}})
+	for range 3 {
+		n = n.on(fs)
+		must(t, errors.Join(n.open(n.groups[2]), n.open(n.groups[3])))
+		if beats(t, 5, n.groups[2:]...); n.shared.Syncs() == 0 {
+			t.Fatal("nothing is shared again")
+		}
+		n.wantRefused(t, crash(fs), 1)
+		fs = crash(fs)
+		flipIn(t, fs, n.shared.path(manifestName), 20)
+		n.wantRefused(t, crash(fs), 1)
+	}
+}

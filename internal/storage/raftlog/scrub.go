@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,23 +60,21 @@ func (f folder) checkReplay(writes uint64) error {
 	if err != nil {
 		return err
 	}
+	spareErr := f.checkSize(l.Spare)
 	for w := (&window{folder: f}); l.Writes < writes && err == nil; {
 		if _, err = w.applyHead(&l); l.Spare.File == 0 {
 			break
 		}
 		l.roll()
 	}
-	if l.Writes >= writes {
+	if l.Writes >= writes && spareErr == nil {
 		return nil
 	}
 	// Once there is a newer manifest, the segments that this one names may be reused.
 	if now, unread := f.readFile(manifestName, 0, toEnd); unread != nil || !bytes.Equal(now, manifest) {
 		return unread
 	}
-	if err != nil {
-		return err
-	}
-	return damaged("write %d of %d is unreadable", l.Writes+1, writes)
+	return cmp.Or(spareErr, err, damaged("write %d of %d is unreadable", l.Writes+1, writes))
 }
 
 // Scrub reads all of the shared log through fs. If it finds damage, it mends that and returns it. No replica need
@@ -91,7 +90,7 @@ func (s *Shared) Scrub(fs vfs.FS) (damage, err error) {
 		switch err := part.Check(fs); {
 		case err == nil || !part.Needed():
 		case s.isDamage(err) || errors.Is(err, syscall.EIO):
-			return fmt.Errorf("%s: %w", part.Name, err), s.mend(d)
+			return s.mend(d, fmt.Errorf("%s: %w", part.Name, err))
 		default:
 			return nil, err
 		}
@@ -99,14 +98,14 @@ func (s *Shared) Scrub(fs vfs.FS) (damage, err error) {
 	return nil, nil
 }
 
-// mend rewrites a disk, unless that has been given up.
-func (s *Shared) mend(d *disk) error {
+// mend rewrites a disk in which something was found. If that has been given up, its files may be in other use, and the find means nothing.
+func (s *Shared) mend(d *disk, found error) (damage, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if s.disk != d {
-		return nil
+		return nil, nil
 	}
-	return s.rewrite()
+	return found, s.rewrite()
 }
 
 // rewrite needs writing. It carries every account to another segment, and saves a manifest that needs no older one.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -179,9 +180,35 @@ func (s *Shared) read(through vfs.FS) (*disk, map[Name]*account, error) {
 	return d, accounts, nil
 }
 
-// aside is where a damaged log is kept once it has been replaced.
-func (s *Shared) aside() string {
-	return s.fs.PathJoin(s.fs.PathDir(s.dir), damagedPrefix+s.fs.PathBase(s.dir))
+// setAside keeps a damaged log. The one before it gets a number, since a Log that has stayed closed may still need that.
+func (s *Shared) setAside() error {
+	taken, err := s.asides()
+	if err != nil {
+		return err
+	}
+	newest := s.fs.PathJoin(s.fs.PathDir(s.dir), damagedPrefix+s.fs.PathBase(s.dir))
+	free := newest
+	for number := 1; slices.Contains(taken, free); number++ {
+		free = fmt.Sprint(newest, "-", number)
+	}
+	if free != newest {
+		if err := durable.Rename(s.fs, newest, free); err != nil {
+			return err
+		}
+	}
+	return durable.Rename(s.fs, s.dir, newest)
+}
+
+// asides gives the folders of the damaged logs that have been replaced.
+func (s *Shared) asides() (dirs []string, _ error) {
+	parent := s.fs.PathDir(s.dir)
+	names, err := s.fs.List(parent)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, damagedPrefix+s.fs.PathBase(s.dir)) {
+			dirs = append(dirs, s.fs.PathJoin(parent, name))
+		}
+	}
+	return dirs, err
 }
 
 // revive needs writing, and makes the log if there is none. A damaged one is kept beside it, since it may have the only copy of something.
@@ -190,11 +217,7 @@ func (s *Shared) revive() error {
 		return err
 	}
 	if _, err := s.fs.Stat(s.dir); s.damage != nil && err == nil {
-		aside := s.aside()
-		if err := s.fs.RemoveAll(aside); err != nil {
-			return err
-		}
-		if err := durable.Rename(s.fs, s.dir, aside); err != nil {
+		if err := s.setAside(); err != nil {
 			return err
 		}
 	}

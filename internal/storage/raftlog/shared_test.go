@@ -17,7 +17,7 @@ import (
 	"keelson.dev/keelson/internal/storage/durable"
 )
 
-const sharedDir = "shared"
+const sharedDir = "/shared"
 
 var tinyShared = SharedOptions{Bytes: 2 * sharedSegments * blockSize}
 
@@ -359,7 +359,7 @@ func TestDamageToTheSharedLogTouchesAllThatUseItAndNoOther(t *testing.T) {
 			t.Fatalf("after damage to %s, nothing is shared again", name)
 		}
 		next.wantRefused(t, crash(fs), 0)
-		if _, err := fs.Stat(damagedPrefix + sharedDir); err != nil && name != "a lost folder" {
+		if _, err := fs.Stat(damagedPrefix + fs.PathBase(sharedDir)); err != nil && name != "a lost folder" {
 			t.Fatalf("after damage to %s, the log was not kept: %v", name, err)
 		}
 	}
@@ -541,7 +541,8 @@ func TestMendSurvivesAPowerCutOrAnErrorAtEveryStep(t *testing.T) {
 			return syscall.EIO
 		}))
 		mending = true
-		failed = n.shared.mend(n.shared.disk) != nil
+		_, err := n.shared.mend(n.shared.disk, ErrDamaged)
+		failed = err != nil
 		mending = false
 		n.restart(t, crash(mem))
 		beats(t, 5, n.groups[1:]...)
