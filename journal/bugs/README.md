@@ -581,6 +581,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UP4-UP5-UP6-gaps-in-the-pause-over-new-keys](UP4-UP5-UP6-gaps-in-the-pause-over-new-keys.md) | Gaps in the pause over keys that may be new |
 | [a-fork-dropped-its-jobs-room](a-fork-dropped-its-jobs-room.md) | A fork dropped its job's room under a queue's limit |
 | [a-rivals-folder-was-deleted-by-a-move](a-rivals-folder-was-deleted-by-a-move.md) | A move deleted the folder of a rival history of the same era |
+| [a second damaged log](a-second-damaged-log-deleted-the-first.md) | A second damage to a node's log lost what a closed replica needed of the first. |
 | [a-vouch-and-a-recovery-broke-off-at-a-cut-link](a-vouch-and-a-recovery-broke-off-at-a-cut-link.md) | A vouch for all and a recovery broke off at a cut link |
 | [lead-a-carried-field-failed-a-swap-by-value](lead-a-carried-field-failed-a-swap-by-value.md) | A field that older Go code had carried failed every swap by value |
 | [refuse-blamed-the-directory](refuse-blamed-the-directory.md) | `cluster refuse` blamed a directory that was well |
@@ -592,3 +593,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [LF1-LF2-LF5-LF6-regressions-in-late-successes-and-jobs](LF1-LF2-LF5-LF6-regressions-in-late-successes-and-jobs.md) | Regressions from the fixes of late successes and of popped jobs |
 | [UP3-a-blip-of-a-zone-during-a-drain](UP3-a-blip-of-a-zone-during-a-drain.md) | A short absence of a drained node's zone put two replicas into another |
 | [a-stall-failed-a-restore](a-stall-failed-a-restore.md) | A stall of a second failed a restore |
+| [CT2-the-console-showed-what-was-lost](CT2-the-console-showed-what-was-lost.md) | After a restore, open pages of the console showed lost steps and records |
+| [KN4-consume-into-a-socket](KN4-consume-into-a-socket.md) | `stream consume` skipped records when its output was a socket |
+| [KN55-no-alert-for-a-node-without-a-target](KN55-no-alert-for-a-node-without-a-target.md) | No alert fired for a node without a target |
+| [a-session-outgrew-its-header](a-session-outgrew-its-header.md) | A session over many partitions outgrew its header |
+| [a-transfer-to-a-full-account](a-transfer-to-a-full-account.md) | The transfer example accepted a payee whose balance no deposit fits |
