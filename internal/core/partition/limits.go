@@ -123,6 +123,8 @@ const (
 	// housekeepingDelay is how long chores and delivery notes wait for an entry to ride in, before
 	// they get one of their own.
 	housekeepingDelay = 250 * time.Millisecond
+	// choreBacklogDelay takes its place for the chores that an entry without requests has left. They may be what frees a full disk.
+	choreBacklogDelay = 10 * time.Millisecond
 
 	// A leader asks the directory for the layout if its partition has stood still for longOutage. It makes no entry until
 	// that has come, or for layoutPatience, which is also the least time between two questions.

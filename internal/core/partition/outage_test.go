@@ -2,6 +2,7 @@ package partition_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -177,6 +178,22 @@ func TestAnIdlePartitionDoesItsLocalChoresWhileTheDirectoryIsAway(t *testing.T) 
 	d.pass(30 * time.Second)
 	want(t, "it has made an entry", d.p.Applied() > before, true)
 	want(t, "the record is kept", d.hasRecord(), false)
+}
+
+func TestAnIdlePartitionDoesNotDawdleOverABacklogOfChores(t *testing.T) {
+	d := newDesk(t)
+	for range 100 {
+		d.do(&api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: slices.Repeat([][]byte{{1}}, 1000)}}})
+	}
+	d.do(&api.Effect{Kind: &api.Effect_Retain{Retain: &api.Retain{Stream: "s", MaxBytes: 1}}})
+	for range 10_000 {
+		d.now += time.Millisecond
+		d.commit()
+	}
+	before := d.p.Applied()
+	if d.pass(10 * time.Second); d.p.Applied() > before+2 {
+		t.Fatalf("it is still deleting, in %d more entries", d.p.Applied()-before)
+	}
 }
 
 func TestChoresThatWaitForTheDirectoryCountAsOverdue(t *testing.T) {
