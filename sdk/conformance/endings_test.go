@@ -1,9 +1,13 @@
 package conformance
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 )
@@ -56,5 +60,37 @@ func TestEachKindOfEndingMeansTheSameInEveryPlace(t *testing.T) {
 			}
 			plays.Wait()
 		}
+	})
+}
+
+// The call's next attempt is hours away, so its run has left the worker when the first succeeds.
+func TestALateSuccessIsRecordedAfterItsRunHasLeftTheWorker(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		answered := filepath.Join(t.TempDir(), "answered")
+		worker := user.begin("work")
+		slow := fmt.Sprintf(`{"op": "call", "name": "slow", "deaf": true, "key": %q, "timeoutMs": 50, "ms": 36000000}`, answered)
+		user.begin(`start {"run": "r", "steps": [%s]}`, list(slow, charge)).value()
+		awaitRun(t, c, user, "the time-out", func(run *keelson.RunInfo) bool {
+			return len(run.OpenSteps) > 0 && run.OpenSteps[0].Attempts > 0 && run.Worker == ""
+		})
+		check(t, os.WriteFile(answered, nil, 0o600))
+		user.begin(`result {"run": "r"}`).want(`"ok ok"`)
+		worker.stop()
+	})
+}
+
+// awaitRun waits for something about the run "r" that subjects do not tell.
+func awaitRun(t *testing.T, c *cluster.Cluster, user client, what string, happened func(*keelson.RunInfo) bool) {
+	t.Helper()
+	observer, err := keelson.Connect(t.Context(), keelson.Options{Addr: c.Nodes[0].Addr, Namespace: user.options["namespace"].(string)})
+	check(t, err)
+	defer observer.Close()
+	eventually(t, what, func() bool {
+		run, err := observer.DescribeRun(t.Context(), "r")
+		check(t, err)
+		return happened(&run)
 	})
 }

@@ -164,7 +164,7 @@ func (e *execution) end(cause any, attempt *Attempt) {
 		isForHome := e.succeeded && s.kind == api.StepKind_STEP_KIND_CALL && !r.worker.succeededLate(s.key, attempt.Result)
 		<-e.replaced // The functions that this goroutine has deferred use the step too.
 		if isForHome {
-			s.sendLate(attempt.Result)
+			r.worker.sendLate(s.lateStep(), s.key, attempt.Result)
 		}
 		runtime.Goexit()
 	}

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 )
@@ -65,18 +68,24 @@ func (w *worker) succeededLate(key string, result []byte) bool {
 	return next != nil
 }
 
+// lateStep is what sendLate needs of a call. It does not keep the run in memory.
+func (s *step) lateStep() *api.Step {
+	step := proto.CloneOf(&api.Step{Hold: s.run.Hold, Place: &s.place, Name: s.name, Kind: s.kind, LateFor: s.run.Incarnation})
+	step.Hold.RunId = strings.Clone(step.Hold.RunId) // It may lie in the frame that brought the history.
+	return step
+}
+
 // sendLate gives home the result of an abandoned call, since the run may be with another worker, or with none.
 // If that fails, the call is made again under its key.
-func (s *step) sendLate(result []byte) {
-	r := s.run
-	if !r.worker.Driver.HasFormat(openedCallsSince) {
+func (w *worker) sendLate(step *api.Step, key string, result []byte) {
+	if !w.Driver.HasFormat(openedCallsSince) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	step := &api.Step{Hold: r.Hold, Place: &s.place, Name: s.name, Kind: s.kind, Result: result, LateFor: r.Incarnation}
-	if _, err := r.worker.Driver.Do(ctx, &api.Command{Namespace: r.worker.Namespace, Step: step}); err == nil {
-		r.worker.late.take(s.key)
+	step.Result = result
+	if _, err := w.Driver.Do(ctx, &api.Command{Namespace: w.Namespace, Step: step}); err == nil {
+		w.late.take(key)
 	}
 }
 

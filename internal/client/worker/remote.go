@@ -84,15 +84,17 @@ func Detach(ctx context.Context) (ended func(result []byte, succeeded bool)) {
 	if count(1); isCall { // The goroutine gives its own back.
 		w.calls.takeAnother(name)
 	}
+	late := e.step.lateStep()
 	return func(result []byte, succeeded bool) {
 		x.mu.Lock()
 		count(-1)
 		x.mu.Unlock()
-		if isCall && succeeded {
-			w.succeededLate(key, result)
-		}
+		isForHome := isCall && succeeded && !w.succeededLate(key, result)
 		if isCall {
 			w.calls.give(name)
+		}
+		if isForHome {
+			w.sendLate(late, key, result)
 		}
 	}
 }

@@ -275,8 +275,10 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 	switch {
 	case step.Crash && w.Edition == 0:
 		os.Exit(1)
-	case step.Deaf:
-		select {}
+	case step.Deaf: // It ignores its context, and succeeds only once there is a file with the name Key.
+		for _, err := os.Stat(step.Key); err != nil; _, err = os.Stat(step.Key) {
+			time.Sleep(250 * time.Millisecond)
+		}
 	case step.Hang || label == w.Value:
 		<-ctx.Done()
 		w.pass("aborted "+step.Name, key)

@@ -216,9 +216,9 @@ class Scripts:
         if step["crash"] and not self.edition:
             os._exit(1)
         time.sleep(seconds(step["blocksMs"]) or 0)  # noqa: ASYNC251
-        while step["deaf"]:
+        while step["deaf"] and not os.path.exists(step["key"] or ""):  # noqa: ASYNC240
             with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.sleep(3600)
+                await asyncio.sleep(0.25)
         if step["hang"] or label == self.request["value"]:
             try:
                 await asyncio.Event().wait()

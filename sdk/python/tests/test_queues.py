@@ -227,3 +227,29 @@ async def test_a_handler_that_waits_in_from_thread_is_cut_short(client):
     async with running(jobs.consume(client, handle, stop_timeout=0)):
         await begun.wait()
     assert cleaned_up and (await jobs.pop(client)).attempt == 1
+
+
+async def test_a_job_whose_lease_runs_out_on_its_way_keeps_its_attempt(client, monkeypatch):
+    extend, late = keelson._consumer._extend, [True]
+
+    async def once_after_the_lease(connection, job, _):
+        if late and late.pop():
+            await eventually(lambda: jobs.describe(client), QueueInfo(0, 0, 0, 1, 0))
+        return await extend(connection, job, 600_000)
+
+    times = iter([0, 1])
+    monkeypatch.setattr(keelson._consumer, "lease_clock", lambda: next(times, 1))
+    monkeypatch.setattr(keelson._consumer, "_extend", once_after_the_lease)
+    await jobs.push(client, 1, route="r", max_attempts=1)
+    async with asyncio.timeout(60):
+        assert (await jobs.pop(client, route="r", lease=0.1)).attempt == 1
+
+
+async def test_an_unseen_job_gets_its_attempt_back_after_an_outage(client, proxy, monkeypatch):
+    monkeypatch.setattr(keelson._connection, "_CLEAN_UP_SECONDS", 0)
+    await jobs.push(client, 1, max_attempts=1)
+    async with keelson.connect(proxy.addr) as own, asyncio.timeout(60):
+        job = await jobs.pop(own, lease=600)
+        own._connection._link.end()
+        keelson._consumer.give_back(own._connection, [job])
+        assert (await jobs.pop(client)).attempt == 1

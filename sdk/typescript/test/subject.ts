@@ -2,7 +2,7 @@
 
 import { AsyncResource } from "node:async_hooks";
 import { once } from "node:events";
-import { writeSync } from "node:fs";
+import { existsSync, writeSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as takeTime } from "node:timers/promises";
 import {
@@ -459,7 +459,7 @@ class Worker {
     const label = step.value ?? step.name;
     this.#pass(`called ${label}`, idempotencyKey);
     if (step.crash && this.request.edition === 0) process.exit(1);
-    if (step.deaf) await new Promise(() => {});
+    while (step.deaf && !existsSync(step.key ?? "")) await takeTime(250);
     if (step.hang || label === this.request.value) {
       await once(signal, "abort");
       this.#pass(`aborted ${step.name}`, idempotencyKey);

@@ -26,6 +26,8 @@ _FIRST_TIMEOUT_MS, _MAX_TIMEOUT_MS = 2000, 32_000
 _LEAVE_AFTER_MS = 8000
 _DIAL_GAP = 0.2
 _GAPS_PER_DIALING = 15
+# A job that nobody wants gets its attempt back even after its lease, so this many efforts to give one back outlast an outage.
+_MAX_PATIENT_CLEAN_UPS, _PATIENT_CLEAN_UP_SECONDS = 256, 600
 _CLEAN_UP_SECONDS = 5
 
 
@@ -273,12 +275,13 @@ class Connection:
 
     def clean_up(self, work: Coroutine[Any, Any, object]) -> None:
         """Does work for a caller who has given up. If that fails, a lease runs out."""
+        seconds = _PATIENT_CLEAN_UP_SECONDS if len(self._cleaning) < _MAX_PATIENT_CLEAN_UPS else _CLEAN_UP_SECONDS
 
-        async def try_briefly() -> None:
-            await asyncio.gather(asyncio.wait_for(working, _CLEAN_UP_SECONDS), return_exceptions=True)
+        async def keep_trying() -> None:
+            await asyncio.gather(asyncio.wait_for(working, seconds), return_exceptions=True)
 
         working = asyncio.create_task(work)
-        self._cleaning.add(task := asyncio.create_task(try_briefly()))
+        self._cleaning.add(task := asyncio.create_task(keep_trying()))
         task.add_done_callback(self._cleaning.discard)
 
     async def cleaned_up(self) -> None:

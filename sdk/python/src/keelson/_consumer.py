@@ -52,6 +52,7 @@ async def pop_at(connection: Connection, pop: dict[str, Any], slot: int, wait_ms
         while jobs and lease_clock() - since >= trusted_for:
             since, trusted_for = lease_clock(), pop["lease_ms"] / 1000
             kept = await asyncio.gather(*(_extend(connection, job, pop["lease_ms"]) for job in jobs))
+            give_back(connection, [job for job, is_kept in zip(jobs, kept, strict=True) if not is_kept])
             jobs = [job for job, is_kept in zip(jobs, kept, strict=True) if is_kept]
     except BaseException:
         give_back(connection, jobs)

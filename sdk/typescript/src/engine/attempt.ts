@@ -90,6 +90,12 @@ export class Attempt extends Halt {
   reads?: Condition[];
   /** Stops waiting for the code if it has blocked its own run, as by a step inside it. The run would otherwise be held until the time-out. */
   blocked?: (run: object) => void;
+  /** The idempotency key of a call. */
+  key?: string;
+  /** Ends the attempt's time now, because of a stall or since it is no longer needed. */
+  expire!: (stalled: boolean) => void;
+  /** Its time is up, and its code is no longer waited for. */
+  abandoned = false;
 
   /** How many of the code's waits for the cluster have not ended, and when the last one began. */
   #waits = 0;
@@ -139,7 +145,6 @@ export class Attempt extends Halt {
       const attempt = new Attempt();
       const beganMs = attempt.#now;
       const { workload } = run.lease!.config;
-      let abandoned = false;
       let settled = false;
       let reclaim: (() => void) | undefined;
       attempt.mayBlockMs = timeoutMs;
@@ -154,14 +159,13 @@ export class Attempt extends Halt {
       const settle = (product: Product) => {
         if (settled) return;
         settled = true;
-        if (abandoned) workload.countAbandoned(name, -1);
-        else end(product);
+        if (!attempt.abandoned) end(product);
       };
       attempt.blocked = (which) => which === run && settle(failedWith(new Error("the step's code has blocked its run")));
-      const timeOut = (stalled: boolean) => {
+      attempt.expire = (stalled) => {
         const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
-        abandoned = true;
-        workload.countAbandoned(name, 1);
+        attempt.abandoned = true;
+        workload.abandon(name, running);
         const heldUp = stalled || run.lease!.overdueMs > 0;
         // The protocol fixes these words.
         const leftRunning = () => (settled ? undefined : `${reason.message}, and its code did not return when its context ended`);
@@ -175,17 +179,18 @@ export class Attempt extends Halt {
         const leftMs = beganMs + timeoutMs + attempt.#stalledMs + stallMs - now;
         const patienceMs = Math.max(timeoutMs, MIN_STALL_PATIENCE_MS) - stallMs;
         // Node runs its timers before it reads the answers that have arrived.
-        if (leftMs <= 0 || patienceMs <= 0) return hasPolled ? timeOut(leftMs > 0) : void setImmediate(check, true);
-        if (attempt.reads && stallMs >= LEND_AFTER_MS && !(reclaim ??= run.lease!.lendForStall(run))) return timeOut(true);
+        if (leftMs <= 0 || patienceMs <= 0) return hasPolled ? attempt.expire(leftMs > 0) : void setImmediate(check, true);
+        if (attempt.reads && stallMs >= LEND_AFTER_MS && !(reclaim ??= run.lease!.lendForStall(run))) return attempt.expire(true);
         timer = setTimeout(
           check,
           Math.min(Math.max(leftMs, stallMs && USUAL_WAIT_MS), patienceMs, attempt.reads ? LEND_AFTER_MS : MAX_TIMER_MS),
-        );
+        ).unref(); // Code that never settles must not keep the process after its worker has stopped.
       };
       let timer = setTimeout(check, Math.min(timeoutMs, LEND_AFTER_MS));
       run.beginAttempt(attempt);
       workload.add(attempt, run);
-      enclosing.run(attempt, () => mayBlock(() => code(attempt), timeoutMs)).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
+      const running = enclosing.run(attempt, () => mayBlock(() => code(attempt), timeoutMs));
+      running.then(settle, (thrown: unknown) => settle(failedWith(thrown)));
     });
   }
 }

@@ -5,6 +5,7 @@ import { YoungMap } from "../young.js";
 import type { Attempt } from "./attempt.js";
 import { LEASE_MS, STOP_GRACE_MS } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
+import { LateSuccesses } from "./late.js";
 
 /** The steps' code that one worker is running, and the room that it makes for runs on probation. */
 export class Workload {
@@ -17,11 +18,14 @@ export class Workload {
   isolating = false;
   /** Rings when that is over. */
   readonly reopened = new Bell();
+  readonly late = new LateSuccesses();
   readonly #running = new YoungMap<Attempt, Execution>();
   readonly #left = new Bell();
   /** Counts, by the step's name, the code that has outlasted its time-out and has not settled. */
   readonly #abandoned = new Map<string, number>();
   #totalAbandoned = 0;
+  /** A promise that has been collected will never settle, and takes no memory. */
+  readonly #collected = new FinalizationRegistry<string>((name) => this.#countAbandoned(name, -1));
 
   /**
    * Lets in a run beyond the few. Each of their probations that ends lets in two, so when thousands were lost together and are
@@ -43,7 +47,20 @@ export class Workload {
     this.#left.ring();
   }
 
-  countAbandoned(name: string, change: number): void {
+  /** Finds the attempt that is being made at a call. */
+  attemptAt(key: string): Attempt | undefined {
+    return [...this.#running.keys()].find((attempt) => attempt.key === key);
+  }
+
+  /** Counts code as abandoned for as long as it may still settle. */
+  abandon(name: string, code: Promise<unknown>): void {
+    this.#countAbandoned(name, 1);
+    this.#collected.register(code, name, code);
+    const settled = () => (this.#collected.unregister(code), this.#countAbandoned(name, -1));
+    code.then(settled, settled);
+  }
+
+  #countAbandoned(name: string, change: number): void {
     const count = (this.#abandoned.get(name) ?? 0) + change;
     this.#totalAbandoned += change;
     if (count > 0) this.#abandoned.set(name, count);

@@ -229,11 +229,17 @@ export class Step {
       return this.#recordRefusal(create(ErrorSchema, { code: Code.TOO_LARGE, message }));
     }
     const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
-    // An attempt may succeed after its time-out. That counts for as long as the step is open.
-    let success: Product | undefined;
-    const noting = (attempt: Attempt) => code(key, attempt).then((product) => (product.failure ? product : (success = product)));
+    const { late } = lease.config.workload;
+    const noting = (attempt: Attempt) => {
+      attempt.key = key;
+      return code(key, attempt).then((product) => {
+        if (attempt.abandoned && product.result) this.#succeededLate(key, product.result);
+        return product;
+      });
+    };
     return await this.#persist(async () => {
-      if (success) return this.#judge(policy, success);
+      const success = late.take(key);
+      if (success) return ((this.#begun = true), this.#judge(policy, success));
       const failure = this.branch.popped.mayStopCall && (await this.#extendJobs());
       if (failure) return this.#failed(failure);
       // Each activation opens the call before its code starts. So a history shows all the calls that may have had an effect.
@@ -247,7 +253,7 @@ export class Step {
         return this.#cancellation ? this.#failed(this.#cancellation) : this.#postponed("the worker has too many calls in progress");
       }
       lease.lendCredit(run);
-      const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS);
+      const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS).unref();
       const stopKeepingJobs = this.branch.popped.keep(lease.config.driver, () => !run.stopped);
       let product;
       try {
@@ -258,7 +264,21 @@ export class Step {
         lease.reclaimCredit(run);
         lease.config.calls.give(this.name);
       }
-      return this.#judge(policy, product && (success ?? product));
+      return this.#judge(policy, product && (late.take(key) ?? product));
+    });
+  }
+
+  /** A success that comes after its time-out counts for as long as the step is open. */
+  #succeededLate(key: string, result: Uint8Array): void {
+    const { workload, driver, sealer } = this.#lease.config;
+    workload.late.add(key, result);
+    const next = workload.attemptAt(key);
+    if (next && !next.aborted) return next.expire(false);
+    if (!driver.hasFormat(OPENED_CALLS_SINCE)) return;
+    workload.late.send(driver, key, () => {
+      const command = this.#command({ result: sealer.seal(result) });
+      command.step!.lateFor = this.#run.activation.incarnation;
+      return command;
     });
   }
 
