@@ -46,7 +46,7 @@ type ConsumeOptions struct {
 //
 // The context that handle is given ends [ConsumeOptions.StopTimeout] after ctx, or when the lease is lost.
 // A job that is cut short by a stop is given back too, and loses no attempt. handle may ack the job
-// itself, in a Tx with the writes that the job stands for: they then apply exactly once. See [ErrAcked].
+// itself, in a Tx with the writes that the job stands for: they then apply exactly once. That does not end its context. See [ErrAcked].
 func (q Queue[T]) Consume(ctx context.Context, c *Client, opts ConsumeOptions, handle func(context.Context, Job[T]) error) error {
 	if opts.Concurrency < 0 {
 		return invalidf("the concurrency is %d, and must not be negative", opts.Concurrency)
@@ -130,7 +130,13 @@ func (k *consumer[T]) work(ctx, handling context.Context, raw *api.Job, asked ti
 	}
 	leased, lose := context.WithCancelCause(handling)
 	defer lose(nil)
-	keeper := keepLease(ctx, k.client, raw, k.opts.Lease, asked, lose)
+	ownEnds, stopWatching := k.client.driver.WatchOwnEnds(raw.Lease)
+	defer stopWatching()
+	keeper := keepLease(ctx, k.client, raw, k.opts.Lease, asked, func(err error) {
+		if !ownEnds.Applied(errors.Is(err, ErrLeaseLost)) {
+			lose(err)
+		}
+	})
 	defer keeper.stop()
 	var job Job[T]
 	failure := job.fill(k.client.sealer, raw)

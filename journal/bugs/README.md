@@ -299,6 +299,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-read-outlives-its-caller-in-a-fetch](a-read-outlives-its-caller-in-a-fetch.md) | A read that waited for the disk outlived its caller |
 | [many-small-files-slow-a-rebuild](many-small-files-slow-a-rebuild.md) | Many small files made a rebuild too slow |
 | [bulk-share-left](bulk-share-left.md) | A partition's share of a bulk action stayed for ever |
+| [typescript-promises-that-never-settle](typescript-promises-that-never-settle.md) | A promise that never settled kept a TypeScript process alive, and its step's name put off |
 | [a-held-back-request-had-no-refusal](a-held-back-request-had-no-refusal.md) | A request that was held back for a remote worker crashed its node |
 | [a-full-backlog-left-a-push-in-doubt](a-full-backlog-left-a-push-in-doubt.md) | A full backlog left a push in doubt |
 | [bulk-begins-again](bulk-begins-again.md) | A finished bulk action began again after its retention |
@@ -340,6 +341,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [BU6-a-release-missed-runs-with-a-step-out](BU6-a-release-missed-runs-with-a-step-out.md) | A release missed runs that had a step out |
 | [BU8-LD5-KN11-new-keys-after-a-loss](BU8-LD5-KN11-new-keys-after-a-loss.md) | After a loss, calls had new keys and nothing was paused |
 | [BU9-lists-were-empty-after-a-raise](BU9-lists-were-empty-after-a-raise.md) | After a raise from format 5, searches left out every run of a quiet partition |
+| [a-handler-was-canceled-after-its-own-ack](a-handler-was-canceled-after-its-own-ack.md) | A handler was canceled after it had acked its own job |
 | [CB1-python-rounded-a-number](CB1-python-rounded-a-number.md) | A Python transaction rounded a number that it never touched |
 | [CB1-typescript-rounds-a-decimal](CB1-typescript-rounds-a-decimal.md) | A TypeScript transaction rounded a decimal that it never touched |
 | [CB7-object-as-a-key](CB7-object-as-a-key.md) | `transactOnce` took all objects for one key |
@@ -382,6 +384,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [LG5-opening-deletes-sound-files](LG5-opening-deletes-sound-files.md) | Opening a damaged store deleted its sound files |
 | [LG6-a-survey-shows-an-older-state](LG6-a-survey-shows-an-older-state.md) | Debug showed a damaged store as sound |
 | [LG7-a-lone-voter-is-set-aside](LG7-a-lone-voter-is-set-aside.md) | A lone voter was set aside for good |
+| [late-successes-in-python-and-typescript](late-successes-in-python-and-typescript.md) | Python and TypeScript dropped a late success once its run had left the worker |
 | [OP1-a-drain-doubles-a-zone](OP1-a-drain-doubles-a-zone.md) | A drain put two replicas into one zone |
 | [OP2-a-returning-node-deletes-given-up-writes](OP2-a-returning-node-deletes-given-up-writes.md) | A returning node deleted given-up writes |
 | [OP4-a-vouch-skips-lone-replicas](OP4-a-vouch-skips-lone-replicas.md) | Lone replicas missed the leap of a vouch |

@@ -94,3 +94,18 @@ func awaitRun(t *testing.T, c *cluster.Cluster, user client, what string, happen
 		return happened(&run)
 	})
 }
+
+// The consumer's next extension is refused, as if the lease had been lost.
+func TestAHandlerThatHasAckedItsJobGoesOn(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		user.begin(`push {"value": "a"}`).value()
+		consumer := user.begin(`slowJobs {"early": true, "leaseMs": 12000, "takesMs": 5000}`)
+		eventually(t, "the handler's end", func() bool { return consumer.hasTold("ended slow") || consumer.hasTold("aborted slow") })
+		if consumer.hasTold("aborted slow") {
+			t.Error("the handler was cut short")
+		}
+	})
+}

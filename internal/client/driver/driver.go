@@ -123,7 +123,9 @@ type Driver struct {
 	// popLatency is how long it has lately taken to log a pop and hear of it.
 	popLatency atomic.Int64
 	// cleanUps counts the work that is being done for callers who have given up.
-	cleanUps    atomic.Int32
+	cleanUps atomic.Int32
+	// ownEnds has an *OwnEnds for each lease that is being watched.
+	ownEnds     sync.Map
 	calls       freelist.List[call]
 	finders     jobFinders
 	turnLines   turnLines

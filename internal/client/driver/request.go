@@ -33,7 +33,9 @@ func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*a
 
 // DoStep is DoInTurn with memory for the reply, which may be nil.
 func (d *Driver) DoStep(ctx context.Context, cmd *api.Command, turn *Turn, into *StepReply) (*api.Reply, error) {
+	end := d.beginOwnEnds(cmd)
 	reply, _, err := d.do(ctx, cmd, sending{turn: turn, into: into})
+	end.settle(err)
 	turn.answered(err == nil && !reply.GetStep().GetTooEarly())
 	return reply, err
 }

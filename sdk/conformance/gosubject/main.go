@@ -33,7 +33,7 @@ type request struct {
 	Min, Max                                                  *int64
 	By                                                        int64
 	Count, Target, Edition, Fails, MaxAttempts, Priority      int
-	Ms, TimeoutMs, TakesMs                                    millis
+	Ms, TimeoutMs, TakesMs, LeaseMs                           millis
 	Stale, Early, Catch, Permanent, Hang, Deaf, Crash         bool
 	Steps, Old                                                []request
 	Branches                                                  [][]request

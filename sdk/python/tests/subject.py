@@ -83,6 +83,13 @@ async def consume(client, r):
         say(event="called slow", worker=r["id"])
         await asyncio.sleep(seconds(r["takesMs"]))
 
+    async def ack_first(job):
+        await client.transact(lambda tx: jobs.ack(tx, job))
+        try:
+            await slowly(job)
+        finally:
+            say(event="aborted slow" if sys.exception() else "ended slow", worker=r["id"])
+
     def start(find):
         async def job_handler(job):
             if job.payload == "flaky" and job.attempt == 1:
@@ -94,6 +101,8 @@ async def consume(client, r):
 
         is_slow = r["op"].startswith("slow")
         options = given(**{"stop_timeout" if is_slow else "lease": seconds(r["ms"])})
+        if r["early"]:
+            return jobs.consume(client, ack_first, lease=seconds(r["leaseMs"]))
         if r["op"] in ("consume", "slowJobs"):
             return jobs.consume(client, slowly if is_slow else job_handler, **options)
         return streams.consume(client, r["name"], slowly if is_slow else record_handler, streams=r["values"] or (), **options)

@@ -1,5 +1,6 @@
 import { afterGrace, Bell, childOf, leaseClock, MAX_TIMER_MS, outlive, OVER, sleep, startDue } from "./async.js";
 import type { Client } from "./client.js";
+import { OwnEnds } from "./driver/own-ends.js";
 import type { PopRequest } from "./driver/pop.js";
 import { prepareRenewer, runHandler, until } from "./driver/renewer.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
@@ -122,8 +123,10 @@ async function work<T>(
     }
   };
   const firstExtension = Math.min(Math.max(lease.since + leaseMs / 3 - leaseClock(), 0), MAX_TIMER_MS);
-  const timer = setTimeout(() => hold().catch((error: unknown) => handling.abort(error)), firstExtension);
-  const letGo = () => (clearTimeout(timer), holding.abort(OVER), handling.abort(OVER));
+  const ownEnds = new OwnEnds(job.lease);
+  const lose = async (error: unknown) => (hasBegun && (await ownEnds.applied(codeOf(error) === Code.LEASE_LOST))) || handling.abort(error);
+  const timer = setTimeout(() => hold().catch(lose), firstExtension);
+  const letGo = () => (clearTimeout(timer), ownEnds.stop(), holding.abort(OVER), handling.abort(OVER));
 
   // The handlers of the jobs in front may have blocked the event loop for much of the lease, or for all of it.
   const isDoubtful = () => leaseClock() >= Math.min(confirmed + leaseMs / 3, leaseEnd());

@@ -35,7 +35,7 @@ interface Request
     Record<"op" | "key" | "name" | "run" | "value" | "prefix" | "after" | "cursor" | "lease" | "once" | "ifValue", string>,
     Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid" | "provenance", string>,
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "epoch" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
-    Record<"maxAttempts" | "priority" | "ms" | "timeoutMs" | "takesMs", number>,
+    Record<"maxAttempts" | "priority" | "ms" | "timeoutMs" | "takesMs" | "leaseMs", number>,
     Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
   client: ConnectOptions & { secret?: string };
   values: string[];
@@ -113,7 +113,12 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
         say({ event: "called slow", worker: r.id }),
         takeTime(r.takesMs, undefined, context)
       );
-      if (r.op === "slowJobs") return jobs.consume(client, handle, options);
+      const ackFirst = async (job: Job<string>, context: { signal: AbortSignal }) => {
+        await client.transact((tx) => jobs.ack(tx, job), context);
+        await handle(job, context).catch(String);
+        say({ event: context.signal.aborted ? "aborted slow" : "ended slow", worker: r.id });
+      };
+      if (r.op === "slowJobs") return jobs.consume(client, r.early ? ackFirst : handle, { ...options, leaseMs: r.leaseMs });
       return records.consume(client, r.name, handle, { ...options, streams: r.values });
     }
     case "count":

@@ -7,6 +7,7 @@ import os
 import random
 import socket
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from contextlib import suppress
 from contextvars import ContextVar
 from typing import Any
@@ -45,6 +46,19 @@ _tags = itertools.count(1)
 
 stopwatch: ContextVar[Callable[[bool], None] | None] = ContextVar("keelson_stopwatch", default=None)
 """Is told when a request of a step's code begins and ends, since a wait for the cluster does not count toward its time-out."""
+
+own_ends: dict[str, list[Future[bool]]] = {}
+"""Tells for each lease whose job is being handled whether this process's own acks and releases of it have applied."""
+
+
+def _begin_own_ends(request: Message) -> Future[bool] | None:
+    applied = None
+    for effect in request.command.effects or request.transaction.effects:
+        if (ends := own_ends.get(effect.ack.lease or effect.release.lease)) is not None:
+            if not applied:
+                (applied := Future[bool]()).set_running_or_notify_cancel()  # Nobody who waits for it can cancel it now.
+            ends.append(applied)
+    return applied
 
 
 async def _poll_instead(request: Message) -> None:
@@ -94,7 +108,7 @@ class Connection:
     async def call(self, request: Message, *, write: bool = False) -> Message:
         """Repeats a request until it is settled or its task is canceled. It leaves `in_doubt` set if a copy has gone unanswered."""
         request.timeout_ms = request.timeout_ms or _FIRST_TIMEOUT_MS
-        pause = Backoff()
+        pause, own_end, applied = Backoff(), _begin_own_ends(request) if write and own_ends else None, False
         if count_wait := None if request.wait_ms else stopwatch.get():
             count_wait(True)
         try:
@@ -105,6 +119,7 @@ class Connection:
                 if not response.reply.HasField("error"):
                     if write or not request.query.consistency:  # A node that is cut off still answers stale reads.
                         link.successes += 1
+                    applied = True
                     return response
                 refusal = response.reply.error
                 code = word(refusal, "code", "CODE_")
@@ -129,6 +144,8 @@ class Connection:
                 self.clean_up(self.call(request, write=True))
             raise
         finally:
+            if own_end:
+                own_end.set_result(applied)
             if count_wait:
                 count_wait(False)
             if write and (number := request.id.number):

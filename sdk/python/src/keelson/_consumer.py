@@ -3,10 +3,11 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any
 
-from ._connection import WAIT_MS, Connection
+from ._connection import WAIT_MS, Connection, own_ends
 from ._failures import stops_the_program
 from ._services import GRACE_SECONDS, Handling, NotBegun, Service
 from ._wire import Message, Request, build, lease_clock
@@ -147,14 +148,18 @@ class Consumer:
         return decoded
 
     async def _work(self, job: Message) -> None:
+        ends = own_ends[job.lease] = list[Future[bool]]()
         handling = Handling(self._service, lambda: self._prepare(job), lambda: lease_clock() < self._lease_ends[job.lease])
         holding = list[asyncio.Task[None]]()
         self._handling.add(handling)
         timer = asyncio.get_running_loop().call_later(
-            self._until_extension(job), lambda: holding.append(asyncio.create_task(self._hold(job, handling)))
+            self._until_extension(job), lambda: holding.append(asyncio.create_task(self._hold(job, handling, ends)))
         )
         try:
-            error = await handling.outcome
+            try:
+                error = await handling.outcome
+            finally:
+                own_ends.pop(job.lease, None)
             if error is None:
                 await self._connection.apply(ack={"lease": job.lease})
             else:
@@ -187,7 +192,7 @@ class Consumer:
     def _until_extension(self, job: Message) -> float:
         return self._lease_ends[job.lease] - self._lease * 2 / 3 - lease_clock()
 
-    async def _hold(self, job: Message, handling: Handling) -> None:
+    async def _hold(self, job: Message, handling: Handling, ends: list[Future[bool]]) -> None:
         with suppress(KeelsonError, TimeoutError):
             while True:
                 sent = lease_clock()
@@ -196,6 +201,10 @@ class Consumer:
                         break
                 self._lease_ends[job.lease] = sent + self._lease
                 await asyncio.sleep(self._until_extension(job))
+            for applied in list(ends):  # The refusal may have overtaken their answers.
+                await asyncio.wrap_future(applied)
+        if any(applied.done() and applied.result() for applied in ends):
+            return
         if job.lease in self._begun and not handling.is_cut_short:
             self._lapsed.add(job.lease)
         handling.cut_short()

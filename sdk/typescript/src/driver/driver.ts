@@ -12,6 +12,7 @@ import { LONG_AGO_MS } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { Lane, REQUEST_BYTES } from "./lane.js";
 import { MAX_COMMAND_BYTES, MAX_WAIT_MS } from "./limits.js";
+import { OwnEnds } from "./own-ends.js";
 import { Request } from "./request.js";
 import { addressCommand, addressQuery, nameSlot } from "./route.js";
 import { Turns, type Prefetched, type Turn } from "./turn.js";
@@ -106,7 +107,9 @@ export class Driver {
 
   /** Applies a command at most once. One without a route, such as a lone pop, goes to the slot that it has. */
   apply(init: CommandInit, signal?: Abort, turn?: Turn): Promise<Reply> {
-    return this.#apply(init, signal, { turn });
+    const reply = this.#apply(init, signal, { turn });
+    OwnEnds.note(init, reply);
+    return reply;
   }
 
   /**
