@@ -104,14 +104,35 @@ func openPopped[T any](ctx context.Context, c *Client, raw *api.Job, length time
 	defer keeper.stop()
 	err = withOutcome(job.fill(c.sealer, raw), ErrOutcomeUnknown) // The job is leased all the same.
 	unsure := keeper.confirm(ctx)
-	if unsure == nil && errors.Is(err, ErrCodec) && c.driver.HasFormat(unseenLeasesSince) { // That is no fault of the job's.
-		excuse := job.extend(length)
-		excuse.effect.GetExtend().Unseen = true
-		unsure = c.apply(ctx, excuse)
+	if unsure == nil && errors.Is(err, ErrCodec) {
+		unsure = job.excuse(ctx, c, length)
 	}
 	if unsure != nil {
 		c.driver.GiveBack(c.namespace, raw)
 		return Job[T]{}, unsure
 	}
 	return job, err
+}
+
+// excuse keeps a lease from counting as an attempt if it runs out. That the codec cannot open a job is no fault of the job's.
+func (l Lease) excuse(ctx context.Context, c *Client, length time.Duration) error {
+	if !c.driver.HasFormat(unseenLeasesSince) {
+		return nil
+	}
+	extend := l.extend(length)
+	extend.effect.GetExtend().Unseen = true
+	return c.apply(ctx, extend)
+}
+
+// openJobsOf opens in place the jobs that a transaction has popped. For one that stays sealed, Pending.Get gives the error.
+func (c *Client) openJobsOf(ctx context.Context, results []*api.Result) {
+	for _, result := range results {
+		for _, job := range result.GetPop().GetJobs() {
+			if plain, err := c.sealer.open(job.Payload); err == nil {
+				job.Payload = plain
+			} else if Lease(job.Lease).excuse(ctx, c, time.Millisecond) != nil {
+				c.driver.GiveBack(c.namespace, job)
+			}
+		}
+	}
 }

@@ -103,6 +103,7 @@ func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, outcome error) {
 	if err == nil {
 		if tx.answers != nil {
 			tx.answers.results = reply.Results
+			c.openJobsOf(tx.reader.Ctx, reply.Results)
 		}
 		return nil, failure
 	}

@@ -1,10 +1,12 @@
 package keelson
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -217,7 +219,27 @@ func (wf Workflow[In, Out]) Start(ctx context.Context, c *Client, id string, inp
 	key := opts.IdempotencyKey
 	opts.IdempotencyKey = ""
 	result, err := c.write(ctx, wf.start(id, input, []StartOptions{opts}), WriteOptions{IdempotencyKey: key})
+	if c.sealer.codec != nil && errors.Is(err, ErrAlreadyExists) && strings.Contains(err.Error(), " that has another input: ") {
+		if uid := wf.runWithInput(ctx, c, id, input); uid != "" {
+			return Started{UID: uid}, nil
+		}
+	}
 	return startedOf(result.GetStart()), err
+}
+
+// runWithInput gives the uid of an id's run if that is seen to have this input. The cluster cannot compare an encoded input
+// with one that was stored before the codec was turned on, or under another key for digests.
+func (wf Workflow[In, Out]) runWithInput(ctx context.Context, c *Client, id string, input In) (uid string) {
+	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_History{History: &api.History{RunId: id}}})
+	h := reply.GetHistory()
+	if err != nil || h.GetRun().GetWorkflow() != wf.name || h.Run.Generation > 0 {
+		return ""
+	}
+	stored, err := c.sealer.open(h.Input)
+	if data, _ := encodeForRun(input); err != nil || !bytes.Equal(stored, data) {
+		return ""
+	}
+	return h.Run.Uid
 }
 
 // StartTx is [Workflow.Start] in a transaction or an outbox. One from an outbox that is refused goes to [Undelivered].

@@ -6,4 +6,7 @@ An independent test of payload codecs found it. Such pops made a dead letter of 
 
 **Fix.** It marks that lease as unseen (`Extend.unseen`), which takes one more commit. To give the job back, as the other SDKs do, would have broken programs that pop and ack a job which no key opens.
 
-**Test.** `TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck`.
+A transaction does the same for its pops, after its commit. A `Release` still counts, on purpose. It is the holder's verdict, and the
+documented way to make a dead letter of a job that no key opens.
+
+**Test.** `TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck` and `TestAPopInATransactionWithoutTheCodecsKeyCostsNoAttempt`.

@@ -7,6 +7,8 @@ Found by an independent test of codecs. The refusal advised a new key, under whi
 **Fix.** If only one of them is encoded, the idempotency key or the update's id decides, provided that the writes are for the same names.
 A key that is misused for another payload across that change now passes for a repeat, as a signal's does.
 
-**Left.** A start without a key is still refused, since nobody may get the result of another's input. So is a repeat of a write from before format 10.
+**Left.** Nobody may get the result of another's input, so for a start without a key only a holder of the codec can decide. Go's `Start` reads the
+stored input after a refusal, and compares (`TestAStartIsKnownAsARepeatByAClientWithANewCodec`). Other starts are still refused.
+So is a repeat of a write from format 9, whose record has only a hash.
 
 **Test.** `TestARepeatIsKnownAfterACodecIsTurnedOn`.

@@ -39,6 +39,6 @@ Only the last was measured.
 
 ## Allocations
 
-To know a repeat in another spelling, three nodes allocate about 70 objects and 9,300 bytes for a booking. That used up the margin of
-`TestABookingAllocatesLittle`, which then failed in one of three full runs, with 70,721 bytes. Its limit for the nodes was raised from
-70,000 bytes to 76,500. Nobody else has reviewed that, and no attempt was made to allocate less.
+To know a repeat in another spelling, three nodes at first allocated about 9,300 bytes for a booking, and the limit of
+`TestABookingAllocatesLittle` was raised for that. The comparison now works in the entry's scratch space. A booking measures 60,064 bytes,
+and the limit is back at 70,000.

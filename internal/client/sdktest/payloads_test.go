@@ -216,3 +216,29 @@ func TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck(t *testing.T) {
 	f.ok(pop(time.Hour).ReleaseAfter(f.ctx, f.client, nil, 0))
 	f.gives(keelson.QueueInfo{Dead: 1})(chores.Describe(f.ctx, f.client))
 }
+
+func TestAPopInATransactionWithoutTheCodecsKeyCostsNoAttempt(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	withKey := f.encoding(keyring(1)).client
+	f.ok(errorOf(chores.Push(f.ctx, withKey, 7, keelson.PushOptions{Route: "r"})))
+	var popped keelson.Pending[keelson.Job[int]]
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) (err error) {
+		popped, err = chores.PopTx(tx, keelson.PopOptions{Route: "r", Lease: 500 * time.Millisecond})
+		return err
+	}))
+	if _, err := popped.Get(); !errors.Is(err, keelson.ErrLeaseLost) {
+		f.fails(err, keelson.ErrCodec)
+	}
+	job, err := chores.Pop(f.ctx, withKey)
+	f.gives([]int{7, 1})([]int{job.Payload, job.Attempt}, err)
+}
+
+func TestAStartIsKnownAsARepeatByAClientWithANewCodec(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	withKey := f.encoding(keyring(1)).client
+	first, err := courier.Start(f.ctx, f.client, "r", "pears")
+	f.ok(err)
+	f.gives(keelson.Started{UID: first.UID})(courier.Start(f.ctx, withKey, "r", "pears"))
+	f.fails(errorOf(courier.Start(f.ctx, withKey, "r", "plums")), keelson.ErrAlreadyExists)
+	f.fails(errorOf(courier.Start(f.ctx, withKey, "r", "pears", keelson.StartOptions{IfRunning: keelson.IDFail})), keelson.ErrAlreadyExists)
+}

@@ -17,19 +17,14 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		return run()
 	}
 	key := idempotencyKey(tx, cmd)
-	request := state.Borrow[api.Command](tx)
-	if request.RequestDigest = cmd.RequestDigest; len(cmd.RequestDigest) == 0 {
-		request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
+	digest := cmd.RequestDigest
+	if tx.Mended() && hasNoPayload(cmd) { // It is the same request with a codec and without.
+		digest = nil
 	}
-	fingerprint := xxhash.Sum64(tx.EncodeForCopy(request))
-	ofBytes := fingerprint // A record of format 9 has this.
-	if tx.Mended() {
-		request.Effects = spelling.CanonicalEffects(request.Effects)
-		fingerprint = xxhash.Sum64(tx.EncodeForCopy(request))
-	}
+	fingerprint := fingerprintOf(tx, cmd, digest, tx.Mended())
 	record := state.Borrow[viewpb.IdempotencyRecord](tx)
 	if tx.Load(key, record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), record) {
-		if record.Fingerprint != fingerprint && record.Fingerprint != ofBytes && !differsByCodec(tx, record, cmd) {
+		if record.Fingerprint != fingerprint && !isOfBytes(tx, record, cmd) && !differsByCodec(tx, record, cmd) {
 			return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH,
 				"the idempotency key %q was used for a different request: use a new key", cmd.IdempotencyKey).Encoded()
 		}
@@ -45,6 +40,28 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		tx.Reschedule(state.Chores, key, 0, tx.Aged(tx.Settings().IdempotencyRetentionMs))
 	}
 	return reply
+}
+
+// fingerprintOf hashes the digest, or without one the request.
+func fingerprintOf(tx *state.Tx, cmd *api.Command, digest []byte, inAnySpelling bool) uint64 {
+	request := state.Borrow[api.Command](tx)
+	if request.RequestDigest = digest; len(digest) == 0 {
+		request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
+	}
+	if inAnySpelling {
+		request = spelling.CanonicalCommand(tx, request)
+	}
+	return xxhash.Sum64(tx.EncodeForCopy(request))
+}
+
+// isOfBytes tells whether a record has a fingerprint that format 9 would have given to the request, with a codec or without.
+func isOfBytes(tx *state.Tx, first *viewpb.IdempotencyRecord, cmd *api.Command) bool {
+	return tx.Mended() &&
+		(first.Fingerprint == fingerprintOf(tx, cmd, cmd.RequestDigest, false) || first.Fingerprint == fingerprintOf(tx, cmd, nil, false))
+}
+
+func hasNoPayload(cmd *api.Command) bool {
+	return len(cmd.Conditions) == 0 && len(cmd.Effects) == 1 && cmd.Effects[0].GetDelete() != nil
 }
 
 // differsByCodec tells whether two requests write to the same names, and only one has been through a codec. Their payloads

@@ -1,38 +1,37 @@
 package spelling
 
 import (
-	"slices"
-
-	"google.golang.org/protobuf/proto"
-
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
 )
 
-// CanonicalEffects gives the effects with canonical payloads. It changes none of those that it is given.
-func CanonicalEffects(effects []*api.Effect) []*api.Effect {
-	effects = slices.Clone(effects)
-	for i := range effects {
-		effects[i] = proto.CloneOf(effects[i])
-		switch e := effects[i].Kind.(type) {
+// CanonicalCommand gives a copy with canonical payloads, which is valid for as long as the Tx's scratch.
+func CanonicalCommand(tx *state.Tx, cmd *api.Command) *api.Command {
+	respelled := state.Borrow[api.Command](tx)
+	state.Decode(tx.Encode(cmd), respelled)
+	payload := func(data []byte) []byte { return canonical(data, tx.Scratch) }
+	input := func(data []byte) []byte { return payload(bareInput(data)) }
+	for _, effect := range respelled.Effects {
+		switch e := effect.Kind.(type) {
 		case *api.Effect_Put:
-			e.Put.Value = Canonical(e.Put.Value)
+			e.Put.Value = payload(e.Put.Value)
 		case *api.Effect_Append:
 			for j, record := range e.Append.Records {
-				e.Append.Records[j] = Canonical(record)
+				e.Append.Records[j] = payload(record)
 			}
 		case *api.Effect_Push:
 			if e.Push.RunId != "" {
-				e.Push.Payload = CanonicalInput(e.Push.Payload)
+				e.Push.Payload = input(e.Push.Payload)
 			} else {
-				e.Push.Payload = Canonical(e.Push.Payload)
+				e.Push.Payload = payload(e.Push.Payload)
 			}
 		case *api.Effect_Start:
-			e.Start.Input = CanonicalInput(e.Start.Input)
+			e.Start.Input = input(e.Start.Input)
 		case *api.Effect_Signal:
-			if e.Signal.Payload = Canonical(e.Signal.Payload); e.Signal.Start != nil {
-				e.Signal.Start.Input = CanonicalInput(e.Signal.Start.Input)
+			if e.Signal.Payload = payload(e.Signal.Payload); e.Signal.Start != nil {
+				e.Signal.Start.Input = input(e.Signal.Start.Input)
 			}
 		}
 	}
-	return effects
+	return respelled
 }

@@ -4,6 +4,7 @@ package spelling
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -11,8 +12,8 @@ import (
 	"unicode/utf8"
 )
 
-// A payload that is longer or deeper is left as it is. That bounds the work of an entry.
-const maxBytes, maxDepth = 64 << 10, 32
+// A payload that is deeper is left as it is. That bounds how often a byte is copied.
+const maxDepth = 32
 
 const spaces = " \t\r\n"
 
@@ -20,20 +21,27 @@ var escape = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // Canonical ignores spaces, escapes, the order of fields and the form of numbers within an object or a list.
 // It leaves anything else as it is, since that may be a text such as "1.10".
-func Canonical(payload []byte) []byte {
-	if len(payload) == 0 || len(payload) > maxBytes || payload[0] != '{' && payload[0] != '[' || !json.Valid(payload) {
-		return payload
-	}
-	r := reader{rest: payload}
-	if out := r.value(make([]byte, 0, len(payload)), 0); !r.tooDeep {
-		return out
-	}
-	return payload
-}
+func Canonical(payload []byte) []byte { return canonical(payload, onHeap) }
 
 // CanonicalInput is Canonical for a run's input. There a text is the same with quotes and without, and no input is an empty object.
-func CanonicalInput(input []byte) []byte {
-	if len(input) <= maxBytes && bytes.HasPrefix(input, []byte(`"`)) {
+func CanonicalInput(input []byte) []byte { return Canonical(bareInput(input)) }
+
+func onHeap(size int) []byte { return make([]byte, 0, size) }
+
+func canonical(payload []byte, room func(size int) []byte) []byte {
+	value := bytes.TrimLeft(payload, spaces)
+	if len(value) == 0 || value[0] != '{' && value[0] != '[' || !json.Valid(value) {
+		return payload
+	}
+	r := reader{rest: value, out: room(len(value) * 5 / 2)} // Numbers grow a little, and sorting takes a copy.
+	if r.value(0); r.tooDeep {
+		return payload
+	}
+	return r.out
+}
+
+func bareInput(input []byte) []byte {
+	if bytes.HasPrefix(input, []byte(`"`)) {
 		if text, exact := unquote(input); exact {
 			input = []byte(text)
 		}
@@ -41,7 +49,7 @@ func CanonicalInput(input []byte) []byte {
 	if len(input) == 0 {
 		return []byte("{}")
 	}
-	return Canonical(input)
+	return input
 }
 
 // unquote is not exact if the decoder may have replaced a character.
@@ -52,9 +60,12 @@ func unquote(quoted []byte) (text string, exact bool) {
 
 // A reader goes through JSON that is known to be valid.
 type reader struct {
-	rest    []byte
-	tooDeep bool
+	rest, out []byte
+	tooDeep   bool
 }
+
+// A field is where one lies in a reader's output, with its comma.
+type field struct{ from, colon, end int }
 
 // peek passes over spaces and separators.
 func (r *reader) peek() byte {
@@ -67,42 +78,57 @@ func (r *reader) take(n int) (token []byte) {
 	return token
 }
 
-func (r *reader) value(out []byte, depth int) []byte {
+func (r *reader) value(depth int) {
 	switch c := r.peek(); c {
 	case '{', '[':
-		return r.parts(out, depth+1)
+		r.parts(depth + 1)
 	case '"':
-		return r.text(out)
+		r.text()
 	case 't', 'f', 'n':
-		return append(out, r.take(bytes.IndexAny(r.rest, spaces+",]}"))...)
+		r.out = append(r.out, r.take(bytes.IndexAny(r.rest, spaces+",]}"))...)
+	default:
+		r.out = appendNumber(r.out, r.take(bytes.IndexAny(r.rest, spaces+",]}")))
 	}
-	return appendNumber(out, string(r.take(bytes.IndexAny(r.rest, spaces+",]}"))))
 }
 
-// parts keeps the order of fields with one name, since the last of them counts.
-func (r *reader) parts(out []byte, depth int) []byte {
-	type part struct{ name, whole []byte }
-	var parts []part
-	opening := r.take(1)[0]
+func (r *reader) parts(depth int) {
+	opening, fields := r.take(1)[0], make([]field, 0, 16)
+	r.out = append(r.out, opening)
 	for r.tooDeep = depth > maxDepth; !r.tooDeep && r.peek() != '}' && r.peek() != ']'; {
-		var name []byte
+		f := field{from: len(r.out)}
 		if opening == '{' {
-			name = append(r.text(nil), ':')
+			r.text()
+			f.colon, r.out = len(r.out), append(r.out, ':')
 		}
-		parts = append(parts, part{name, r.value(name, depth)})
+		r.value(depth)
+		r.out = append(r.out, ',')
+		if f.end = len(r.out); opening == '{' {
+			fields = append(fields, f)
+		}
 	}
-	if r.tooDeep {
-		return nil
+	if !r.tooDeep {
+		r.sort(fields)
+		r.out = append(bytes.TrimSuffix(r.out, []byte(",")), r.take(1)...)
 	}
-	slices.SortStableFunc(parts, func(a, b part) int { return bytes.Compare(a.name, b.name) })
-	out = append(out, opening)
-	for _, p := range parts {
-		out = append(append(out, p.whole...), ',')
-	}
-	return append(bytes.TrimSuffix(out, []byte(",")), r.take(1)...)
 }
 
-func (r *reader) text(out []byte) []byte {
+// sort orders the fields that end the output. It keeps the order of those with one name, since the last of them counts.
+func (r *reader) sort(fields []field) {
+	byName := func(a, b field) int {
+		return cmp.Or(bytes.Compare(r.out[a.from:a.colon], r.out[b.from:b.colon]), a.from-b.from)
+	}
+	if slices.IsSortedFunc(fields, byName) {
+		return
+	}
+	from, end := fields[0].from, len(r.out)
+	slices.SortFunc(fields, byName)
+	for _, f := range fields {
+		r.out = append(r.out, r.out[f.from:f.end]...)
+	}
+	r.out = append(r.out[:from], r.out[end:]...)
+}
+
+func (r *reader) text() {
 	end, escaped := 1, false
 	for ; r.rest[end] != '"'; end++ {
 		if r.rest[end] == '\\' {
@@ -112,24 +138,27 @@ func (r *reader) text(out []byte) []byte {
 	quoted := r.take(end + 1)
 	if escaped {
 		if text, exact := unquote(quoted); exact {
-			return append(out, `"`+escape.Replace(text)+`"`...)
+			quoted = []byte(`"` + escape.Replace(text) + `"`)
 		}
 	}
-	return append(out, quoted...)
+	r.out = append(r.out, quoted...)
 }
 
 // appendNumber writes the digits that matter, and a power of ten. It rounds nothing.
-func appendNumber(out []byte, number string) []byte {
-	mantissa, exponent, hasExponent := strings.Cut(strings.ToLower(number), "e")
-	power, err := strconv.ParseInt(exponent, 10, 32)
-	if hasExponent && err != nil {
-		return append(out, number...)
+func appendNumber(out, number []byte) []byte {
+	mantissa, power := number, int64(0)
+	if at := bytes.IndexAny(number, "eE"); at >= 0 {
+		var err error
+		if power, err = strconv.ParseInt(string(number[at+1:]), 10, 32); err != nil {
+			return append(out, number...)
+		}
+		mantissa = number[:at]
 	}
-	mantissa, negative := strings.CutPrefix(mantissa, "-")
-	whole, fraction, _ := strings.Cut(mantissa, ".")
-	padded := strings.TrimLeft(whole+fraction, "0")
-	digits := strings.TrimRight(padded, "0")
-	if digits == "" {
+	mantissa, negative := bytes.CutPrefix(mantissa, []byte("-"))
+	whole, fraction, _ := bytes.Cut(mantissa, []byte("."))
+	padded := bytes.TrimLeft(append(append(make([]byte, 0, 32), whole...), fraction...), "0")
+	digits := bytes.TrimRight(padded, "0")
+	if len(digits) == 0 {
 		return append(out, '0')
 	}
 	if negative {

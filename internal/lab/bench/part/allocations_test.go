@@ -25,7 +25,7 @@ import (
 // nodes had 170 objects and 59,000 bytes, and the worker 164 and 17,200. Lower them when a change saves some.
 // The nodes' objects go most by the number of entries, so their limit allows for a sixth of a core.
 var limitsOfABooking = map[string]allocations.Amount{
-	"three nodes": {Objects: 320, Bytes: 76_500},
+	"three nodes": {Objects: 320, Bytes: 70_000},
 	"the worker":  {Objects: 190, Bytes: 22_500},
 }
 
