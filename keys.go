@@ -107,6 +107,12 @@ func (k Keys[T]) readTx(tx *Tx, key string, withVersion bool) (Entry[T], error) 
 		return entry, tx.fail(err)
 	}
 	tx.unreadable = cmp.Or(tx.unreadable, err)
+	if origins := codec.NoteOrigins(tx.origins[kv.Key], entry.Value); len(origins) > 0 {
+		if tx.origins == nil {
+			tx.origins = map[string]codec.Origins{}
+		}
+		tx.origins[kv.Key] = origins
+	}
 	return entry, err
 }
 
@@ -117,7 +123,7 @@ func (k Keys[T]) Put(ctx context.Context, c *Client, key string, value T, option
 
 // PutTx is [Keys.Put] in a transaction or an outbox. If the transaction has read the key, it erases no field that T lacks: see [Keys.Dropping].
 func (k Keys[T]) PutTx(w Writer, key string, value T) error {
-	return w.add(k.keepingInTx(w, k.put(&api.Put{}, key, value)))
+	return w.add(k.keepingInTx(w, k.put(&api.Put{}, key, value), value))
 }
 
 // Create sets a key that is absent, or fails with ErrConflict.
@@ -138,7 +144,7 @@ func (k Keys[T]) Swap(ctx context.Context, c *Client, key string, version uint64
 // SwapTx is [Keys.Swap] in a transaction. It is for a version that was read elsewhere: what the
 // transaction has read itself is a condition of its commit already, so [Keys.PutTx] is enough.
 func (k Keys[T]) SwapTx(tx *Tx, key string, version uint64, value T) (Pending[uint64], error) {
-	return pendingOf[uint64](tx, k.keepingInTx(tx, k.swap(key, version, value)))
+	return pendingOf[uint64](tx, k.keepingInTx(tx, k.swap(key, version, value), value))
 }
 
 // SwapValue is Swap for a key whose value has the same encoding as old.

@@ -59,9 +59,11 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 					"deploy code that has it, or if it is no longer wanted, code with a higher Version", *version, part))
 			}
 		}
+		origins := codec.NoteOrigins(nil, in)
 		result, err := encodeResult(fn(run, in))
 		if next, again := continuationOf(err); again && (version == nil || *version >= opts.Version) && codec.HasFields[In](next.input) {
-			next.input = keepUnknownInput[In](run, data, next.input)
+			value, _ := next.value.(In)
+			next.input = keepUnknownInput[In](run, data, next.input, codec.UnmovedIn(origins, value))
 			if version == nil {
 				kept, _ := codec.Decode[In](next.input) // If it cannot be read, the next generation says so.
 				next.passesOnFields = codec.DroppedPart(next.input, kept) != ""
@@ -74,8 +76,8 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 
 // keepUnknownInput gives a run's next input the fields of its present one that an In lacks, or blocks the run.
 // That goes for zeros too, since newer code may tell a zero from a missing field.
-func keepUnknownInput[In any](run *Run, present, next []byte) []byte {
-	kept, lost, err := codec.PassOn[In](present, next)
+func keepUnknownInput[In any](run *Run, present, next []byte, unmoved codec.Unmoved) []byte {
+	kept, lost, err := codec.PassOn[In](present, next, unmoved)
 	if run.branch.Canceled() && len(run.undo) > 0 { // It ends here instead.
 		return next
 	}
@@ -133,12 +135,14 @@ func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 	if err != nil {
 		return err
 	}
-	return continuation{workflow: wf.name, input: data}
+	return continuation{workflow: wf.name, input: data, value: input}
 }
 
 type continuation struct {
 	workflow string
 	input    []byte
+	// value is what input was encoded from.
+	value any
 	// passesOnFields is as in api.Finish.
 	passesOnFields bool
 }

@@ -5,14 +5,17 @@ dropped such a field if it was zero, and a struct that moved into an embedding o
 
 **Cause.** The fix of GO2 judged moves by types alone. A continued run ignored what could not be carried.
 
-**Fix.** The value that was read is compared with the one that is written. A struct has moved if a type that can hold it has gained
-its data elsewhere. A run passes on nulls too, and is blocked for a zero without a place.
+**Fix.** A run passes on nulls too, and is blocked for a zero without a place. For moves, three rules in turn compared the content
+of the structs that were read and written. Each gave some struct another's fields, or refused an edit by chance of its data (TY7, SD3).
 
-**Limit.** A replacement that shares a value with the old struct, or has no text, has the same bytes as an edit, and so gets the old
-one's unknown fields. To refuse it would refuse those edits again.
+No such rule can be right. An edit, a replacement, and an exchange that is followed by edits can leave the same memory. So content
+is no longer weighed. A changed struct keeps its unknown fields if it is behind the pointer that was decoded there, or if it has a name
+and is the only changed one of its type. Anything else is refused. An unknown field may belong to an embedded struct, so that counts too.
 
-An unknown field of a struct may also belong to one that it embeds, at the top of a value too. The write is refused if such a struct
-with a text has been replaced as a whole, and its data has come from another place or gone to one. A change of single fields passes.
+**Limit.** An assignment under one name, or through the decoded pointer, counts as an edit, as one to a key's whole value does.
+Edits of two structs by value whose unknown fields differ are now always refused, which takes in SD3 and the rest of TY7.
+Two puts in one transaction get the same result.
 
-**Test.** `TestAnEmbeddedStructThatMovesIsRefused`, `TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused`, `TestAStructThatMovesIntoAnotherTypeIsRefused` and
+**Test.** `TestAChangedStructIsKnownByItsPointerOrItsNameAndNeverByItsContent`, `TestAReplacedStructThatSharesAValueInheritsNoField`,
+`TestAnEmbeddedStructThatMovesIsRefused`, `TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused`, `TestAStructThatMovesIntoAnotherTypeIsRefused` and
 `TestTheZerosOfAnInputArePassedOnOrReported`.

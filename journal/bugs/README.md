@@ -601,3 +601,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KN55-no-alert-for-a-node-without-a-target](KN55-no-alert-for-a-node-without-a-target.md) | No alert fired for a node without a target |
 | [a-session-outgrew-its-header](a-session-outgrew-its-header.md) | A session over many partitions outgrew its header |
 | [a-transfer-to-a-full-account](a-transfer-to-a-full-account.md) | The transfer example accepted a payee whose balance no deposit fits |
+| [LF3-a-keyed-delete-after-a-codec](LF3-a-keyed-delete-after-a-codec.md) | After a codec was turned on, the repeat of a keyed delete was refused |

@@ -2,12 +2,15 @@ package codec
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
 	"slices"
 )
 
-// Only the value that was read and the one that is written tell what the code has done with a struct in between.
-// This file judges whether it has been changed where it lies, or may have been moved or replaced.
+// An edit of a struct, its replacement, and an exchange with another that is followed by edits can all write the same bytes.
+// So a struct's content never says which it is. A changed one gets the unknown fields of its place only if something else does:
+// it is behind the pointer that was decoded there, or it has a name, as a field or a map's entry, and no other that it could have
+// come from or gone to has changed. Under one name, as under a key, an assignment counts as an edit.
 
 // members has the JSON of an object's members by their names. It is nil where there is no object.
 type members map[string]string
@@ -23,34 +26,6 @@ func membersIn(data []byte) members {
 	return all
 }
 
-// likeness counts the members that two objects share. A text counts twice, since numbers are more often equal by chance.
-func (m members) likeness(other members) (count int) {
-	for name, value := range m {
-		switch {
-		case other[name] != value:
-		case value[0] == '"' && value != `""`:
-			count += 2
-		default:
-			count++
-		}
-	}
-	return count
-}
-
-// isReplaced tells whether a struct has lost a text, which may have said what it is, and has kept nothing but zeros.
-func isReplaced(before, after members) (replaced bool) {
-	for name, value := range before {
-		switch {
-		case isZeroJSON(value):
-		case after[name] == value:
-			return false
-		case value[0] == '"':
-			replaced = true
-		}
-	}
-	return replaced
-}
-
 // without gives the members that other lacks, or has with another value.
 func (m members) without(other members) members {
 	rest := members{}
@@ -62,21 +37,30 @@ func (m members) without(other members) members {
 	return rest
 }
 
-// changes has the objects of a value that the code has changed.
-type changes struct {
-	// left has them as they were, and arrived as they are.
-	left, arrived *rivals
-	// fresh has the types of those that are new or replaced.
-	fresh map[reflect.Type]bool
+// A change is an object that is not written as it was read. before is nil if it is new, and after if it is gone.
+type change struct {
+	t             reflect.Type
+	before, after members
+	// unknown has what the type lacks of an object that has stayed in a named place. Otherwise it is "".
+	unknown string
+	// unmoved is set if it is behind the pointer that was decoded.
+	unmoved bool
 }
 
-func changesOf(t reflect.Type, stored, read, written []byte) *changes {
-	c := &changes{newRivals(), newRivals(), map[reflect.Type]bool{}}
-	c.find(t, stored, read, written)
+// changes has those of a whole value.
+type changes struct {
+	all     []change
+	unmoved Unmoved
+	kin     map[reflect.Type]*kin
+}
+
+func changesOf(t reflect.Type, stored, read, written []byte, unmoved Unmoved) *changes {
+	c := &changes{unmoved: unmoved, kin: map[reflect.Type]*kin{}}
+	c.find(t, valueRoot, stored, read, written)
 	return c
 }
 
-func (c *changes) find(t reflect.Type, stored, read, written []byte) {
+func (c *changes) find(t reflect.Type, path string, stored, read, written []byte) {
 	if bytes.Equal(read, written) || !hasParts(read) && !hasParts(written) {
 		return
 	}
@@ -92,7 +76,7 @@ func (c *changes) find(t reflect.Type, stored, read, written []byte) {
 			inner = t.Elem()
 		}
 		if inner != nil {
-			c.find(inner, stored, read, written)
+			c.find(inner, pathOf(path, name), stored, read, written)
 		}
 	}
 	old, now := splitJSON(read, '['), splitJSON(written, '[')
@@ -101,14 +85,12 @@ func (c *changes) find(t reflect.Type, stored, read, written []byte) {
 	for i := range padding {
 		within("", nil, old[i].value, now[i].value)
 	}
-	before, after := membersIn(read), membersIn(written)
-	if after != nil && (before == nil || isReplaced(before, after)) {
-		c.fresh[t] = true
+	whole, before, after := membersIn(stored), membersIn(read), membersIn(written)
+	found := change{t: t, before: before, after: after, unmoved: c.unmoved[path]}
+	if whole != nil && before != nil && after != nil {
+		found.unknown = fmt.Sprintf("%q", whole.without(before))
 	}
-	whole := membersIn(stored)
-	class := classOf(t, whole, before, after)
-	c.left.add(class, before, after)
-	c.arrived.add(class, after, before)
+	c.all = append(c.all, found)
 	for name, value := range before {
 		if after[name] == "" {
 			within(name, nil, []byte(value), nil)
@@ -119,30 +101,74 @@ func (c *changes) find(t reflect.Type, stored, read, written []byte) {
 	}
 }
 
-// mayHaveMoved tells whether a struct may have gone to another place, or another may have come to its place. after is nil if it is gone.
-func (c *changes) mayHaveMoved(t reflect.Type, stored, before, after members) bool {
-	for other := range c.fresh {
-		if after == nil && mayBecome(t, other) {
-			return true
-		}
-	}
-	class := classOf(t, stored, before, after)
-	return c.arrived.has(class, t, before, after) || c.left.has(class, t, after, before)
+// kin sums up the changes of all the places that can hold the data of one type of struct.
+type kin struct {
+	count int
+	// takers counts those that may hold another struct than before.
+	takers int
+	// unknowns counts them by change.unknown.
+	unknowns map[string]int
+	// left and came count them by their old and their new content, and added those with no old one by their new.
+	left, came, added map[string]int
 }
 
-// embeddedMayHaveMoved is mayHaveMoved for the structs that t embeds, since an unknown field of t may be one of theirs.
-// It may as well be t's own, so only a struct that has been replaced as a whole counts.
-func embeddedMayHaveMoved(t reflect.Type, changes func() *changes, stored, read, written []byte) bool {
-	for _, part := range embeddedIn(t) {
-		before, after := membersIn(read), membersIn(written)
-		if was, is := before.only(part), after.only(part); isReplaced(was, is) || isReplaced(is, was) {
-			class := classOf(t, membersIn(stored), before, after)
-			if c := changes(); c.arrived.has(class, part, was, is) || c.left.has(class, part, is, was) {
-				return true
+func (c *changes) kinOf(t reflect.Type) *kin {
+	if known := c.kin[t]; known != nil {
+		return known
+	}
+	k := &kin{unknowns: map[string]int{}, left: map[string]int{}, came: map[string]int{}, added: map[string]int{}}
+	for _, other := range c.all {
+		if !mayBecome(t, other.t) {
+			continue
+		}
+		was, is := other.before.content(t), other.after.content(t)
+		if was == is && other.t != t {
+			continue
+		}
+		k.count++
+		k.unknowns[other.unknown]++
+		if other.before != nil {
+			k.left[was]++
+		} else {
+			k.added[is]++
+		}
+		if other.after != nil {
+			if k.came[is]++; !other.unmoved {
+				k.takers++
 			}
 		}
 	}
-	return false
+	c.kin[t] = k
+	return k
+}
+
+// isSame tells whether a changed struct is sure to be the one that was in its place, or as good as that one.
+func (c *changes) isSame(t reflect.Type, before, after members, unmoved bool) bool {
+	k, was, is := c.kinOf(t), before.content(t), after.content(t)
+	switch {
+	case k.count-k.added[is] <= 1 && (before != nil || k.count == k.added[is]): // Any others are new copies of what it has become.
+		return true
+	case len(k.unknowns) == 1 && k.unknowns[""] == 0: // No exchange among them makes a difference.
+		return true
+	}
+	return unmoved && k.came[was] == 0 && k.left[is] == 0 // Whole structs can be assigned through their pointers.
+}
+
+// isGone tells whether a struct that has left its place is sure to have gone to no other.
+func (c *changes) isGone(t reflect.Type, before members) bool {
+	k := c.kinOf(t)
+	return k.takers == 0 && k.came[before.content(t)] == 0
+}
+
+// embeddedAreSame is isSame for the structs that t embeds, since an unknown field of t may be one of theirs.
+func embeddedAreSame(t reflect.Type, changes func() *changes, read, written []byte, unmoved bool) bool {
+	for _, part := range embeddedIn(t) {
+		before, after := membersIn(read), membersIn(written)
+		if before.content(part) != after.content(part) && !changes().isSame(part, before, after, unmoved) {
+			return false
+		}
+	}
+	return true
 }
 
 // embeddedIn lists the structs whose fields JSON lifts into t.
@@ -155,15 +181,15 @@ func embeddedIn(t reflect.Type) (parts []reflect.Type) {
 	return parts
 }
 
-// only gives the members that a struct has, and that are not zero.
-func (m members) only(t reflect.Type) members {
-	own := members{}
+// content spells the members that a struct has, and that are not zero.
+func (m members) content(t reflect.Type) string {
+	var own []byte
 	for _, member := range membersOf(t) {
 		if value, found := m[member.jsonName]; found && !isZeroJSON(value) {
-			own[member.jsonName] = value
+			own = fmt.Appendf(own, "%q:%s,", member.jsonName, value)
 		}
 	}
-	return own
+	return string(own)
 }
 
 func isZeroJSON(value string) bool {

@@ -91,7 +91,7 @@ func TestTheZerosOfAnInputArePassedOnOrReported(t *testing.T) {
 		`{"Card":{"Month":2},"Spare":null,"Old":[{"Month":7}]}`: `{"Card":{"Month":2,"Cap":0},"Spare":null,"Old":[{"Month":7,"Cap":0}],"Note":null}`,
 		`{"Card":null,"Spare":{"Month":1},"Old":[{"Month":7}]}`: "value.Card.Cap",
 	} {
-		kept, lost, err := PassOn[input]([]byte(`{"Card":{"Month":1,"Cap":0},"Old":[{"Month":7,"Cap":0}],"Note":null}`), []byte(next))
+		kept, lost, err := PassOn[input]([]byte(`{"Card":{"Month":1,"Cap":0},"Old":[{"Month":7,"Cap":0}],"Note":null}`), []byte(next), nil)
 		if err != nil || lost != want && string(kept)+lost != want {
 			t.Errorf("%s became %s, and lost %q: %v", next, kept, lost, err)
 		}
@@ -113,7 +113,7 @@ func TestAnEditIsRefusedOnlyIfItMayLoseSomething(t *testing.T) {
 		{`{"O":{"a":{"S":"open","X":1}}}`, `{"O":{"a":{"S":"paid"}}}`, `{"O":{"a":{"S":"paid","X":1}}}`},
 		{`{"O":{"a":{"S":"acid","X":1},"b":{"S":"milk"}}}`, `{"O":{"a":{"S":"milk"},"b":{"S":"acid"}}}`, "value.O.a.X"},
 	} {
-		kept, lost, err := KeepUnknown[value]([]byte(c[0]), []byte(c[1]), FieldSet{})
+		kept, lost, err := KeepUnknown[value]([]byte(c[0]), []byte(c[1]), FieldSet{}, nil)
 		if err != nil || lost != c[2] && string(kept)+lost != c[2] {
 			t.Errorf("%s became %s, and lost %q: %v", c[0], kept, lost, err)
 		}
@@ -161,14 +161,15 @@ func TestAnEmbeddedStructThatMovesIsRefused(t *testing.T) {
 		edit    func(*truck)
 		refused bool
 	}{
-		"another comes":     {loaded, func(t *truck) { t.Haul, t.Next = *t.Next, nil }, true},
-		"the first comes":   {empty, func(t *truck) { t.Haul, t.Next = *t.Next, nil }, true},
-		"it goes":           {loaded, func(t *truck) { t.Haul, t.Log = Haul{}, []Haul{t.Haul} }, true},
-		"a swap":            {loaded, func(t *truck) { t.Haul, *t.Next = *t.Next, t.Haul }, true},
-		"all fields change": {loaded, func(t *truck) { t.Load, t.Tons = "lye", 9 }, false},
-		"weights shift":     {loaded, func(t *truck) { t.Tons, t.Next.Tons = 3, 2 }, false},
-		"a logged edit":     {loaded, func(t *truck) { t.Log, t.Load = []Haul{t.Haul}, "lye" }, false},
-		"another is gone":   {loaded, func(t *truck) { t.Next = nil }, false},
+		"another comes":      {loaded, func(t *truck) { t.Haul, t.Next = *t.Next, nil }, true},
+		"the first comes":    {empty, func(t *truck) { t.Haul, t.Next = *t.Next, nil }, true},
+		"it goes":            {loaded, func(t *truck) { t.Haul, t.Log = Haul{}, []Haul{t.Haul} }, true},
+		"a swap":             {loaded, func(t *truck) { t.Haul, *t.Next = *t.Next, t.Haul }, true},
+		"all fields change":  {loaded, func(t *truck) { t.Load, t.Tons = "lye", 9 }, false},
+		"a swap and an edit": {loaded, func(t *truck) { t.Haul, t.Next = *t.Next, new(t.Haul); t.Load = "acid" }, true},
+		"a logged result":    {loaded, func(t *truck) { t.Load = "lye"; t.Log = []Haul{t.Haul} }, false},
+		"a logged edit":      {loaded, func(t *truck) { t.Log, t.Load = []Haul{t.Haul}, "lye" }, true},
+		"another is gone":    {loaded, func(t *truck) { t.Next = nil }, false},
 	} {
 		stored := `{` + c.stored + `,"Driver":"Ada","Plate":"AB","Next":{"Load":"milk","Tons":3}}`
 		if kept, lost := rewrite(t, []byte(stored), c.edit); (lost != "") != c.refused || !strings.Contains(string(kept), "Hazard") {
@@ -176,6 +177,33 @@ func TestAnEmbeddedStructThatMovesIsRefused(t *testing.T) {
 		}
 		if kept, lost := rewrite(t, []byte(`{"a":`+stored+`}`), func(m *map[string]*truck) { c.edit((*m)["a"]) }); (lost != "") != c.refused {
 			t.Errorf("%s, in a map: got %s, and lost %q", name, kept, lost)
+		}
+	}
+}
+
+func TestAChangedStructIsKnownByItsPointerOrItsNameAndNeverByItsContent(t *testing.T) {
+	type count struct{ N int }
+	type truck struct {
+		Haul   *olderHaul
+		Bays   map[int]*olderHaul
+		Counts map[string]count
+	}
+	const stored = `{"Haul":{"Load":"acid","Tons":2,"X":1},"Bays":{"1":{"Load":"lye","Tons":2,"X":2},"2":{"Load":"oil","Tons":3,"X":3}},` +
+		`"Counts":{"a":{"N":5,"X":4},"b":{"N":4,"X":5}}}`
+	for name, c := range map[string]struct {
+		edit func(*truck)
+		lost string
+	}{
+		"a replacement of the same weight": {func(t *truck) { t.Haul = &olderHaul{"milk", 2} }, "value.Haul.X"},
+		"an edit with the same bytes":      {func(t *truck) { t.Haul.Load = "milk" }, ""},
+		"edits through many pointers":      {func(t *truck) { t.Haul.Load = "milk"; t.Bays[1].Tons++; t.Bays[2].Tons-- }, ""},
+		"a swap through pointers":          {func(t *truck) { *t.Bays[1], *t.Bays[2] = *t.Bays[2], *t.Bays[1] }, "value.Bays.1.X"},
+		"one entry becomes like another":   {func(t *truck) { t.Counts["a"] = count{4} }, ""},
+		"a swap that edits hide":           {func(t *truck) { t.Counts["a"], t.Counts["b"] = count{14}, count{15} }, "value.Counts.a.X"},
+		"a move that an edit hides":        {func(t *truck) { t.Counts["b"] = count{6}; delete(t.Counts, "a") }, "value.Counts.a.X"},
+	} {
+		if kept, lost := rewrite(t, []byte(stored), c.edit); lost != c.lost || lost == "" && strings.Count(string(kept), "X") != 5 {
+			t.Errorf("%s: got %s, and lost %q", name, kept, lost)
 		}
 	}
 }

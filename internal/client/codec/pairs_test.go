@@ -57,9 +57,6 @@ func (t *truckOf[Leg]) edit(kind int) {
 	}
 	var fresh Leg
 	reload(&fresh)
-	if tons := reflect.ValueOf(&fresh).Elem().FieldByName("Tons"); tons.IsValid() {
-		tons.SetInt(100) // With the weight of the haul that it replaces, it would be that one with another load.
-	}
 	leg, planned := t.Planned["a"]
 	switch {
 	case kind == 0:
@@ -103,9 +100,10 @@ func rewrite[T any](t *testing.T, stored []byte, change func(*T)) (kept []byte, 
 	if err != nil {
 		t.Fatal(err)
 	}
+	origins := NoteOrigins(nil, value)
 	change(&value)
 	if kept, err = Encode(value); err == nil && HasFields[T](kept) {
-		kept, lost, err = KeepUnknown[T](stored, kept, FieldSet{})
+		kept, lost, err = KeepUnknown[T](stored, kept, FieldSet{}, UnmovedIn(origins, value))
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -114,11 +112,12 @@ func rewrite[T any](t *testing.T, stored []byte, change func(*T)) (kept []byte, 
 }
 
 func TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused(t *testing.T) {
-	playEdits[olderLeg](t, []int{12, 13}, func(load string, _ int, hazard *int) newerLeg { return newerLeg{load, hazard} })
-	playEdits[olderHaul](t, []int{2, 5, 10, 11, 12, 13}, func(load string, tons int, hazard *int) newerHaul { return newerHaul{load, tons, hazard} })
+	playEdits[olderLeg](t, []int{2, 5, 10, 12, 13}, func(load string, _ int, hazard *int) newerLeg { return newerLeg{load, hazard} })
+	playEdits[olderHaul](t, []int{2, 5, 10, 12, 13}, func(load string, tons int, hazard *int) newerHaul { return newerHaul{load, tons, hazard} })
 }
 
-// playEdits has both releases make the same edits. Those of the allowed kinds must never be refused.
+// playEdits has both releases make the same edits. Those of the allowed kinds must never be refused,
+// but for that of a map's entry beside another change of a leg, which may be a move.
 func playEdits[Older, Newer any](t *testing.T, allowed []int, newLeg func(load string, tons int, hazard *int) Newer) {
 	random, carried := rand.New(rand.NewPCG(1, 2)), 0
 	for range 3000 {
@@ -138,7 +137,8 @@ func playEdits[Older, Newer any](t *testing.T, allowed []int, newLeg func(load s
 		want, _ := rewrite(t, stored, func(truck *truckOf[Newer]) { truck.edit(first); truck.edit(second) })
 		kept, lost := rewrite(t, stored, func(truck *truckOf[Older]) { truck.edit(first); truck.edit(second) })
 		if lost != "" {
-			if hazards == 0 || slices.Contains(allowed, first) && slices.Contains(allowed, second) {
+			mayBeMove := max(first, second) == 10 && first != second
+			if hazards == 0 || slices.Contains(allowed, first) && slices.Contains(allowed, second) && !mayBeMove {
 				t.Fatalf("edits %d and %d of %s were refused for %s", first, second, stored, lost)
 			}
 			continue

@@ -13,11 +13,14 @@ type census struct {
 	replaceable map[reflect.Type]bool
 	// ownForm is set if a part encodes itself, and textKeys if a map's keys do.
 	ownForm, textKeys, interfaces bool
+	// pointers is set if a part is a pointer to a struct that JSON writes field by field.
+	pointers bool
 }
 
 func (c *census) count(t reflect.Type, isField bool) {
-	isField = isField && t.Kind() != reflect.Pointer
+	isPointer := t.Kind() == reflect.Pointer
 	t, plain := plainType(t)
+	isField, c.pointers = isField && !isPointer, c.pointers || isPointer && plain && t.Kind() == reflect.Struct
 	_, seen := c.replaceable[t]
 	if c.replaceable[t] = seen || !isField; seen {
 		return

@@ -15,15 +15,15 @@ import (
 
 // Decoding skips a field that the type does not have, so code that reads a key and writes it back would erase what newer
 // code has stored there. This file carries such a field over into the new value. It refuses the write where the field has no
-// place: in a type that encodes itself, in a list that the code has changed, and in a struct that it has moved or replaced.
+// place: in a type that encodes itself, in a list that the code has changed, and in a struct that it may have moved or replaced.
 
 // valueRoot begins the path of each field of a key's value.
 const valueRoot = "value"
 
 // KeepUnknown gives written, with the fields of stored that a T lacks and that are not to be dropped. If one of those has no
 // certain place, it gives that one's path as lost. It is for a written value that [HasFields].
-func KeepUnknown[T any](stored, written []byte, dropping FieldSet) (kept []byte, lost string, _ error) {
-	c := carrier{dropping: dropping}
+func KeepUnknown[T any](stored, written []byte, dropping FieldSet, unmoved Unmoved) (kept []byte, lost string, _ error) {
+	c := carrier{dropping: dropping, unmoved: unmoved}
 	kept, err := carryValue[T](&c, stored, written)
 	if c.carried == "" { // Nulls alone must not make a swap another command.
 		kept = written
@@ -32,8 +32,8 @@ func KeepUnknown[T any](stored, written []byte, dropping FieldSet) (kept []byte,
 }
 
 // PassOn is KeepUnknown for a run's next input. It always keeps nulls.
-func PassOn[T any](input, next []byte) (kept []byte, lost string, _ error) {
-	var c carrier
+func PassOn[T any](input, next []byte, unmoved Unmoved) (kept []byte, lost string, _ error) {
+	c := carrier{unmoved: unmoved}
 	kept, err := carryValue[T](&c, input, next)
 	return kept, c.lost, err
 }
@@ -53,7 +53,7 @@ func carryValue[T any](c *carrier, stored, written []byte) ([]byte, error) {
 	if err != nil || namesTell && sameShape(stored, read) {
 		return written, err
 	}
-	c.changes = sync.OnceValue(func() *changes { return changesOf(t, stored, read, written) })
+	c.changes = sync.OnceValue(func() *changes { return changesOf(t, stored, read, written, c.unmoved) })
 	c.numbers = sync.OnceValue(func() map[string]bool { return numbersIn(written) })
 	return c.carry(t, valueRoot, stored, read, written), nil
 }
@@ -106,12 +106,15 @@ func nextOfShape(data []byte) (token, rest []byte) {
 // A carrier takes the fields that a type lacks from a stored value into the one that replaces it.
 type carrier struct {
 	dropping FieldSet
+	unmoved  Unmoved
 	parts    *census
 	changes  func() *changes
 	// numbers has those of the whole written value.
 	numbers func() map[string]bool
 	// carried and lost are the paths of the first such field that has found a place, and of the first that has none.
 	carried, lost string
+	// hasData is set once a field that is not zero has found a place.
+	hasData bool
 	// inRemoved is set within a part that is no longer where it was.
 	inRemoved bool
 	// isTrial is set if the carrier only looks for a reason to refuse.
@@ -142,14 +145,14 @@ func (c *carrier) carry(t reflect.Type, path string, stored, read, written []byt
 
 // trial is a carrier that has found nothing yet.
 func (c *carrier) trial() *carrier {
-	return &carrier{dropping: c.dropping, parts: c.parts, changes: c.changes, numbers: c.numbers, isTrial: true}
+	return &carrier{dropping: c.dropping, unmoved: c.unmoved, parts: c.parts, changes: c.changes, numbers: c.numbers, isTrial: true}
 }
 
 // refuseIfMoved is for a part that is gone. It takes its unknown fields along, unless it may have gone to another place.
 func (c *carrier) refuseIfMoved(t reflect.Type, path string, stored, read []byte) {
 	trial := c.trial()
 	trial.inRemoved = true
-	trial.carryPart(t, path, stored, read, read, false)
+	trial.carryPart(t, path, stored, read, read)
 	c.lost = cmp.Or(c.lost, trial.lost)
 }
 
@@ -161,24 +164,30 @@ func (c *carrier) firstUnknown(t reflect.Type, path string, stored, read []byte)
 }
 
 // carryPart is carry for what lies in the same place, but may be another struct.
-// A map's entry is named by its key, so the change of a single field does not make it another.
-func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written []byte, isEntry bool) []byte {
+func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written []byte) []byte {
 	inner, plain := plainType(t)
-	if !plain || inner.Kind() != reflect.Struct || !c.inRemoved && bytes.Equal(read, written) {
-		return c.carry(t, path, stored, read, written)
-	}
-	if unknown := c.firstUnknown(t, path, stored, read); unknown != "" && c.lost == "" {
-		before, after := membersIn(read), membersIn(written)
-		if c.inRemoved {
-			after = nil
-		}
-		isEdited := isEntry && len(before.without(after)) == 1 && len(after.without(before)) == 1
-		replaced := after != nil && !isEdited && c.parts.replaceable[inner] && isReplaced(before, after)
-		if replaced || c.changes().mayHaveMoved(inner, membersIn(stored), before, after) {
+	if plain && inner.Kind() == reflect.Struct && c.lost == "" && (c.inRemoved || !bytes.Equal(read, written)) {
+		trial := c.trial()
+		trial.carry(t, path, stored, read, read)
+		if unknown := cmp.Or(trial.lost, trial.carried); unknown != "" && !c.isCertain(t, path, read, written, trial.hasData) {
 			c.lost = unknown
 		}
 	}
 	return c.carry(t, path, stored, read, written)
+}
+
+// isCertain tells whether it is known what has become of a struct that has unknown fields. A swap has no decoded pointers
+// to go by. There a pointer counts as a name if those fields are all zero, as a new struct's would be.
+func (c *carrier) isCertain(t reflect.Type, path string, read, written []byte, hasData bool) bool {
+	inner, _ := plainType(t)
+	before, after := membersIn(read), membersIn(written)
+	switch isPointer := t.Kind() == reflect.Pointer; {
+	case c.inRemoved, isPointer && after == nil:
+		return c.changes().isGone(inner, before)
+	case isPointer && !c.unmoved[path] && (hasData || c.unmoved != nil):
+		return false
+	}
+	return c.changes().isSame(inner, before, after, c.unmoved[path] || !c.parts.replaceable[inner])
 }
 
 // carryDigits is carry for an interface. That has every field, but lacks the digits of a number that a float64 cannot hold.
@@ -193,7 +202,7 @@ func (c *carrier) carryDigits(path string, stored, read, written []byte) []byte 
 		if c.isTrial && (isLongFloat(string(stored)) || !c.numbers()[string(read)]) { // It is only respelled, or the code has removed it.
 			break
 		}
-		c.carried = cmp.Or(c.carried, path)
+		c.carried, c.hasData = cmp.Or(c.carried, path), true
 		return stored
 	}
 	return written
@@ -230,12 +239,13 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 			if !found && !c.dropping.has(at) {
 				if after = append(after, member); !isNull(member.value) {
 					c.carried, own = cmp.Or(c.carried, at), cmp.Or(own, at)
+					c.hasData = c.hasData || !isZeroJSON(string(member.value))
 				}
 			}
 		case found:
-			after[i].value = c.carryPart(inner, at, member.value, kept, after[i].value, t.Kind() == reflect.Map)
+			after[i].value = c.carryPart(inner, at, member.value, kept, after[i].value)
 		case t.Kind() == reflect.Struct: // It may only have been left out for being zero.
-			if member.value = c.carryPart(inner, at, member.value, kept, nil, false); member.value != nil {
+			if member.value = c.carryPart(inner, at, member.value, kept, nil); member.value != nil {
 				after = append(after, member)
 			}
 		case kept == nil: // The map spells this key in another way.
@@ -244,7 +254,7 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 			c.refuseIfMoved(inner, at, member.value, kept)
 		}
 	}
-	if own != "" && c.lost == "" && !bytes.Equal(read, written) && embeddedMayHaveMoved(t, c.changes, stored, read, written) {
+	if own != "" && c.lost == "" && !bytes.Equal(read, written) && !embeddedAreSame(t, c.changes, read, written, c.unmoved[path]) {
 		c.lost = own
 	}
 	if len(after) == 0 {
@@ -274,7 +284,7 @@ func (c *carrier) carryElements(element reflect.Type, path string, stored, read,
 	isAppended := slices.EqualFunc(before, after[:min(len(before), len(after))], func(a, b rawPart) bool { return bytes.Equal(a.value, b.value) })
 	for i := range min(len(old), len(before)) {
 		if isAppended {
-			after[i].value = c.carryPart(element, path, old[i].value, before[i].value, before[i].value, false)
+			after[i].value = c.carryPart(element, path, old[i].value, before[i].value, before[i].value)
 		} else {
 			c.lost = cmp.Or(c.lost, c.firstUnknown(element, path, old[i].value, before[i].value))
 		}

@@ -15,7 +15,7 @@ func FuzzKeepUnknown(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		decoded, err := Decode[account](stored)
 		written, _ := Encode(decoded)
-		kept, lost, refusal := KeepUnknown[account](stored, written, FieldSet{})
+		kept, lost, refusal := KeepUnknown[account](stored, written, FieldSet{}, nil)
 		if err != nil || refusal != nil || lost != "" {
 			return
 		}

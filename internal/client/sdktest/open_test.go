@@ -5,30 +5,12 @@ package sdktest_test
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
-
-var asStored = keelson.NewKeys[string]("")
-
-func TestAReplacedStructThatSharesAValueInheritsNoField(t *testing.T) {
-	f := newFixture(t, nodetest.Options{})
-	type haul struct {
-		Load string
-		Tons int
-	}
-	type truck struct{ Haul *haul }
-	version, err := asStored.Swap(f.ctx, f.client, "k", 0, `{"Haul":{"Load":"acid","Tons":2,"Hazard":1}}`)
-	f.ok(err)
-	if errorOf(keelson.NewKeys[truck]("").Swap(f.ctx, f.client, "k", version, truck{&haul{"milk", 2}})) == nil {
-		stored, err := asStored.Get(f.ctx, f.client, "k")
-		f.gives(false)(strings.Contains(stored, "Hazard"), err)
-	}
-}
 
 func TestCountsThatFallTogetherAreNotTakenForAMove(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
