@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -68,13 +69,49 @@ func call[Request, Response any](ctx context.Context, j Job, addr string, patien
 // A frozen node would otherwise use up all the time of a long call.
 func (j Job) answeringFirst(ctx context.Context) []string {
 	i := 0
-	for ; i < len(j.Addrs)-1; i++ {
-		// No backup has the number 0, so this keeps nothing.
-		if _, err := call(ctx, j, j.Addrs[i], questionTime, apiconnect.BackupsClient.KeepCopies, &api.KeepCopies{}); err == nil || driver.Refusal(err) != nil {
-			break
-		}
+	for i < len(j.Addrs)-1 && !j.answers(ctx, j.Addrs[i]) {
+		i++
 	}
 	return slices.Concat(j.Addrs[i:], j.Addrs[:i])
+}
+
+func (j Job) answers(ctx context.Context, addr string) bool {
+	// No backup has the number 0, so this keeps nothing.
+	_, err := call(ctx, j, addr, questionTime, apiconnect.BackupsClient.KeepCopies, &api.KeepCopies{})
+	return err == nil || driver.Refusal(err) != nil
+}
+
+// cut gives up on a node that falls silent meanwhile, if another is left to ask.
+func (j Job) cut(ctx context.Context) (*api.Manifest, error) {
+	left := j.Addrs
+	return callAny(ctx, j, longCallTime, func(c apiconnect.BackupsClient, ctx context.Context, e *api.Empty) (*api.Manifest, error) {
+		ctx, giveUp := context.WithCancel(ctx)
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		defer giveUp()
+		if addr := left[0]; len(left) > 1 {
+			left = left[1:]
+			watching.Go(func() {
+				j.awaitSilence(ctx, addr)
+				giveUp()
+			})
+		}
+		return c.Cut(ctx, e)
+	}, &api.Empty{})
+}
+
+// awaitSilence returns when a node has left two questions in a row unanswered, or ctx has ended.
+func (j Job) awaitSilence(ctx context.Context, addr string) {
+	for silences := 0; silences < 2; {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		if silences++; j.answers(ctx, addr) {
+			silences = 0
+		}
+	}
 }
 
 // callAny is for a call that is safe to repeat, and that any node can answer.

@@ -50,7 +50,7 @@ func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err 
 	}
 	defer func() { err = errors.Join(err, j.FS.RemoveAll(t.draft)) }()
 	j.Addrs = j.answeringFirst(ctx)
-	if t.manifest, err = callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Cut, &api.Empty{}); err != nil {
+	if t.manifest, err = j.cut(ctx); err != nil {
 		return nil, err
 	}
 	if err := format.Check("the cluster", t.manifest.Format); err != nil {

@@ -11,3 +11,5 @@ Found by a tester on real processes, as lead 79.
 **Test.** `TestABackupDoesNotWaitLongForAFrozenNodeThatIsNamedFirst`. On real processes the backup took 99.8 s before the fix, and 9.4 s with it.
 
 **Cost.** One more round trip. A node that freezes between the question and the cut still costs 90 s.
+
+A node that froze only during the cut still held the backup up (KN55). It is now asked each second meanwhile, and left after two silences: `TestABackupDoesNotWaitLongForANodeThatFreezesInTheCut`.

@@ -24,4 +24,4 @@ A backup through a slow clock now lowers the time until the next one, which can 
 
 ## Relatives
 
-- **Not mended:** the wrong time stands until the next backup, and stays in that backup's own manifest.
+- The wrong time stayed in that backup's own manifest, which so claimed writes that it lacked. A backup now has the median of its leaders' log times: `TestABackupThroughAWrongClockHasTheTrueTime`.

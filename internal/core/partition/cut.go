@@ -22,7 +22,7 @@ func (l *leader) submitCut(r *Request) {
 		l.refuse(r, errNotLeader)
 	case order.Backup == 0: // The first round, which only pauses.
 		l.pausedUntil = l.host.Mono() + min(time.Duration(order.PauseMs)*time.Millisecond, MaxPause)
-		l.out.add(r, &api.Answer{Term: term, Index: l.lastIndex})
+		l.out.add(r, &api.Answer{Term: term, Index: l.lastIndex, TimeMs: l.Now().Time / 1000})
 	case order.Term != term || order.Index != l.lastIndex || l.next != nil || l.cut != nil:
 		l.refuse(r, errMovedOn)
 	default:

@@ -3,12 +3,15 @@ package partition
 import (
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
 // A retention may have been raised without this partition's hearing of it, because it is cut off or has stood still. Under the
 // old layout it would delete for good what is now meant to be kept. So the cluster's retentions count only up to the moment
 // at which the leader last asked the directory for the layout, and got an answer. That read is linearizable.
+
+const maxRestoreGrace = 10 * time.Minute
 
 // settingsCheck is what a leader knows of how current its settings are.
 type settingsCheck struct {
@@ -30,12 +33,24 @@ func (l *leader) knowsSettingsAt(ms int64) bool {
 	return l.fetchLayout == nil || ms <= max(l.confirmedUntil(), l.views.SettingsKnownUntil())
 }
 
-// confirmedUntil is 0 while a recovered directory has yet to take over the settings that its heir's log has.
+// confirmedUntil is 0 while a recovered directory has yet to take over the settings that its heir's log has, and just after a restore.
 func (l *leader) confirmedUntil() int64 {
-	if l.layout.RecoveredFrom() != 0 {
+	if l.layout.RecoveredFrom() != 0 || l.layout.RestoredMs != 0 && l.settings.knownUntilMs < l.layout.RestoredMs+restoreGraceMs(l.layout.Settings) {
 		return 0
 	}
 	return l.settings.knownUntilMs
+}
+
+// restoreGraceMs is the operator's time to raise a retention, before it takes what has grown old in the backup. A raise may also
+// have been lost with the old cluster. It is no longer than any retention, so new data takes at most twice its usual room.
+func restoreGraceMs(s *api.Settings) int64 {
+	grace := maxRestoreGrace.Milliseconds()
+	for _, ms := range []int64{s.GetRunRetentionMs(), s.GetIdempotencyRetentionMs(), s.GetStreamRetentionMs(), s.GetWatchWindowMs()} {
+		if ms > 0 {
+			grace = min(grace, ms)
+		}
+	}
+	return grace
 }
 
 // checkSettings is called before each entry, and at each tick. It asks only after an entry or an outage, or for a chore that is due.

@@ -12,8 +12,9 @@ import (
 // retainingDesk keeps records for a minute, and has one. Its questions to the directory wait for the test.
 type retainingDesk struct {
 	*desk
-	questions []func(error)
-	version   uint64
+	questions  []func(error)
+	version    uint64
+	restoredMs int64
 }
 
 func newRetainingDesk(t *testing.T) *retainingDesk {
@@ -28,7 +29,9 @@ func (d *retainingDesk) retain(age time.Duration) {
 	settings := api.DefaultSettings()
 	settings.StreamRetentionMs = age.Milliseconds()
 	d.version++
-	d.p.SetLayout(&api.Layout{Version: d.version, Configured: d.version, Settings: settings, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}}})
+	d.p.SetLayout(&api.Layout{
+		Version: d.version, Configured: d.version, Settings: settings, RestoredMs: d.restoredMs, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}},
+	})
 }
 
 func (d *retainingDesk) answer(err error) {
@@ -228,4 +231,20 @@ func TestAPartitionKeepsToARetentionThatCameAndWentWhileItWasDown(t *testing.T) 
 	want(t, "within the raised retention", add(), 1)
 	d.pass(15 * time.Second)
 	want(t, "after it", add(), 2)
+}
+
+func TestAfterARestoreThereIsTimeToRaiseARetention(t *testing.T) {
+	for _, lifted := range []bool{true, false} {
+		d := newRetainingDesk(t)
+		d.now += 48 * time.Hour
+		d.restoredMs = d.Wall().UnixMilli()
+		d.retain(time.Hour)
+		d.serve(9 * time.Minute)
+		want(t, "it is kept at first", d.hasRecord(), true)
+		if lifted {
+			d.retain(0)
+		}
+		d.serve(2 * time.Minute)
+		want(t, "it is kept in the end", d.hasRecord(), lifted)
+	}
 }

@@ -22,7 +22,7 @@ import (
 const (
 	// CopyLife is how long a copy outlasts the last call of KeepCopy.
 	CopyLife = 30 * time.Second
-	// With maxCopies, a replica makes no further one.
+	// With maxCopies that have been asked for, a replica makes no further one.
 	maxCopies = 16
 )
 
@@ -36,6 +36,7 @@ type stateCopy struct {
 	id    uint64
 	dir   string
 	made  bool
+	asked bool
 	until time.Duration // monotonic
 }
 
@@ -57,7 +58,15 @@ func (r *Replica) ProposeCopy(id uint64, data []byte) (index uint64, err error) 
 
 func (r *Replica) applyCopy(header []byte) {
 	c, id := &r.copies, binary.BigEndian.Uint64(header)
-	if binary.BigEndian.Uint32(header[8:]) != r.cfg.Node && len(c.kept) < maxCopies {
+	if binary.BigEndian.Uint32(header[8:]) == r.cfg.Node {
+		return
+	}
+	// Nobody ever asks for those of a cut that has failed in another partition.
+	if i := slices.IndexFunc(c.kept, func(old *stateCopy) bool { return old.made && !old.asked }); i >= 0 && len(c.kept) == maxCopies {
+		r.removeLater(c.kept[i].dir)
+		c.kept = slices.Delete(c.kept, i, i+1)
+	}
+	if len(c.kept) < maxCopies {
 		c.due = &stateCopy{id: id, dir: r.folder().path(scratchName, fmt.Sprintf("copy-%016x", id)), until: r.host.Mono() + CopyLife}
 		c.kept = append(c.kept, c.due)
 	}
@@ -80,7 +89,7 @@ func (r *Replica) KeepCopy(id, index uint64, life time.Duration) (dir string, er
 		return "", ErrCopyNotYet
 	}
 	c := r.copies.kept[i]
-	c.until = r.host.Mono() + min(life, CopyLife)
+	c.until, c.asked = r.host.Mono()+min(life, CopyLife), true
 	if !c.made {
 		return "", ErrCopyNotYet
 	}

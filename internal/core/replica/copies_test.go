@@ -15,12 +15,14 @@ import (
 
 const copyID = 77
 
-func (g *group) proposeCopy() (leader uint32, index uint64) {
+func (g *group) proposeCopy() (leader uint32, index uint64) { return g.proposeCopyAs(copyID) }
+
+func (g *group) proposeCopyAs(id uint64) (leader uint32, index uint64) {
 	p := g.procs[g.awaitLeader(g.running()...)]
 	p.Do(func() {
 		number := g.newProposal()
 		var err error
-		index, err = p.r.ProposeCopy(copyID, payload(number, g.padding))
+		index, err = p.r.ProposeCopy(id, payload(number, g.padding))
 		p.require(err == nil, "propose the copy: %v", err)
 	})
 	return p.id, index
@@ -116,5 +118,23 @@ func TestAPowerCutAtAnyStepOfARestoreLeavesItToBeRepeated(t *testing.T) {
 		g.write(1)
 		g.settle()
 		g.kill(1)
+	}
+}
+
+func TestTheCopiesOfFailedCutsMakeWayForOneThatIsWanted(t *testing.T) {
+	g := newGroup(t, 1, 1, repeatable)
+	failCuts := func(first uint64) {
+		for i := range uint64(20) {
+			g.proposeCopyAs(first + i)
+			g.Run(300 * time.Millisecond)
+		}
+	}
+	failCuts(100)
+	_, index := g.proposeCopy()
+	for _, first := range []uint64{200, 300} {
+		if _, err := g.awaitCopy(1, index); err != nil {
+			t.Fatal(err)
+		}
+		failCuts(first)
 	}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,6 +75,7 @@ func (c cutter) attempt(ctx context.Context, pause time.Duration) (*api.Manifest
 		return nil, err
 	}
 	took := time.Since(began)
+	manifest.TimeMs = cmp.Or(logTimeOf(paused), manifest.TimeMs)
 	cut, err := c.order(ctx, before, roundTime, func(i int) *api.CutOrder {
 		return &api.CutOrder{Backup: manifest.Backup, Term: paused[i].Term, Index: paused[i].Index}
 	})
@@ -93,6 +95,20 @@ func (c cutter) attempt(ctx context.Context, pause time.Duration) (*api.Manifest
 	}
 	c.node.Logger.Info("made a cut for a backup", "backup", manifest.Backup, "pause", took)
 	return manifest, nil
+}
+
+// logTimeOf is the median of the leaders' times, which no one wrong clock can move far. Those of format 9's release tell none.
+func logTimeOf(paused []*api.Answer) int64 {
+	var times []int64
+	for _, a := range paused {
+		if a.TimeMs != 0 {
+			times = append(times, a.TimeMs)
+		}
+	}
+	if slices.Sort(times); len(times) == 0 {
+		return 0
+	}
+	return times[(len(times)-1)/2]
 }
 
 func (c cutter) readLayout(ctx context.Context) (*api.Layout, error) {
@@ -135,6 +151,6 @@ type cutAnswers chan *api.Answer
 
 func (arrivals cutAnswers) Answer(answers []*api.Answer) {
 	for _, a := range answers {
-		arrivals <- &api.Answer{Tag: a.Tag, Reply: slices.Clone(a.Reply), Partition: a.Partition, Term: a.Term, Index: a.Index}
+		arrivals <- &api.Answer{Tag: a.Tag, Reply: slices.Clone(a.Reply), Partition: a.Partition, Term: a.Term, Index: a.Index, TimeMs: a.TimeMs}
 	}
 }
