@@ -6,6 +6,6 @@ short at the next extension, and was never done again, since the job was gone. E
 **Cause.** The consumer took the refusal of that extension for a lost lease.
 
 **Fix.** The client notes its own commands that ack or release a job which is being handled. After a refused extension the consumer waits for
-their answers, and cancels the handler only if none has applied. An ack from another process, or in Go from another client, still cancels it.
+their answers, and cancels the handler only if none has applied. An ack from another process, or in Go and TypeScript from another client, still cancels it.
 
 **Test.** `TestAHandlerThatHasAckedItsJobGoesOn`.

@@ -123,7 +123,7 @@ async function work<T>(
     }
   };
   const firstExtension = Math.min(Math.max(lease.since + leaseMs / 3 - leaseClock(), 0), MAX_TIMER_MS);
-  const ownEnds = new OwnEnds(job.lease);
+  const ownEnds = new OwnEnds(client.driver, job.lease);
   const lose = async (error: unknown) => (hasBegun && (await ownEnds.applied(codeOf(error) === Code.LEASE_LOST))) || handling.abort(error);
   const timer = setTimeout(() => hold().catch(lose), firstExtension);
   const letGo = () => (clearTimeout(timer), ownEnds.stop(), holding.abort(OVER), handling.abort(OVER));

@@ -203,7 +203,7 @@ describe("a client", { concurrency: true }, () => {
     await jobs.push(client, 1, { maxAttempts: 1000 });
     let reason: unknown;
     const handle = async (job: Leased, { signal }: { signal: AbortSignal }) => {
-      await jobs.ack(client, job);
+      await jobs.ack(await open(t, { namespace: client.namespace }), job);
       await eventually(() => signal.aborted);
       reason = signal.reason;
     };

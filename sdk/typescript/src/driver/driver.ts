@@ -108,7 +108,7 @@ export class Driver {
   /** Applies a command at most once. One without a route, such as a lone pop, goes to the slot that it has. */
   apply(init: CommandInit, signal?: Abort, turn?: Turn): Promise<Reply> {
     const reply = this.#apply(init, signal, { turn });
-    OwnEnds.note(init, reply);
+    OwnEnds.note(this, init, reply);
     return reply;
   }
 
