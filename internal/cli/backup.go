@@ -13,6 +13,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/client/driver"
 )
 
@@ -93,7 +94,7 @@ func (g *globals) restoreCommand() *cobra.Command {
 			case restoration.Repeated:
 				return s.print(restoration, "an earlier restore of this backup founded %s\nTo go back to the backup again, first empty every node's folder.", summary(restoration.Layout))
 			}
-			s.cmd.PrintErrln(restoreWarning)
+			s.cmd.PrintErrln(restoreWarning(restoration.Layout.Format))
 			return s.print(restoration, "restored the state of %s to %s", stamp(restoration.Layout.BackedUpMs), summary(restoration.Layout))
 		})
 	cmd.Long = `Found a new cluster from a backup, on running, empty nodes. It takes the place of "keelson cluster init".
@@ -101,14 +102,21 @@ func (g *globals) restoreCommand() *cobra.Command {
 Stop the old cluster and its workers first, or both will carry on with the same runs. The whole backup
 is verified before anything is sent. If the command is interrupted, run it again.
 
-` + restoreWarning + "\n\n" + clockRisk
+` + restoreWarning(format.Newest) + "\n\n" + clockRisk
 	cmd.Flags().StringSliceVar(&nodes, "nodes", nil, foundersUsage)
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1, 3 or 5 (default: as before, given enough nodes)")
 	return cmd
 }
 
-const restoreWarning = `All that happened after the backup is gone. Stream offsets are given out again, and a run that began since then
-repeats its outside calls if you start it again. Tokens are refused until you run "keelson token reinstate".`
+// restoreWarning is told the format of the new cluster, since the nodes of earlier releases suspend no token.
+func restoreWarning(founded uint32) string {
+	tokens := `Tokens are refused until you run "keelson token reinstate".`
+	if founded <= format.Last {
+		tokens = "Tokens that were revoked since then work again."
+	}
+	return `All that happened after the backup is gone. Stream offsets are given out again, and a run that began since then
+repeats its outside calls if you start it again. ` + tokens
+}
 
 func (s *session) backupJob(dir string) (backup.Job, error) {
 	addrs := driver.ParseAddrs(s.addr)

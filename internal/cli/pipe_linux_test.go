@@ -139,8 +139,18 @@ func TestASuccessorLeavesBeforeLinesThatAreNotReadInItsLife(t *testing.T) {
 	fmt.Fprintln(in, "unread")
 	left := legacy{Reader: os.Getpid(), Stay: &api.SyncGroup{LeaseMs: 1000}, Leave: &api.SyncGroup{Leave: true}}
 	var last *api.SyncGroup
-	err = left.settle(t.Context(), out, time.Millisecond, func(request *api.SyncGroup) error { last = request; return nil })
+	err = left.settle(t.Context(), out, func(request *api.SyncGroup) error { last = request; return nil }, func() bool { return true })
 	if err != nil || last != left.Stay || !last.Leave {
 		t.Errorf("it has ended with %v: %v", last, err)
+	}
+}
+
+func TestASuccessorMakesWayForAnotherMemberAfterAMinute(t *testing.T) {
+	alone, joined := &api.GroupInfo{Members: []string{"own"}}, &api.GroupInfo{Members: []string{"own", "next"}}
+	if !hasOverstayed(time.Minute, joined) || !hasOverstayed(time.Hour, nil) {
+		t.Error("it stays too long")
+	}
+	if hasOverstayed(time.Second, joined) || hasOverstayed(time.Minute, alone) {
+		t.Error("it leaves too soon")
 	}
 }

@@ -132,7 +132,8 @@ lacks them. The group remembers what was printed, so the next member goes on aft
 On Linux, a line that goes into a pipe or a local socket counts only once the other end has read it.
 With --limit, a program that starts this command may also read after the exit. If it has not
 begun within ` + firstReadPatience.String() + `, it gets all lines, and a process stays behind until they are read,
-for an hour at most. It keeps the streams, so read the lines before the next consume.`
+for an hour at most. It keeps the streams from another member for a minute, after which that
+member gets the same lines. So read them before the next consume.`
 	cmd.Flags().IntVar(&limit, "limit", 0, "stop after this many records")
 	cmd.Flags().DurationVar(&opts.Lease, "lease", api.DefaultGroupLease, "how long streams stay with this member if it dies")
 	cmd.Flags().BoolVar(&opts.SkipTruncated, "skip-truncated", false, "go on at the first record kept if retention has overtaken the group")

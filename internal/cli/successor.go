@@ -22,8 +22,10 @@ const (
 	successorVariable = "KEELSON_SUCCESSOR"
 	// successorPoll is how often it looks at the pipe. It cannot wait for the pipe as a writer does, or the reader would see no end.
 	successorPoll = 10 * time.Millisecond
-	// successorLife is how long a reader that keeps the pipe, and never empties it, can keep the streams from other members.
+	// successorLife is how long it waits for a reader that keeps the pipe and never empties it.
 	successorLife = time.Hour
+	// successorPatience is how long it keeps the streams from another member, for whose exit that reader may be waiting.
+	successorPatience = time.Minute
 )
 
 type legacy struct {
@@ -74,24 +76,33 @@ func (s *session) succeed() error {
 		return err
 	}
 	fmt.Fprintln(s.cmd.OutOrStdout())
-	return left.settle(s.ctx, os.NewFile(3, "pipe"), successorLife, send)
+	began := time.Now()
+	return left.settle(s.ctx, os.NewFile(3, "pipe"), send, func() bool {
+		reply, _ := s.ask(&api.Query{Kind: &api.Query_DescribeGroup{DescribeGroup: &api.DescribeGroup{Group: left.Stay.Group}}}) // It asks again.
+		return hasOverstayed(time.Since(began), reply.GetGroup())
+	})
+}
+
+func hasOverstayed(age time.Duration, group *api.GroupInfo) bool {
+	return age >= successorLife || age >= successorPatience && len(group.GetMembers()) > 1
 }
 
 // settle renews the membership until it can leave the group: after the lines if they are read in time, and otherwise before them.
-func (left legacy) settle(ctx context.Context, pipe *os.File, life time.Duration, send func(*api.SyncGroup) error) error {
-	began := time.Now()
+func (left legacy) settle(ctx context.Context, pipe *os.File, send func(*api.SyncGroup) error, mustGo func() bool) error {
+	late := false
 	for renewals := time.Tick(time.Duration(left.Stay.LeaseMs) * time.Millisecond / 4); ; {
 		hasReader := isReadBy(left.Reader, pipe) // This comes first, since the reader may empty the pipe just before it goes.
 		if isDrained(pipe) {
 			return send(left.Leave)
 		}
-		if !hasReader || time.Since(began) >= life {
+		if !hasReader || late {
 			left.Stay.Leave = true
 			return send(left.Stay)
 		}
 		select {
 		case <-renewals:
 			_ = send(left.Stay) // If the lease ends, the lines are printed again.
+			late = mustGo()
 		case <-time.After(successorPoll):
 		case <-ctx.Done():
 			return nil

@@ -1,0 +1,9 @@
+# KN37: a second `stream consume --limit` could hang for an hour
+
+A reading of the journal found it, in a program that waits for a second command before it reads the first one's lines.
+
+**Cause.** The [process that stays behind](a-pipe-that-is-never-read.md) kept the streams until those lines were read.
+
+**Fix.** It leaves after a minute if the group has another member. On real processes the second command then ended after 63 s. It still gets the same lines, which a group allows. To go on after them would need a second position for each stream.
+
+**Test.** `TestASuccessorMakesWayForAnotherMemberAfterAMinute`.
