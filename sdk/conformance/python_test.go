@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
@@ -152,10 +153,12 @@ func TestARestartOfAPythonWorkersNodeIsNoCrashForItsRuns(t *testing.T) {
 	worker := user.begin("work")
 	const restarts = 4
 	for i := range restarts {
+		began := time.Now()
 		user.begin(`start {"run": "r%d", "steps": [{"op": "call", "name": "r%[1]d", "hang": true, "timeoutMs": 600000, "maxAttempts": 1}]}`, i).value()
 		called := fmt.Sprint("called r", i)
 		worker.awaitEvent(called)
 		check(t, c.Nodes[0].Terminate())
+		held := time.Since(began)
 		check(t, c.Nodes[0].Start(t.Context()))
 		eventually(t, "the call to be made again", func() bool { return len(keysOf(worker.told(), called)) > 1 })
 		if keys := keysOf(worker.told(), called); len(slices.Compact(keys)) != 1 {
@@ -164,7 +167,9 @@ func TestARestartOfAPythonWorkersNodeIsNoCrashForItsRuns(t *testing.T) {
 		if (captures{}).fit(t, `{"lostLeases": 0}`, user.begin(`describe {"run": "r%d"}`, i).await()) {
 			return
 		}
-		t.Log("a lease was lost")
+		if held < 3*time.Second { // The node gives the call one second, and the lease lasts longer than these three.
+			t.Fatalf("a lease was lost, though the node had stopped %v after the run's start", held)
+		}
 	}
 	t.Errorf("all of %d restarts have counted as crashes", restarts)
 }

@@ -31,6 +31,9 @@ var familyForgeries = []forgery{
 	{"a parent's wait swallows its compensation", compensationsWaitForChildren, func(s *story) {
 		s.family(either(s, "terminated", "failed"), record.Bound, "canceled", undo)
 	}},
+	{"a canceled parent does not compensate", compensationsWaitForChildren, func(s *story) {
+		s.family(either(s, "terminated", "canceled"), record.Bound, "canceled", undo)
+	}},
 	{"a canceled child does not compensate", compensationsWaitForChildren, func(s *story) {
 		s.family("terminated", record.Bound, "canceled", either(s, undo, home))
 	}},

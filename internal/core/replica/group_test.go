@@ -60,7 +60,15 @@ type applied struct {
 	at            replica.Stamp
 }
 
+// newGroup founds most groups in the newest format. Those of every fourth seed wait for their raise.
 func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)) *group {
+	if seed%4 == 0 {
+		return newGroupIn(format.Oldest, t, seed, size, tune...)
+	}
+	return newGroupIn(format.Newest, t, seed, size, tune...)
+}
+
+func newGroupIn(founding uint32, t *testing.T, seed uint64, size int, tune ...func(*replica.Config)) *group {
 	cryptotest.SetGlobalRandom(t, seed)
 	g := &group{
 		World: virtual.New(seed, maxNodes), t: t, padding: 200, told: map[uint32]*replica.Placement{},
@@ -84,7 +92,7 @@ func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)
 	g.placement = &replica.Placement{Nodes: g.ids}
 	for _, id := range g.ids {
 		g.told[id] = g.placement
-		if err := replica.Found(g.Node(id).Disk(), dataDir, id, g.ids, format.Oldest); err != nil {
+		if err := replica.Found(g.Node(id).Disk(), dataDir, id, g.ids, founding); err != nil {
 			t.Fatal(err)
 		}
 	}

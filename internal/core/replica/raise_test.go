@@ -27,7 +27,7 @@ func newBuilds(t *testing.T, old ...uint32) builds {
 	for _, id := range old {
 		b.old[id] = true
 	}
-	b.group = newGroup(t, 1, 3, repeatable, func(cfg *replica.Config) {
+	b.group = newGroupIn(oldFormat, t, 1, 3, repeatable, func(cfg *replica.Config) {
 		cfg.FlushBytes, cfg.KeepLogBytes = 16<<10, 256<<10
 		cfg.Knows = newFormat
 		if b.old[cfg.Node] {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
@@ -385,8 +386,9 @@ func TestADamagedFileIsNeverSent(t *testing.T) {
 	}
 }
 
+// Later formats check each file as it is sent: see TestADamagedFileIsNeverSent.
 func TestDamagedStateIsNeverOffered(t *testing.T) {
-	g := newGroup(t, 1, 3, smallLog, repeatable)
+	g := newGroupIn(format.Oldest, t, 1, 3, smallLog, repeatable)
 	g.leaveBehind(300)
 	g.damageRows(1)
 	g.watch(func(from, _ uint32, m *replicapb.Message) bool {

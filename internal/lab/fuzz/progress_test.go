@@ -107,10 +107,11 @@ func (w *trial) checkChildWait(r rows.Run, s *api.Source, quiet bool) {
 	}
 }
 
-// checkUndecided is for a wait that cannot tell yet whether its signal came in time. It must look again soon, or at its deadline.
+// checkUndecided is for a wait that cannot tell yet whether its signal came in time. A clock must have been past its deadline,
+// and it must look again soon, or at that deadline.
 func (w *trial) checkUndecided(r rows.Run, o *pb.Open, hasSignal bool) {
 	const lookAgainMs = 5000
-	if !hasSignal || o.Step.WakeAtMs == 0 || o.UndecidedUntilMs > max(o.Step.WakeAtMs, w.now+lookAgainMs) {
+	if !hasSignal || o.Step.WakeAtMs == 0 || w.disputedUpTo < o.Step.WakeAtMs || o.UndecidedUntilMs > max(o.Step.WakeAtMs, w.now+lookAgainMs) {
 		w.fail("undecided", "%s at %d: %v", r.ID, w.now, o)
 	}
 }

@@ -84,6 +84,9 @@ func (p *partition) flush() {
 // apply gives an entry to both replicas, and compares them.
 func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 	entry := logEntry{state.Time{Now: w.now, Steady: w.steady, Ceiling: w.now + int64(w.IntN(2)*w.IntN(2)*w.IntN(3000)), Format: w.commands.Format}, p.term, api.Encode(e)}
+	if entry.at.Ceiling > w.now {
+		w.disputedUpTo = max(w.disputedUpTo, entry.at.Ceiling)
+	}
 	check := w.OneIn(3) && e.Split == nil && e.Config == nil
 	var before map[state.Topic]string
 	if check {

@@ -22,6 +22,8 @@ type trial struct {
 	commands       *generate.Generator
 	open, openTwin func(*store.Store) view.StateMachine
 	losesEntries   bool
+	// disputedUpTo is the latest time that a clock has shown while the clocks disagreed.
+	disputedUpTo int64
 	// raiseAt is the round, from 1, with which the newest format begins, if the trial began in another.
 	raiseAt int
 	// judgesOrder is for a trial in which no compensation may overtake anything.

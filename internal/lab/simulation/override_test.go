@@ -25,6 +25,7 @@ func playOverride(t *testing.T, override func(n *nemesis) (comeBack func())) {
 }
 
 func playOverrideAt(t *testing.T, from, seeds uint64, override func(n *nemesis) (comeBack func())) {
+	var aided uint64
 	for seed := from; seed < from+seeds; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
 		log := io.Discard
@@ -48,7 +49,9 @@ func playOverrideAt(t *testing.T, from, seeds uint64, override func(n *nemesis) 
 				n.strike(pick(c, []fault{{"kill", (*nemesis).kill}, {"pause", (*nemesis).pause}, {"cut from its peers", (*nemesis).isolate}}), n.someServer())
 			}
 			n.Run(longestFault)
-			n.endRivalry()
+			if n.endRivalry() {
+				aided++
+			}
 			c.windDown()
 			c.audit()
 		})
@@ -56,11 +59,14 @@ func playOverrideAt(t *testing.T, from, seeds uint64, override func(n *nemesis) 
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
+	if aided > (seeds+1)/2 {
+		t.Errorf("%d of %d seeds needed a second vouch", aided, seeds)
+	}
 }
 
 // endRivalry is the operator of docs/recovery.md. A rival counts as silent, so a replica that reboots before the rival is rebuilt
 // waits for it, as it would for a dead node. The operator acts only if a replica asks for that, and the vouch must lose nothing.
-func (n *nemesis) endRivalry() {
+func (n *nemesis) endRivalry() (acted bool) {
 	var rival uint32
 	var waiting, stalled []uint32
 	for _, p := range n.layout.DataPartitions() {
@@ -76,7 +82,7 @@ func (n *nemesis) endRivalry() {
 		}
 	}
 	if rival == 0 {
-		return
+		return false
 	}
 	n.note("the operator stops node %d, which has another history", rival)
 	n.keepDown(rival)
@@ -84,6 +90,7 @@ func (n *nemesis) endRivalry() {
 	n.vouchFor(slices.Compact(waiting)...)
 	n.awaitCommits(stalled...)
 	n.revive(rival)
+	return true
 }
 
 func (n *nemesis) vouchFor(nodes ...uint32) {

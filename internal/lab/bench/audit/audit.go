@@ -40,7 +40,7 @@ var promises = []promise{
 	allWasSeen, manifestsKeep, replicasAgree, sleepersStay, memoryKept,
 }
 
-// maxExamples is how many breaches of each promise are spelled out.
+// maxExamples is how many breaches of each promise are spelled out, besides the first of each further kind and the worst.
 const maxExamples = 3
 
 // Audit gathers evidence, and then judges it.
@@ -62,6 +62,9 @@ type Audit struct {
 type breaches struct {
 	count    int
 	examples []string
+	kinds    map[string]bool
+	worst    string
+	worstBy  time.Duration
 }
 
 // New begins with no evidence.
@@ -76,16 +79,23 @@ func New(s *workload.Schedule) *Audit {
 	return a
 }
 
-func (a *Audit) breach(p promise, format string, args ...any) {
+func (a *Audit) breach(p promise, format string, args ...any) { a.breachBy(0, p, format, args...) }
+
+// breachBy is told by how much a time was missed, which shows whether the machines' clocks could explain it.
+func (a *Audit) breachBy(by time.Duration, p promise, format string, args ...any) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.breaches[p] == nil {
-		a.breaches[p] = new(breaches)
+		a.breaches[p] = &breaches{kinds: map[string]bool{}}
 	}
 	b := a.breaches[p]
 	b.count++
-	if len(b.examples) < maxExamples {
+	if len(b.examples) < maxExamples || !b.kinds[format] {
 		b.examples = append(b.examples, fmt.Sprintf(format, args...))
+	}
+	b.kinds[format] = true
+	if by > b.worstBy {
+		b.worstBy, b.worst = by, fmt.Sprintf("; the worst, by %s: %s", by, fmt.Sprintf(format, args...))
 	}
 }
 
@@ -106,7 +116,7 @@ func (a *Audit) Checklist() (lines []string) {
 	}
 	for _, p := range promises {
 		if b := a.breaches[p]; b != nil {
-			lines = append(lines, fmt.Sprintf("FAILED  %s. %d against it: %s", p, b.count, strings.Join(b.examples, "; ")))
+			lines = append(lines, fmt.Sprintf("FAILED  %s. %d against it: %s%s", p, b.count, strings.Join(b.examples, "; "), b.worst))
 		} else if !untested[p] {
 			lines = append(lines, "ok      "+string(p))
 		}

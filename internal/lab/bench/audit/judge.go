@@ -126,11 +126,12 @@ func (a *Audit) judgeWait(booking int, b *workload.Booking, carried bool, seen *
 	case carried && (!b.Signaled || woke != 0 && woke < b.SignalAt):
 		a.breach(timersKeep, "booking %d got a signal that had not been sent", booking)
 	case carried && b.SignalAt > b.Deadline+clockSlack && seen.Waiting != 0 && seen.Waiting.Duration() < b.Deadline:
-		a.breach(timersKeep, "booking %d waited until %s, and yet took a signal that was sent at %s", booking, b.Deadline, b.SignalAt)
+		a.breachBy(b.SignalAt-b.Deadline, timersKeep, "booking %d waited until %s, and yet took a signal that was sent at %s", booking, b.Deadline, b.SignalAt)
 	case !carried && woke != 0 && woke < b.Deadline:
-		a.breach(timersKeep, "the timer of booking %d was due at %s, and fired by %s", booking, b.Deadline, woke)
+		a.breachBy(b.Deadline-woke, timersKeep, "the timer of booking %d was due at %s, and fired by %s", booking, b.Deadline, woke)
 	case !carried && seen.Signaled != 0 && seen.Signaled.Duration()+clockSlack < b.Deadline:
-		a.breach(timersKeep, "the signal of booking %d was acknowledged at %s, and yet its timer won at %s", booking, seen.Signaled.Duration(), b.Deadline)
+		a.breachBy(b.Deadline-seen.Signaled.Duration(), timersKeep, "the signal of booking %d was acknowledged at %s, and yet its timer won at %s",
+			booking, seen.Signaled.Duration(), b.Deadline)
 	}
 }
 

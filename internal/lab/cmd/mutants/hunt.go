@@ -68,7 +68,10 @@ func (h *hunter) search(mutant string) (catch, error) {
 	return play(mutant, fmt.Sprint(earlySeeds+1), seeds-earlySeeds, max(cores/2, 2))
 }
 
-var failure = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
+var (
+	failure   = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
+	outOfTime = regexp.MustCompile(`no end after \d+ events|test timed out|signal: killed`)
+)
 
 // play plays up to n seeds, until one fails.
 func play(mutant, first string, n, cores int) (catch, error) {
@@ -82,6 +85,9 @@ func play(mutant, first string, n, cores int) (catch, error) {
 	found := failure.FindStringSubmatch(string(out))
 	if found == nil {
 		return catch{}, fmt.Errorf("%w\n%s", err, out)
+	}
+	if outOfTime.Match(out) {
+		return catch{}, fmt.Errorf("seed %s only ran out of time, as it might without the bug", found[1])
 	}
 	return catch{found[1], found[2]}, nil
 }
@@ -100,7 +106,7 @@ func (h *hunter) huntWithTest(b bug, test pointedTest) error {
 		return err
 	}
 	defer os.Remove(mutant)
-	if exec.Command(mutant, "-test.run=^"+test.name+"$").Run() == nil {
+	if out, err := exec.Command(mutant, "-test.run=^"+test.name+"$").CombinedOutput(); err == nil || outOfTime.Match(out) {
 		return fmt.Errorf("it survived %s", test.name)
 	}
 	return nil
