@@ -38,13 +38,14 @@ test-short: compile-tests ## Run the quick tests of the core and the Go SDK, and
 	$(SUITE) -skip '$(SLOW_TESTS)' . ./internal/client/sdktest ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/core/partition ./internal/core/replica ./internal/core/view/... ./internal/storage/store ./internal/storage/raftlog
 	$(MAKE) sim-seeds SIM_SEEDS=$$(getconf _NPROCESSORS_ONLN)
 
-# These fill histories by the megabyte. The detector slows that so much that their workers lose leases, which they do not allow for.
+# These fill histories by the megabyte. The detector slows that so much that, beside other tests, their workers lose leases.
 TOO_LARGE_FOR_RACE = TestAFullHistoryBlocksItsRunUntil|TestTheAdviceToContinueAsNewIsReplayed|TestParallelWaitsForSignalsThatOverrun
 RACE_PACKAGES = . ./internal/client/... ./internal/wire/transport
 race: ## Run the tests of the Go SDK and what is under it with the race detector
 	tools/need $(C_COMPILER)
 	CGO_ENABLED=1 go list -race -export -deps -test $(RACE_PACKAGES) >/dev/null
 	CGO_ENABLED=1 $(SUITE) -race -skip '$(TOO_LARGE_FOR_RACE)' $(RACE_PACKAGES)
+	CGO_ENABLED=1 go test -race -count=1 -parallel=1 -run '$(TOO_LARGE_FOR_RACE)' ./internal/client/sdktest
 
 open-bugs: test-programs ## Run the tests of the known issues, which are expected to fail
 	go run ./internal/lab/cmd/openbugs
