@@ -1,15 +1,23 @@
 package partition
 
 import (
-	"slices"
-
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view"
 )
 
 // refuseForRoom turns away what would add data, while the group's disks are nearly full. The rest is how room is made.
 func (l *leader) refuseForRoom(r *Request) bool {
 	node := l.ShortOfRoom()
-	if node == 0 || !r.isRelay && !addsData(r.command) {
+	if node == 0 {
+		l.overdrawn = 0
+		return false
+	}
+	if !l.needsRoom(r) {
+		return false
+	}
+	// Messages come in order, so the data that was on its way when the disks filled would hold up all that could make room.
+	if r.isRelay && l.overdrawn < l.Leeway() {
+		l.overdrawn += int64(len(r.body))
 		return false
 	}
 	refusal := api.Errorf(api.Code_CODE_OVERLOADED,
@@ -19,12 +27,9 @@ func (l *leader) refuseForRoom(r *Request) bool {
 	return true
 }
 
-func addsData(cmd *api.Command) bool {
-	return cmd.Namespace != api.DirectoryNamespace && (cmd.Step != nil || slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool {
-		switch e.Kind.(type) {
-		case *api.Effect_Put, *api.Effect_Add, *api.Effect_Append, *api.Effect_Push, *api.Effect_Start, *api.Effect_Signal, *api.Effect_Fork:
-			return true
-		}
-		return e.GetSchedule().GetCron() != "" || e.GetBulk().GetAction() == api.Bulk_ACTION_SIGNAL
-	}))
+func (l *leader) needsRoom(r *Request) bool {
+	if r.isRelay {
+		return view.CarriesData(r.body)
+	}
+	return r.command.AddsData() && (r.command.Step != nil || r.command.Id == nil || !l.views.HasAnswer(r.command))
 }

@@ -10,6 +10,8 @@ type DiskLimits struct {
 	Snapshot int64
 	// Short says that the disk should take no more of clients' data.
 	Short bool
+	// Leeway is how much of it the replica may take even so.
+	Leeway int64
 }
 
 var noDiskLimits = DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, Snapshot: math.MaxInt64}
@@ -56,3 +58,6 @@ func (r *Replica) ShortOfRoom() (short NodeID) {
 
 // Fetches tells whether a snapshot is on its way here.
 func (r *Replica) Fetches() bool { return r.incoming != nil }
+
+// Leeway is that of the last DiskLimits.
+func (r *Replica) Leeway() int64 { return r.disk.Leeway }

@@ -34,7 +34,7 @@ type StateMachine interface {
 	SettingsKnownUntil() int64
 	NextDue() (deadline, chore int64)
 	NextChores() (bySettings, local int64)
-	HasAnswer(poll *api.Command) bool
+	HasAnswer(cmd *api.Command) bool
 	EstimateWork(poll *api.Command) int
 	HasUnseenBlocked(poll *api.Command) (unseen, some bool)
 	Unsent(after uint64, yield func(*viewpb.RelayMessage) bool)

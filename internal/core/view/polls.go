@@ -42,10 +42,18 @@ func CountsCrew(cmd *api.Command) bool {
 	return renew != nil && (renew.Lease == 0 || renew.Spare)
 }
 
-// HasAnswer tells whether a poll would be answered without looking for work, as a retry is.
-func (m *Machine) HasAnswer(poll *api.Command) bool {
-	m.tx.Enter(poll.Namespace)
-	return !m.tx.Owns(poll.Slot) || m.sessions.HasAnswer(m.tx, poll)
+// HasAnswer tells whether a command would be answered without looking for work or adding data, as a retry is.
+func (m *Machine) HasAnswer(cmd *api.Command) bool {
+	m.tx.Enter(cmd.Namespace)
+	return !m.tx.Owns(cmd.Slot) || m.sessions.HasAnswer(m.tx, cmd) || len(cmd.Effects) == 1 && cmd.AddsData() && m.isRepeat(cmd.Effects[0])
+}
+
+func (m *Machine) isRepeat(effect *api.Effect) (is bool) {
+	_ = guarded(m.tx, func() *api.Error { // After a failure it counts as new.
+		is = workflow.IsRepeat(m.tx, effect)
+		return nil
+	})
+	return is
 }
 
 // EstimateWork estimates how many jobs or runs a poll would find.

@@ -51,5 +51,6 @@ func diskLimits(space folder.Space, replicas, all, own int64) replica.DiskLimits
 		ExtraLog: max((spare+own)/2, headroom/2/replicas),
 		Snapshot: space.Free + headroom/2, // The ballast makes way for it.
 		Short:    space.IsShort(),
+		Leeway:   headroom / 8 / replicas,
 	}
 }
