@@ -288,3 +288,23 @@ def test_a_generic_dataclass_may_be_made_with_its_type():
         items: list[item]
 
     assert Values(Listing[int]).encode(Listing[int]([1])) == b'{"items":[1]}'
+
+
+def test_the_lazy_cache_of_a_property_is_not_data():
+    @dataclass
+    class Cart:
+        prices: list[int]
+        _total = None
+
+        @property
+        def total(self):
+            if self._total is None:
+                self._total = sum(self.prices)
+            return self._total
+
+    cart = Cart([1, 2])
+    assert cart.total == 3
+    assert Values(Cart).encode(cart) == b'{"prices":[1,2]}'
+    cart._total = 2
+    with refused("invalid"):
+        Values(Cart).encode(cart)

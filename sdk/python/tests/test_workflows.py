@@ -4,7 +4,7 @@ import pickle
 from pathlib import Path
 
 import pytest
-from conftest import refused
+from conftest import refused, working
 from google.protobuf.json_format import ParseDict
 
 import keelson
@@ -60,3 +60,13 @@ async def test_an_empty_argument_removes_or_widens_nothing(client):
             await request
     assert [schedule.name async for schedule in client.runs.schedules()] == ["s"]
     assert [run.status async for run in client.runs.list(workflow="flow")] == ["ready"]
+
+
+async def test_a_result_that_does_not_decode_says_that_its_run_may_have_applied(client):
+    async def greet(run):
+        return "hello"
+
+    async with working(client, greet):
+        with pytest.raises(keelson.DecodeError) as caught:
+            await keelson.Workflow("flow", None, int).execute(client, "r", None)
+    assert caught.value.outcome_unknown

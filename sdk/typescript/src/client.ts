@@ -23,7 +23,7 @@ import { create } from "./protobuf.js";
 import { Runs } from "./runs.js";
 import { answerOf, consistencyOf, type Committed, type ReadOptions, type RequestOptions, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";
-import { unrun } from "./unrun.js";
+import { unrun } from "./ending.js";
 
 /** The length of every traceparent in version 00, the only one that there is. */
 const TRACEPARENT_LENGTH = 55;

@@ -1,7 +1,7 @@
 import { inspect, types } from "node:util";
 import { shared } from "./copies.js";
 import { MAX_DURATION_MS } from "./driver/limits.js";
-import { invalid, messageOf } from "./errors.js";
+import { DecodeError, invalid, messageOf } from "./errors.js";
 import { CodecError, isSealed } from "./payload.js";
 import { NO_BYTES } from "./wire.js";
 
@@ -347,7 +347,7 @@ export function decode<T>(codec: Codec<T>, data: Uint8Array, kind: string, name:
   try {
     return codec.decode(data);
   } catch (cause) {
-    throw new Error(`${kind} "${name}" cannot be decoded: ${messageOf(cause)}`, { cause });
+    throw new DecodeError(`${kind} "${name}" cannot be decoded: ${messageOf(cause)}`, { cause });
   }
 }
 

@@ -13,7 +13,6 @@ import { sparingly, type Logger } from "./logger.js";
 import { isSealed } from "./payload.js";
 import type { PopOptions, Queue } from "./queue.js";
 import { stopTimeoutOf, type StopOptions } from "./stop.js";
-import { unrun } from "./unrun.js";
 
 const DEFAULT_CONCURRENCY = 16;
 /** Bounds what one pop asks for. More room than that is filled by pops side by side. */
@@ -96,7 +95,7 @@ async function work<T>(
   stop: AbortSignal,
   cutShort: AbortSignal,
   warn: Logger["warn"],
-  quit: (reason: Error) => void,
+  quit: (reason: unknown) => void,
 ): Promise<void> {
   const { client, source } = consumer;
   const leaseMs = Number(consumer.leaseMs);
@@ -137,23 +136,16 @@ async function work<T>(
   }
 
   hasBegun = true;
-  let mistake: Error | undefined;
   let report = (signal: AbortSignal) => source.ack(client, job, { signal });
-  try {
-    mistake = unrun(await runHandler(leaseMs, () => consumer.handle(source.decode(job), { signal: handling.signal })));
-  } catch (error) {
+  const ending = await runHandler(leaseMs, () => consumer.handle(source.decode(job), { signal: handling.signal }));
+  letGo();
+  if ("thrown" in ending) {
+    const { thrown: error, isBug } = ending;
+    if (isBug) quit(error);
     // A handler may use the consumer's signal in place of its own, and is then cut short at once.
-    if (cutShort.aborted || isEndOf(stop, error)) {
-      letGo();
-      return giveBack(client, job, cutShort);
-    }
+    if (isBug || cutShort.aborted || isEndOf(stop, error)) return giveBack(client, job, cutShort);
     warn(`attempt ${job.attempt} at job ${job.id} of queue "${source.name}" has failed: ${messageOf(error)}`);
     report = (signal) => source.release(client, job, { error, signal });
-  }
-  letGo();
-  if (mistake) {
-    quit(mistake);
-    return giveBack(client, job, cutShort);
   }
   // The report leaves only when the event loop turns, so the job may need its lease for a while yet.
   // It is tried for as long as that lease may live, which is longer than it is sure to.

@@ -60,6 +60,22 @@ export class Misuse extends KeelsonError {
   }
 }
 
+/** @internal A stored value does not fit the code that reads it. */
+export class DecodeError extends Error {
+  static {
+    brand(this, "DecodeError");
+  }
+}
+
+/** @internal Reads the answer to a request that has applied. If that fails, the caller must not take the request for unapplied. */
+export function afterApplying<T>(read: () => T): T {
+  try {
+    return read();
+  } catch (error) {
+    throw Object.assign(error as Error, { outcomeUnknown: true });
+  }
+}
+
 /** @internal */
 export function invalid(message: string, options?: ErrorOptions): KeelsonError {
   return new Misuse(create(ErrorSchema, { code: Code.INVALID, message }), options);

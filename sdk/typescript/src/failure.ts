@@ -1,4 +1,4 @@
-import { encode, json, type Stored } from "./codec.js";
+import { decode, encode, json, type Stored } from "./codec.js";
 import { brand } from "./copies.js";
 import { storable } from "./driver/limits.js";
 import { isTooNew } from "./driver/too-new.js";
@@ -77,7 +77,7 @@ export class Failure extends Error {
   /** The details of the error with this code, or undefined. */
   details<T = unknown>(code: string): Stored<T> | undefined {
     const details = this.#causes.find((cause) => cause.code === code)?.details;
-    return details && json.decode(details);
+    return details && decode(json, details, "the details of the error", code);
   }
 
   /** @internal */

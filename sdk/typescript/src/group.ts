@@ -12,7 +12,6 @@ import { Code } from "./gen/api/errors_pb.js";
 import type { Position } from "./gen/api/streams_pb.js";
 import type { RequestOptions } from "./scope.js";
 import { stopTimeoutOf, type StopOptions } from "./stop.js";
-import { unrun } from "./unrun.js";
 
 /** Bounds the time between a member's syncs, and so how much is handled twice after a crash. */
 const MAX_SYNC_GAP_MS = 1000;
@@ -294,8 +293,8 @@ class Member<R extends { offset: number }> {
           if (signal.aborted) return;
           this.#checkLease();
           handling = true;
-          const mistake = unrun(await runHandler(this.#leaseMs, () => this.#of.handle(record, { signal: reader.handling.signal })));
-          if (mistake) throw mistake;
+          const ending = await runHandler(this.#leaseMs, () => this.#of.handle(record, { signal: reader.handling.signal }));
+          if ("thrown" in ending) throw ending.thrown;
           [handling, reader.next, reader.epoch, reader.provenance] = [false, record.offset + 1, seen.epoch, seen.provenance];
         }
       } catch (error) {

@@ -3,18 +3,21 @@ import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
 import { bytes, encode, json, millis, numeric, reading, text, whole, type Codec, type Stored } from "./codec.js";
 import { MAX_TIME_MS, MAX_VALUE_BYTES } from "./driver/limits.js";
-import { roundedNumber } from "./dropped.js";
-import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
+import { keepsAll, roundedNumber } from "./dropped.js";
+import { runCode, thrownIn } from "./ending.js";
+import { productOfThrow, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
+import { OPENED_CALLS_SINCE } from "./engine/config.js";
 import { placeName } from "./engine/history.js";
 import type { Step } from "./engine/step.js";
 import { invalid, KeelsonError, messageOf, refuse } from "./errors.js";
-import { chainOf, Failure, isCancellation, isConflict, isMisuse, newFailure, recordOf } from "./failure.js";
+import { chainOf, Failure, isCancellation, newFailure, recordOf } from "./failure.js";
 import { EffectSchema } from "./gen/api/command_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
 import type { EffectRecord, Event, Finish } from "./gen/api/workers_pb.js";
 import { checkOptions } from "./options.js";
+import { passOn } from "./pass-on.js";
 import { isSealed, type Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
@@ -120,7 +123,7 @@ export class Run<In = never> {
   readonly #branch: Branch;
   readonly #input: Codec<any>;
   /** Ends the branch, which asks for the run to continue as new with this input. */
-  readonly #continueWith: (input: Uint8Array) => Promise<never>;
+  readonly #continueWith: (input: NextInput) => Promise<never>;
   readonly #undo: ((run: Run) => Promise<unknown>)[] = [];
 
   private constructor(
@@ -128,7 +131,7 @@ export class Run<In = never> {
     sealer: Sealer,
     branch: Branch,
     input: Codec<In>,
-    continueWith: (input: Uint8Array) => Promise<never>,
+    continueWith: (input: NextInput) => Promise<never>,
   ) {
     this.#client = client;
     this.#sealer = sealer;
@@ -212,11 +215,12 @@ export class Run<In = never> {
     const policy = this.#orBlock(() => policyOf(options, DEFAULT_CALL_TIMEOUT_MS));
     if (!policy) return never();
     const attempt = async (key: string, current: Attempt): Promise<Product> => {
-      try {
-        return { result: encodeResult(codec, await code(new Context(key, current))) };
-      } catch (thrown) {
-        return { ...failedWith(thrown), misuse: isBug(thrown, mayBeAnOutage) };
-      }
+      const ending = await runCode(
+        "call",
+        () => code(new Context(key, current)),
+        (value) => encodeResult(codec, value),
+      );
+      return "value" in ending ? { result: ending.value } : productOfThrow(ending);
     };
     return this.#outcome(await this.#branch.take(StepKind.CALL, name, (step) => step.call(policy, attempt)), codec);
   }
@@ -386,16 +390,14 @@ export class Run<In = never> {
   }
 
   /** Runs the code of one branch. It does not reject. */
-  async #playArm(arm: Branch, code: (run: Run<In>) => Promise<unknown>): Promise<ArmEnd<In>> {
-    let run!: Run<In>;
-    try {
-      return await new Promise((resolve, reject) => {
-        run = new Run(this.#client, this.#sealer, arm, this.#input, (input) => (resolve({ run, input }), never()));
-        Promise.resolve(code(run)).then((result) => resolve({ run, result }), reject);
+  #playArm(arm: Branch, code: (run: Run<In>) => Promise<unknown>): Promise<ArmEnd<In>> {
+    return new Promise((resolve) => {
+      const run: Run<In> = new Run(this.#client, this.#sealer, arm, this.#input, (input) => (resolve({ run, input }), never()));
+      void runCode("workflow", () => code(run)).then((ending) => {
+        if ("value" in ending) resolve({ run, result: ending.value });
+        else resolve(ending.isBug ? arm.run.panic(ending.thrown) : { run, thrown: ending.thrown });
       });
-    } catch (thrown) {
-      return isBug(thrown) ? arm.run.panic(thrown) : { run, thrown };
-    }
+    });
   }
 
   /**
@@ -503,9 +505,13 @@ export class Run<In = never> {
       const next = encode(this.#input, input);
       const number = reading.hasRounded && roundedNumber(this.#sealer.open(this.#branch.run.activation.input), next);
       if (number) throw invalid(`the next input would round the ${number} of this one: have that written as a string, or give a codec`);
-      return this.#sealer.seal(next);
+      const { activation, lease } = this.#branch.run;
+      const mayPassOn =
+        activation.inputVersion === undefined && !keepsAll(this.#input) && lease?.config.driver.hasFormat(OPENED_CALLS_SINCE);
+      const full = mayPassOn && !this.#branch.run.canceled && passOn(this.#input, this.#sealer.open(activation.input), next);
+      return { value: this.#sealer.seal(full || next), passesOnFields: !!full };
     });
-    return sealed ? this.#continueWith(withinLimit(sealed)) : never();
+    return sealed ? this.#continueWith({ ...sealed, value: withinLimit(sealed.value) }) : never();
   };
 
   /** @internal Runs a workflow's code, and its compensations if that throws. It rejects only for a bug. */
@@ -516,34 +522,35 @@ export class Run<In = never> {
     input: Codec<In>,
     code: (run: Run<In>) => Promise<Uint8Array>,
   ) {
-    const run: Run<In> = new Run(client, sealer, main, input, (value) => {
+    const run: Run<In> = new Run(client, sealer, main, input, ({ value, passesOnFields }) => {
       // The cancel would stop the next generation, which could no longer undo the steps of this one. If the worker has not heard
       // of it yet, the run's home has the run replayed, and the code comes here again.
       const hasCompensations = run.#undo.length > 0;
       if (main.run.canceled && hasCompensations) throw new Failure(newFailure(Failure_Kind.CANCELED, "the run was canceled"));
-      return main.run.finish(main, { case: "continueAsNew", value }, hasCompensations);
+      return main.run.finish(main, { case: "continueAsNew", value }, { hasCompensations, passesOnFields });
     });
-    try {
-      return { case: "result", value: withinLimit(sealer.seal(await code(run))) } satisfies Finish["outcome"];
-    } catch (thrown) {
-      if (isBug(thrown)) throw thrown;
-      const failure = sealer.sealFailure(recordOf((await run.#compensate()).reduce(withCompensationError, thrown)));
-      if (main.run.canceled && isCancellation(thrown)) failure.kind = Failure_Kind.CANCELED;
-      return { case: "failure", value: failure } satisfies Finish["outcome"];
-    }
+    const ending = await runCode(
+      "workflow",
+      () => code(run),
+      (result) => withinLimit(sealer.seal(result)),
+    );
+    if ("value" in ending) return { case: "result", value: ending.value } satisfies Finish["outcome"];
+    const { thrown, isBug } = ending;
+    if (isBug) throw thrown;
+    const failure = sealer.sealFailure(recordOf((await run.#compensate()).reduce(withCompensationError, thrown)));
+    if (main.run.canceled && isCancellation(thrown)) failure.kind = Failure_Kind.CANCELED;
+    return { case: "failure", value: failure } satisfies Finish["outcome"];
   }
 
   /** Gives what the compensations have thrown. */
   async #compensate(): Promise<unknown[]> {
     const errors = [];
     this.#branch.compensating = true;
-    for (let undo; (undo = this.#undo.pop());) {
-      try {
-        await undo(this);
-      } catch (thrown) {
-        if (isBug(thrown)) throw thrown;
-        errors.push(thrown);
-      }
+    while (this.#undo.length > 0) {
+      const ending = await runCode("workflow", () => this.#undo.pop()!(this));
+      if ("value" in ending) continue;
+      if (ending.isBug) throw ending.thrown;
+      errors.push(ending.thrown);
     }
     return errors;
   }
@@ -597,7 +604,12 @@ interface ArmEnd<In> {
   run: Run<In>;
   result?: unknown;
   thrown?: unknown;
-  input?: Uint8Array;
+  input?: NextInput;
+}
+
+interface NextInput {
+  value: Uint8Array;
+  passesOnFields: boolean;
 }
 
 /** What the compensations of losers have thrown. It must reach the workflow's code, through however many races and parallel steps. */
@@ -665,10 +677,7 @@ function productOf({ outcome, conditions, effects, sent, turn, busyKey, conflict
     outcome = { thrown: invalid('its result has {"resultOfEffect":N} in it, which stands for the answer to a write: rename that field') };
     [effects, sent] = [[], []];
   }
-  const failed = failedWith(outcome.thrown);
-  failed.misuse ||= isBug(outcome.thrown);
-  failed.permanent ||= isConflict(outcome.thrown); // The log checks the reads behind it, so it rests on no old value.
-  return { ...failed, conditions, effects, sent, turn, busyKey };
+  return { ...productOfThrow(thrownIn("commit", outcome.thrown)), conditions, effects, sent, turn, busyKey };
 }
 
 /** No bytes stand for no result, so an empty text is recorded in quotes. */
@@ -678,17 +687,6 @@ function encodeResult(codec: Codec<unknown>, value: unknown): Uint8Array {
 
 function isText(codec: object): boolean {
   return codec === text;
-}
-
-function isBug(thrown: unknown, isExcused?: (error: unknown) => boolean): boolean {
-  const errors: unknown[] = thrown instanceof AggregateError ? [thrown, thrown.errors].flat() : [thrown];
-  const isTypo = (error: unknown) => [TypeError, ReferenceError, RangeError, SyntaxError].some((bug) => error instanceof bug);
-  return errors.some((error) => isMisuse(error) || (isTypo(error) && !isExcused?.(error)));
-}
-
-/** `fetch` throws a TypeError with a cause if the network fails, and a SyntaxError for an answer that is not the JSON it should be. */
-function mayBeAnOutage(thrown: unknown): boolean {
-  return (thrown instanceof TypeError && thrown.cause !== undefined) || thrown instanceof SyntaxError;
 }
 
 function policyOf(options: Partial<CodedStepOptions<unknown>>, defaultTimeoutMs: number): Policy {

@@ -22,7 +22,7 @@ import type { Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, type Commit, type Committed, type WriteOptions } from "./scope.js";
 import { tagOf } from "./search.js";
-import { unrun } from "./unrun.js";
+import { unrun } from "./ending.js";
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;

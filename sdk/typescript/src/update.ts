@@ -3,7 +3,7 @@ import type { Client } from "./client.js";
 import { decode, encode, json, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
-import { invalid, KeelsonError } from "./errors.js";
+import { afterApplying, invalid, KeelsonError } from "./errors.js";
 import { Failure, recordOf } from "./failure.js";
 import { UpdateOutcome_Status, type AnswerUpdate, type UpdateOutcome } from "./gen/api/runs_pb.js";
 import { checkOptions, refuseIdempotencyKey } from "./options.js";
@@ -75,8 +75,8 @@ export class Update<In, Out> {
     await client.write(() => ({ case: "signal", value: message() }), { signal });
     const { error, failure, result } = await this.#outcome(client, runId, id, signal);
     if (error) throw new KeelsonError({ ...error, message: client.sealer.showText(error.message) });
-    if (failure) throw new Failure(client.sealer.openFailure(failure));
-    return decode(this.output, client.sealer.open(result), "the answer to the update", this.name);
+    if (failure) throw new Failure(afterApplying(() => client.sealer.openFailure(failure)));
+    return afterApplying(() => decode(this.output, client.sealer.open(result), "the answer to the update", this.name));
   }
 
   async #outcome(client: Client, runId: string, updateId: string, signal: AbortSignal | undefined): Promise<UpdateOutcome> {

@@ -5,7 +5,7 @@ import { droppedPart } from "./dropped.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
-import { codeOf, invalid, KeelsonError, messageOf } from "./errors.js";
+import { afterApplying, codeOf, invalid, KeelsonError, messageOf } from "./errors.js";
 import { Failure } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { IdPolicy as Policy, RunStatus, type RunInfo, type StartSchema } from "./gen/api/runs_pb.js";
@@ -188,8 +188,9 @@ export class Workflow<In, Out> {
       }
     }
     if (run.workflow !== this.name) throw invalid(`the run "${id}" is of the workflow "${run.workflow}", not "${this.name}"`);
-    if (run.failure) throw new Failure(client.sealer.openFailure(run.failure));
-    return decode(this.output, client.sealer.open(run.result), "the result of the run", id);
+    const { failure, result } = run;
+    if (failure) throw new Failure(afterApplying(() => client.sealer.openFailure(failure)));
+    return afterApplying(() => decode(this.output, client.sealer.open(result), "the result of the run", id));
   }
 
   /** Starts a run at each time that a cron expression names, in UTC, such as "0 6 * * 1-5". It replaces any schedule of that name. */

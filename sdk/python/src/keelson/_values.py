@@ -11,6 +11,7 @@ import types
 import typing
 from collections import Counter, abc, deque
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from contextvars import Context, ContextVar, copy_context
 from datetime import date, datetime, timedelta
 from decimal import Decimal
@@ -178,13 +179,26 @@ def _is_derived(kind: type, name: str) -> bool:
     return hasattr(default, "__get__") and not callable(default)
 
 
+def _comes_back(one: Any, other: Any, name: str) -> bool:
+    """An attribute that is no field may be the cache of a property. A method is not tried, since it may do more than work that out."""
+    if _is_same(getattr(one, name), getattr(other, name, ...)):
+        return True
+    for label, member in inspect.getmembers_static(type(one), lambda member: isinstance(member, property)):
+        if name in getattr(getattr(member.fget, "__code__", None), "co_names", ()):
+            with suppress(Exception):
+                getattr(other, label), getattr(other, label)  # One that counts its reads is no cache.
+    return _is_same(getattr(one, name), getattr(other, name, ...))
+
+
 def _is_same(one: Any, other: Any) -> bool:
     """It is stricter than ==, which a class may define to overlook a field."""
     if is_class := dataclasses.is_dataclass(one):
         own = {name for name in getattr(one, "__dict__", ()) if not _is_derived(type(one), name)}
         own.discard("__orig_class__")  # `typing` notes there how a generic class was spelled.
-        names = own | {field.name for field in dataclasses.fields(one)}
+        names = {field.name for field in dataclasses.fields(one)}
         if type(one) is not type(other) or not all(_is_same(getattr(one, name), getattr(other, name, ...)) for name in names):
+            return False
+        if not all(_comes_back(one, other, name) for name in own - names):
             return False
     if isinstance(one, dict):
         return isinstance(other, dict) and one.keys() == other.keys() and all(_is_same(one[name], other[name]) for name in one)

@@ -70,6 +70,11 @@ class WorkerLink:
     def ended(self) -> bool:
         return self._link.ended
 
+    @property
+    def format(self) -> int:
+        """Is that of the cluster."""
+        return int(self._link.layout.format)
+
     def send(self, frame: bytes) -> None:
         """It is for the client's loop."""
         if not self._link.ended:

@@ -1,7 +1,8 @@
 """The errors that the SDK raises."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any, Literal, TypeAlias
 
 ErrorCode: TypeAlias = Literal[
@@ -60,9 +61,25 @@ class PermanentError(ApplicationError):
 class DecodeError(ValueError):
     """A stored value does not fit the type that it is read as."""
 
+    outcome_unknown = False
+    """Is true if the value is the answer to an update or the result of a run, which have applied."""
+
 
 class CodecError(Exception):
     """The payload codec has failed, or the data needs one and the client has none."""
+
+    outcome_unknown = False
+    """Is as in `DecodeError`."""
+
+
+@contextmanager
+def after_applying() -> Iterator[None]:
+    """Is for reading an answer. If that fails, the caller must not take its request for unapplied."""
+    try:
+        yield
+    except (DecodeError, CodecError) as error:
+        error.outcome_unknown = True
+        raise
 
 
 class Failure(Exception):

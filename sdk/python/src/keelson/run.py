@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, Generic, ParamSpec, TypeAlias, TypedDict,
 from . import _failures
 from ._attempt import Attempt, StepCode, results_of
 from ._branch import Branch
+from ._pass_on import pass_on
 from ._values import Values
 from ._wire import MAX_SECONDS, Duration, Effect, Message, StepKind, millis, time_ms, time_of
 from .errors import ApplicationError, DecodeError, Failure, KeelsonError, invalid
@@ -30,6 +31,7 @@ T = TypeVar("T")
 In = TypeVar("In")
 Args = TypeVarTuple("Args")
 P = ParamSpec("P")
+_PASSES_ON_SINCE = 10
 _MAX_VALUE_BYTES = 1 << 20
 # These end a run. Any other exception is taken for a bug, and blocks it.
 _FAILURES = (Failure, ApplicationError)
@@ -435,7 +437,7 @@ class Run:
     async def _play(self, workflow: Workflow[In, T], code: Callable[["Run", In], Awaitable[T]], version: int, begin: Message) -> Any:
         """Runs a main line, and gives the fields of its finish."""
         branch = self._branch
-        input = self._input(workflow._inputs, version, begin)
+        input, full = self._input(workflow._inputs, version, begin), None
         try:
             try:
                 field, data = "result", workflow._results.encode(await code(self, input))
@@ -444,13 +446,15 @@ class Run:
                     raise invalid(f'a run of "{workflow.name}" cannot continue as "{again.workflow}": start that as a child') from None
                 if self._undo and branch.canceled:  # The next generation could no longer undo the steps of this one.
                     raise Failure("canceled", "the run was canceled", {"keelson.canceled": b""}) from None
-                field, data = "continue_as_new", again.input
+                if not begin.HasField("input_version") and not branch.canceled and branch.dispatcher.link.format >= _PASSES_ON_SINCE:
+                    full = pass_on(workflow._inputs, branch.open(begin.input), again.input)
+                field, data = "continue_as_new", full or again.input
             if len(data := branch.sealer.seal(data)) > _MAX_VALUE_BYTES:
                 why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
                 raise _failures.as_failure([KeelsonError("too_large", why)])
         except _FAILURES as error:
             return {"failure": await self._fail(error)}
-        return {field: data, "has_compensations": field != "result" and bool(self._undo)}
+        return {field: data, "has_compensations": field != "result" and bool(self._undo), "passes_on_fields": full is not None}
 
     def _input(self, inputs: Values[In], version: int, begin: Message) -> In:
         data = self._branch.open(begin.input)

@@ -9,7 +9,7 @@ from ._connection import WAIT_MS
 from ._values import Values
 from ._wire import Message, named, named_if_given, word
 from .client import Client
-from .errors import DecodeError, KeelsonError
+from .errors import DecodeError, KeelsonError, after_applying
 from .runs import failure_of
 from .scope import Write
 from .tx import Tx
@@ -59,7 +59,8 @@ class Update(Generic[In, Out]):
             if outcome.HasField("failure"):
                 raise failure_of(client._sealer, outcome.failure)
             if outcome.status == outcome.STATUS_ANSWERED:
-                return self._answers.decode(client._sealer.open(outcome.result))
+                with after_applying():
+                    return self._answers.decode(client._sealer.open(outcome.result))
 
     def _receive(self, payload: bytes, update_id: str) -> "Request[In, Out]":
         if not update_id:

@@ -8,7 +8,7 @@ from ._connection import WAIT_MS
 from ._values import Values
 from ._wire import Duration, Message, millis, named, named_if_given, word
 from .client import Client
-from .errors import DecodeError, KeelsonError
+from .errors import DecodeError, KeelsonError, after_applying
 from .runs import failure_of
 from .scope import GivesBool, GivesStarted, Started, Write
 from .search import Tags, tags_of
@@ -128,7 +128,8 @@ class Workflow(Generic[In, Out]):
                     raise KeelsonError("invalid", f'the run "{run_id}" is of the workflow "{run.workflow}", and not of "{self.name}"')
                 uid, status = run.uid, word(run, "status", "RUN_STATUS_")
                 if status == "completed":
-                    return self._results.decode(client._sealer.open(run.result))
+                    with after_applying():
+                        return self._results.decode(client._sealer.open(run.result))
                 if status in ("failed", "canceled", "terminated"):
                     raise failure_of(client._sealer, run.failure)
             wait_ms = WAIT_MS

@@ -13,6 +13,7 @@ import { MessageChannel, receiveMessageOnPort, Worker, type MessagePort } from "
 import { Bell, childOf, ignore, leaseClock, MAX_TIMER_MS, OVER } from "../async.js";
 import { shared } from "../copies.js";
 import { enclosing, unreplayed, type Enclosure } from "../enclosing.js";
+import { runCode, type Ending } from "../ending.js";
 import { messageOf } from "../errors.js";
 import { LayoutSchema, type Layout } from "../gen/api/cluster_pb.js";
 import { toBinary } from "../protobuf.js";
@@ -115,9 +116,9 @@ export function mayBlock<T>(code: () => T, ms: number = MAX_BLOCK_MS): T {
 }
 
 /** Calls the handler of a job or a record, which may block at any point. */
-export function runHandler(leaseMs: number, handle: () => unknown): unknown {
+export function runHandler(leaseMs: number, handle: () => unknown): Promise<Ending<unknown>> {
   const handler: Enclosure = { check: ignore, mayBlockMs: Math.min(MAX_BLOCK_LEASES * leaseMs, MAX_BLOCK_MS) };
-  return mayBlock(() => enclosing.run(handler, handle), handler.mayBlockMs);
+  return runCode("handler", () => mayBlock(() => enclosing.run(handler, handle), handler.mayBlockMs));
 }
 
 /** The hook for callbacks overlooks promises that are older than it, and the one for promises overlooks timers and I/O. */

@@ -5,7 +5,8 @@ import { MAX_DURATION_MS } from "../driver/limits.js";
 import { mayBlock } from "../driver/renewer.js";
 import type { Turn } from "../driver/turn.js";
 import { enclosing, unreplayed } from "../enclosing.js";
-import { isMisuse, isPermanent, stepRecordOf } from "../failure.js";
+import { thrownIn, type Thrown } from "../ending.js";
+import { stepRecordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
 import type { Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
@@ -50,8 +51,13 @@ export interface Product {
   conflict?: Refusal;
 }
 
-export function failedWith(thrown: unknown): Product {
-  return { failure: stepRecordOf(thrown), permanent: isPermanent(thrown), misuse: isMisuse(thrown) };
+export function productOfThrow({ thrown, isFinal, isBug }: Thrown): Product {
+  return { failure: stepRecordOf(thrown), permanent: isFinal, misuse: isBug };
+}
+
+/** Is for an error that the SDK gives an attempt. */
+function failedWith(error: unknown): Product {
+  return productOfThrow(thrownIn("call", error));
 }
 
 /** Doubles with each failure. */

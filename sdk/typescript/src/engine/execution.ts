@@ -16,8 +16,10 @@ import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
 import type { Seat } from "./window.js";
 
+type Continuing = Pick<Finish, "hasCompensations" | "passesOnFields">;
+
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
-export type Exit = { finish: Finish["outcome"]; hasCompensations?: boolean } | { yield: Yield["reason"] } | undefined;
+export type Exit = { finish: Finish["outcome"]; continuing?: Continuing } | { yield: Yield["reason"] } | undefined;
 
 export const HAND_BACK: Exit = { yield: { case: "handBack", value: true } };
 
@@ -135,12 +137,12 @@ export class Execution {
   }
 
   /** Ends the run, whose code has come to an end. */
-  async finish(main: Branch, outcome: Finish["outcome"], hasCompensations = false): Promise<never> {
+  async finish(main: Branch, outcome: Finish["outcome"], continuing?: Continuing): Promise<never> {
     main.end();
     if (this.advice) await this.advice;
     await drained(); // A function that nobody has awaited may be about to start a step, which blocks the run.
     if (this.history.unmatched > 0) return this.mismatch(`${this.history.describeUnmatched()}, but the code has ended`);
-    return this.leave({ finish: outcome, hasCompensations });
+    return this.leave({ finish: outcome, continuing });
   }
 
   /** Ends the activation, unless it has ended. */

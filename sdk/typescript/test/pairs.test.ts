@@ -1,0 +1,113 @@
+// Seeded pairs of an older and a newer schema. Older code writes what newer code would have, or is refused.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { checked, json, KeelsonError, workflow } from "keelson";
+import { droppedPart } from "../src/dropped.js";
+import { passOn } from "../src/pass-on.js";
+import { serve } from "./fixture.js";
+
+/** `make` gives a value of the newer schema, and `strip` is the older one's `parse`. */
+interface Pair {
+  make(): any;
+  strip(value: any): any;
+}
+
+let [state, count] = [0, 0];
+const below = (n: number) => Math.floor(((state = (Math.imul(state, 1664525) + 1013904223) >>> 0) / 2 ** 32) * n);
+const oneOf = <T>(choices: T[]) => choices[below(choices.length)]!;
+const some = <T>(least: number, make: () => T) => Array.from({ length: least + below(3) }, make);
+const mapValues = (object: object, change: (value: any, name: string) => unknown) =>
+  Object.fromEntries(Object.entries(object).map(([name, value]) => [name, change(value, name)]));
+
+/** Each record has an `id` that no other has. Fields whose names differ only in the last letter have one type. */
+function drawPair(depth: number): Pair {
+  const newer: Record<string, Pair> = { id: { make: () => ++count, strip: Number } };
+  const older = { ...newer };
+  for (const name of some(1, () => `f${++count}`)) {
+    const scalar = oneOf<() => unknown>([() => ++count / 7, () => `<é\u2028"${++count}`, () => below(2) === 0, () => 0]);
+    const { make, strip } = depth < 3 && below(2) ? drawPair(depth + 1) : { make: scalar, strip: (value: unknown) => value };
+    const pair = oneOf<Pair>([
+      { make, strip },
+      { make: () => (below(2) ? make() : null), strip: (value) => (value === null ? null : strip(value)) },
+      { make: () => some(0, make), strip: (list) => list.map(strip) },
+      { make: () => Object.fromEntries(some(0, () => [`k${++count}`, make()])), strip: (record) => mapValues(record, strip) },
+    ]);
+    const schemas = below(10) < 7 ? [newer, older] : [newer];
+    for (const letter of oneOf(["a", "ab"])) for (const schema of schemas) schema[name + letter] = pair;
+  }
+  return {
+    make: () => mapValues(newer, ({ make }) => make()),
+    strip: (value) => mapValues(older, ({ strip }, name) => strip(value[name])),
+  };
+}
+
+/** Gives each list and each record of the older value, with its like in the newer. */
+function sideBySide(old: any, now: any): [any, any][] {
+  if (typeof old !== "object" || old === null) return [];
+  const within = Object.keys(old).flatMap((name) => sideBySide(old[name], now[name]));
+  return Array.isArray(old) || "id" in old ? [[old, now], ...within] : within;
+}
+
+/** Tells whether the edit must be accepted. */
+function editBoth(wholeOld: any, wholeNow: any): boolean {
+  const both = oneOf(sideBySide(wholeOld, wholeNow));
+  if (Array.isArray(both[0])) {
+    const [at, removed] = [below(2), below(2)];
+    for (const list of both) list.reverse().splice(at, removed);
+    return Object.values(wholeOld).includes(both[0]);
+  }
+  const twins =
+    below(2) &&
+    Object.keys(both[0])
+      .find((name) => name.endsWith("b"))
+      ?.slice(0, -1);
+  for (const record of both) {
+    if (twins) [record[`${twins}a`], record[`${twins}b`]] = [record[`${twins}b`], record[`${twins}a`]];
+    else record.id *= -1;
+  }
+  return both[0] === wholeOld;
+}
+
+/** A field that is null counts as absent. */
+const dataIn = (data: Uint8Array): unknown => JSON.parse(Buffer.from(data).toString(), (_, value: unknown) => value ?? undefined);
+
+test("older code writes what newer code would, or is refused", () => {
+  let [carried, refused] = [0, 0];
+  for (let seed = 0; seed < 1000; seed++) {
+    state = Math.imul(seed, 2654435761);
+    const { make, strip } = drawPair(0);
+    const [older, now] = [checked(strip), make()];
+    const stored = json.encode(now);
+    assert.deepEqual(json.decode(stored), now, `seed ${seed}`);
+    const old = older.decode(stored);
+    const loses = sideBySide(old, now).some(([was, is]) => Object.keys(is).some((name) => is[name] !== null && !(name in was)));
+    assert.equal(droppedPart(older, stored) !== undefined, loses, `seed ${seed}`);
+    const isPlain = some(1, () => editBoth(old, now)).every(Boolean);
+    if (!loses) continue;
+    try {
+      assert.deepEqual(dataIn(passOn(older, stored, older.encode(old)) ?? older.encode(old)), dataIn(json.encode(now)), `seed ${seed}`);
+      carried++;
+    } catch (error) {
+      if (isPlain || !(error instanceof KeelsonError)) throw error;
+      refused++;
+    }
+  }
+  assert.ok(carried > refused && refused > 0, `${carried} were carried and ${refused} refused`);
+});
+
+test("a field that a schema has renamed does not come back", () => {
+  const plan = checked((value: any) => ({ months: (value.n ?? value.months) as number }));
+  const next = passOn(plan, json.encode({ n: 1, discount: 20 }), json.encode({ months: 2 }));
+  assert.deepEqual(json.decode(next!), { months: 2, discount: 20 });
+});
+
+test("older code passes on an unknown field of a first input", async (t) => {
+  const input = checked((value: any) => ({ months: value.months as number }));
+  const older = workflow("bill", { input }).implement(async (run, { months }) =>
+    months < 2 ? run.continueAsNew({ months: months + 1 }) : undefined,
+  );
+  const client = await serve(t, [older]);
+  await workflow<object>("bill").execute(client, "r", { months: 0, discount: 20 });
+  assert.deepEqual(json.decode((await client.runs.history("r")).input), { months: 2, discount: 20 });
+});
