@@ -298,6 +298,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-raise-waits-for-a-move](a-raise-waits-for-a-move.md) | A raise waited for every snapshot of a move |
 | [a-read-outlives-its-caller-in-a-fetch](a-read-outlives-its-caller-in-a-fetch.md) | A read that waited for the disk outlived its caller |
 | [many-small-files-slow-a-rebuild](many-small-files-slow-a-rebuild.md) | Many small files made a rebuild too slow |
+| [GO6-GO14-in-typescript-and-python](GO6-GO14-in-typescript-and-python.md) | TypeScript and Python erased a field of a first input, and hid that an update had applied |
 | [bulk-share-left](bulk-share-left.md) | A partition's share of a bulk action stayed for ever |
 | [typescript-promises-that-never-settle](typescript-promises-that-never-settle.md) | A promise that never settled kept a TypeScript process alive, and its step's name put off |
 | [a-held-back-request-had-no-refusal](a-held-back-request-had-no-refusal.md) | A request that was held back for a remote worker crashed its node |
@@ -423,6 +424,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [WF3-an-update-outlives-its-run](WF3-an-update-outlives-its-run.md) | The repeat of an answered update was "not applied" once its run was removed |
 | [WF4-a-small-result-in-a-full-history](WF4-a-small-result-in-a-full-history.md) | A child's small result became an error in a full history |
 | [WF5-WF6-LD12-an-end-that-waited-for-a-step](WF5-WF6-LD12-an-end-that-waited-for-a-step.md) | Readers disagreed about a run whose end waited for a step |
+| [typescript-endings-had-no-one-place](typescript-endings-had-no-one-place.md) | TypeScript judged the end of the user's code in seven places |
 | [WF7-WF11-WF12-KN26-rivals-were-predicted-once](WF7-WF11-WF12-KN26-rivals-were-predicted-once.md) | Limits deadlocked parents with their children |
 | [WF8-one-follower-counted-as-many](WF8-one-follower-counted-as-many.md) | One run that used a shared child 64 times counted as 64 runs |
 | [WF9-a-bulk-action-began-everywhere-at-once](WF9-a-bulk-action-began-everywhere-at-once.md) | A bulk action treated one run in every partition at once |
