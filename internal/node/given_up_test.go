@@ -65,3 +65,24 @@ func TestAWipedNodeReturnsAlthoughItsSeedWasRemoved(t *testing.T) {
 	c.Restart(2)
 	c.Await("the node to take up its place", func() bool { return c.Node(2).Layout() != nil })
 }
+
+// So it is after a restore, or if the seed was another name for a node that has been removed.
+func TestAWipedNodeReturnsThoughNoNodeEverHadTheAddressOfItsSeed(t *testing.T) {
+	seeds := []string{"127.0.0.1:1"}
+	var links routes
+	links.set(func(_ int, addr string) string {
+		if addr == seeds[0] {
+			return ""
+		}
+		return addr
+	})
+	c := operate(t, nodetest.Options{Nodes: 3, Configure: func(i int, cfg *node.Config) {
+		links.configure(i, cfg)
+		cfg.Join = seeds
+	}})
+	c.Await("the seed to be noted", func() bool { return slices.Equal(c.Node(0).Layout().FormerAddrs, seeds) })
+	c.Stop(2)
+	c.check(os.RemoveAll(c.Dir(2)))
+	c.Restart(2)
+	c.Await("the node to take up its place", func() bool { return c.Node(2).Layout() != nil })
+}

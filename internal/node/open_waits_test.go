@@ -9,34 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
-
-func TestALoneVoterThatIsReplacedWhileCutOffAcknowledgesNothing(t *testing.T) {
-	var links routes
-	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1, Replicas: 1, Configure: links.configure})
-	host, successor := int(c.Layout.Partition(1).Nodes[0]-1), listen(t)
-	client := connect(t, c.Addrs[host])
-	client.put("key", "before")
-	links.set(func(i int, addr string) string {
-		if i == host {
-			return ""
-		} else if addr == c.Addrs[host] {
-			return successor.Addr().String()
-		}
-		return addr
-	})
-	start(t, node.Config{Listener: successor, Advertise: c.Addrs[host], Join: c.Addrs})
-	time.Sleep(5 * time.Second) // Any lease would have to end.
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "key"}}}
-	if _, err := client.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}}); err == nil {
-		t.Error("the replaced process has acknowledged a write")
-	}
-}
 
 func TestASoundSiteGoesOnAfterAPowerCutThoughItsStepsHomeIsDown(t *testing.T) {
 	s := newSilentHome(t, true, false)

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"strings"
@@ -30,7 +29,7 @@ func (r *routes) configure(i int, cfg *node.Config) {
 			addr = (*to)(i, addr)
 		}
 		if addr == "" {
-			return nil, errors.New("the link is cut")
+			return nil, errLinkCut
 		}
 		return new(net.Dialer).DialContext(ctx, network, addr)
 	}
@@ -196,7 +195,8 @@ func TestARecoveryReachesItsHeirAroundACutLink(t *testing.T) {
 
 func TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt(t *testing.T) {
 	t.Parallel()
-	for name, slow := range map[string]bool{"the other node has ended": false, "links are slow": true} {
+	for name, failure := range map[string]error{"the other node has ended": syscall.ECONNREFUSED, "it is silent": errLinkCut, "links are slow": nil} {
+		slow := failure == nil
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var frozen atomic.Int64
@@ -207,7 +207,7 @@ func TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt(t *testing.T) {
 					if slow && frozen.Load() != 0 {
 						time.Sleep(1200 * time.Millisecond) // A tunnel takes two.
 					} else if addr == ended.Load() { // The test keeps the port open.
-						return nil, syscall.ECONNREFUSED
+						return nil, failure
 					}
 					return new(net.Dialer).DialContext(ctx, network, addr)
 				}

@@ -5,3 +5,16 @@ Found by an independent review of earlier fixes. Only peers refused a replaced p
 **Fix.** A node with a lone voter calls its own address through another node every second, and runs no replica while another process answers. Left: it serves until its first such call after it wakes, and for as long as it reaches no peer. Only a lease would close that, and a partition with one replica would then depend on other nodes.
 
 **Test.** `TestALoneVoterStopsWhileAnotherProcessAnswersAtItsAddress`.
+
+## A process that is cut off
+
+**Fix.** In a cluster of three or more, lone voters pause once a whole round of calls has reached no other node, which takes up to
+ten seconds. An answer on an old connection counts, so an outage of names or an expired certificate stops nothing. So does a refused
+connection. The cost: the last node that is up waits for another, or for a restart.
+
+**Test.** `TestALoneVoterThatIsReplacedWhileCutOffAcknowledgesNothing`. It was expected to fail, and cut only new connections. It now cuts all.
+
+**What has no fix.** One of two nodes sees the same when its peer has died as when it is cut off and replaced. To serve loses writes
+in the second story. To wait or refuse never ends in the first, though all of the partition's replicas are up and one kill may cost
+only time. A cluster of one has nobody to ask at all. And no rule on the old machine can save a write that it takes between the copying
+of its disk and the cut, since nothing tells it of the copy.

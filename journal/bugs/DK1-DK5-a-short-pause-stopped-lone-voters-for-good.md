@@ -8,7 +8,8 @@ secured links its fixed 2 s were too short (DK5).
 **Fix.** Each call that fails gets twice the time, up to 16 s. If the other machines refuse connections, the process is not cut
 off, and calls its address itself. The wait is now logged.
 
-**Left.** If all others are silent, it still waits, since a replaced machine that wakes cut off sees just the same. And the direct
-call can be wrong on a machine that resolves its own name.
+**Later.** One of two nodes also calls its address itself if the other is silent, and one refused connection is enough. That call
+can be wrong on a machine that resolves its own name. Only a node of three or more that hears nothing at all still waits. It is a
+minority, and [now waits without a pause too](CR1-a-replaced-lone-voter-went-on.md#a-process-that-is-cut-off).
 
 **Test.** `TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt`.

@@ -238,6 +238,15 @@ func (r *round) retire() {
 
 const maxFormerAddrs = 1024
 
+// RememberSeeds adds to the former addresses those of a member's --join that the layout lacks.
+func RememberSeeds(layout *api.Layout, seeds []string) {
+	for _, addr := range seeds {
+		if layout.NodeAt(addr) == nil && !slices.Contains(layout.FormerAddrs, addr) {
+			layout.FormerAddrs = lastOf(append(layout.FormerAddrs, addr), maxFormerAddrs)
+		}
+	}
+}
+
 // removeNodes keeps the addresses, since the --join of other nodes may go on naming them.
 func (s *survey) removeNodes(isGone func(*api.Node) bool) {
 	s.layout.Nodes = slices.DeleteFunc(s.layout.Nodes, func(n *api.Node) bool {

@@ -63,6 +63,8 @@ func (m *Member) pauseLoneVoter() string {
 	}
 	if m.replaced.Load() {
 		return whyReplaced
+	} else if m.cutOff.Load() {
+		return whyCutOff
 	}
 	return ""
 }

@@ -16,6 +16,7 @@
 //	status.go      asking nodes how they are, for operators and for the controller
 //	rebuild.go     asking a group whether it can do without a damaged replica
 //	disk.go        finding out whether the disk has failed
+//	seeds.go       having the layout know all that --join names
 //	admission.go   letting new nodes in
 //	succession.go  making a group anew, after an operator's recovery
 package member
@@ -96,7 +97,10 @@ type Member struct {
 	processes processes
 	// replaced is set while another process answers at this node's address.
 	replaced atomic.Bool
-	freezes  freezes
+	// cutOff is set while a node with a lone voter reaches no other, and touch is when one last answered on an old connection.
+	cutOff  atomic.Bool
+	touch   atomic.Pointer[time.Time]
+	freezes freezes
 
 	mesh    *mesh.Mesh
 	reach   reach
@@ -182,7 +186,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
-		m.callUnheard, m.hearTails, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers, m.checkPlace,
+		m.callUnheard, m.hearTails, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers, m.checkPlace, m.keepInTouch,
 		m.freezes.watch,
 	}
 	for _, duty := range duties {
@@ -250,23 +254,5 @@ func (m *Member) introduce(ctx context.Context) {
 	m.Gossip.Introduce(ctx, addrs)
 	if ctx.Err() == nil {
 		close(m.introduced)
-	}
-}
-
-// checkSeeds warns an operator who has reused the folder of another cluster. The node goes on, since
-// it may as well be the seed's address that was reused.
-func (m *Member) checkSeeds(ctx context.Context) {
-	own := m.Layout()
-	for _, addr := range m.cfg.Seeds {
-		if own.NodeAt(addr) != nil {
-			continue
-		}
-		asking, cancel := context.WithTimeout(ctx, peers.AskTime)
-		theirs, err := m.cfg.Peers.Cluster(addr).GetLayout(asking, &api.Empty{})
-		cancel()
-		if err == nil && theirs.ClusterId != own.ClusterId {
-			m.cfg.Logger.Warn("--join names another cluster than the one that the folder belongs to: to join that, use an empty folder",
-				"dir", m.cfg.Folder.Dir, "cluster", own.ClusterId, "join", addr, "other", theirs.ClusterId)
-		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"syscall"
@@ -20,20 +21,36 @@ const (
 	checkPlaceEvery = time.Second
 	// A call takes up to eight round trips, so each that fails after a freeze gets more time, up to this.
 	longestPlaceCall = 16 * time.Second
+	// So many nodes must be silent for this one to count as cut off, if there are that many.
+	mostAskedForSuccessor = 16
 
+	whyCutOff = "this node reaches no other and may have been replaced, so it waits for one of them: " +
+		"mend its network, or restart it if no other machine has taken its place"
 	whyReplaced = "another process has taken this node's place and answers at its address, so this one has stopped its replicas: stop it"
 )
 
 func (m *Member) checkPlace(ctx context.Context) {
-	for patience := peers.AskTime; ctx.Err() == nil; {
-		if seen, cleared := m.freezes.count(); m.isInPlace(ctx, cleared, patience) {
+	// A process that has never reached a peer goes on without one. So a restart is an operator's word that nothing has replaced it.
+	for patience, wasInTouch, warned := peers.AskTime, m.cfg.Founded, false; ctx.Err() == nil; {
+		began := time.Now()
+		seen, cleared := m.freezes.count()
+		switch found := m.findPlace(ctx, cleared && !m.cutOff.Load(), patience); {
+		case found.inPlace:
 			m.freezes.clear(seen)
-			patience = peers.AskTime
-		} else if !cleared {
-			if patience == peers.AskTime && !m.replaced.Load() {
-				m.cfg.Logger.Warn(whyFrozen)
+			m.cutOff.Store(false)
+			wasInTouch, warned = wasInTouch || !found.cutOff, false
+			patience = min(max(2*time.Since(began), peers.AskTime), patience)
+		case found.cutOff && wasInTouch:
+			m.cutOff.Store(true)
+		case !found.cutOff:
+			m.cutOff.Store(false)
+			wasInTouch = true
+		}
+		if why := m.pauseLoneVoter(); why != "" && !m.replaced.Load() {
+			if !warned {
+				m.cfg.Logger.Warn(why)
 			}
-			patience = min(2*patience, longestPlaceCall)
+			patience, warned = min(2*patience, longestPlaceCall), true
 		}
 		select {
 		case <-time.After(checkPlaceEvery):
@@ -43,45 +60,81 @@ func (m *Member) checkPlace(ctx context.Context) {
 	}
 }
 
-// isInPlace is also true of a node that need not ask, or has nobody to.
-func (m *Member) isInPlace(ctx context.Context, unfrozen bool, patience time.Duration) bool {
+// place is what a round of calls has shown. inPlace is also true of a node that need not ask, or has nobody to.
+type place struct{ inPlace, cutOff bool }
+
+func (m *Member) findPlace(ctx context.Context, serving bool, patience time.Duration) place {
 	layout, replaced := m.Layout(), m.replaced.Load()
 	if !replaced && (len(layout.Nodes) == 1 || !slices.ContainsFunc(layout.PartitionsOn(m.ID), m.mayBeOnlyVoter)) {
-		return true
+		return place{inPlace: true}
 	}
-	helpers := m.helpers(m.ID)
-	if unfrozen && !replaced && len(helpers) > 1 { // One is enough while all is well.
-		if self, _ := m.callOwnAddress(ctx, helpers[:1], patience); self {
-			return true
+	helpers, began := m.helpers(m.ID), time.Now()
+	if serving && !replaced && len(helpers) > 1 { // One is enough while all is well.
+		if self, _ := m.callOwnAddress(ctx, helpers[:1], peers.AskTime); self {
+			return place{inPlace: true}
 		}
 	}
 	self, other := m.callOwnAddress(ctx, helpers, patience)
-	if !self && !other && !unfrozen && !replaced && m.allHaveEnded(ctx, helpers) {
+	var heard hearsay
+	if !self && !other {
+		heard = m.askForSuccessor(ctx, helpers)
+		touch := m.touch.Load()
+		other, heard.answered = heard.succeeded, heard.answered || touch != nil && touch.After(began.Add(-3*checkPlaceEvery))
+	}
+	// Of two nodes, neither is the minority, and the death of one must not stop the other.
+	cutOff := !self && !other && !heard.answered && !heard.refused && len(layout.Nodes) > 2
+	if !self && !other && !heard.answered && !cutOff && !serving && !replaced {
 		self, other = m.callOwnAddress(ctx, []uint32{0}, patience)
 	}
-	if other = other || !self && m.hasSuccessor(ctx, helpers); self || other {
+	if self || other {
 		m.setReplaced(other)
 	}
-	return self && !other
+	return place{inPlace: self && !other, cutOff: cutOff}
 }
 
-// allHaveEnded is true if the machines of these nodes refuse connections. This one is then not cut off, and has only itself to ask.
-func (m *Member) allHaveEnded(ctx context.Context, nodes []uint32) bool {
+// hearsay tells whether any node has answered, whether any has refused the connection,
+// and whether one has found a later process at this node's address. That one may be down just now.
+type hearsay struct{ answered, refused, succeeded bool }
+
+func (m *Member) askForSuccessor(ctx context.Context, nodes []uint32) (heard hearsay) {
 	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
 	defer cancel()
-	return !slices.Contains(peers.Survey(nodes, func(node uint32) bool {
-		return errors.Is(m.ping(ctx, node, detour.Way{}), syscall.ECONNREFUSED)
-	}), false)
+	all := m.Layout().Nodes
+	for _, i := range rand.Perm(len(all)) {
+		if id := all[i].Id; len(nodes) < mostAskedForSuccessor && id != m.ID && !slices.Contains(nodes, id) {
+			nodes = append(nodes, id)
+		}
+	}
+	for _, one := range peers.Survey(nodes, func(node uint32) hearsay { return m.askAboutSelf(ctx, m.cfg.Peers.HTTP(0), node) }) {
+		heard = hearsay{heard.answered || one.answered, heard.refused || one.refused, heard.succeeded || one.succeeded}
+	}
+	return heard
 }
 
-// hasSuccessor asks whether a later process has answered at this node's address. That one may be down just now.
-func (m *Member) hasSuccessor(ctx context.Context, helpers []uint32) bool {
-	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
-	defer cancel()
-	return slices.Contains(peers.Survey(helpers, func(node uint32) bool {
-		answer, _ := m.askLive(ctx, m.cfg.Peers.HTTP(0), node, http.Header{fromHeader: {fmt.Sprint(m.ID)}, processHeader: {m.process}})
-		return answer.Get(succeededHeader) != "" // Silence shows nothing.
-	}), true)
+func (m *Member) askAboutSelf(ctx context.Context, client *http.Client, node uint32) hearsay {
+	answer, err := m.askLive(ctx, client, node, http.Header{fromHeader: {fmt.Sprint(m.ID)}, processHeader: {m.process}})
+	return hearsay{answered: err == nil, refused: errors.Is(err, syscall.ECONNREFUSED), succeeded: answer.Get(succeededHeader) != ""}
+}
+
+// keepInTouch keeps connections to the next two nodes. So a fault that only stops new ones, as of names or certificates, cuts nobody off.
+func (m *Member) keepInTouch(ctx context.Context) {
+	client := m.cfg.Peers.HTTP(1)
+	defer client.CloseIdleConnections()
+	peers.Survey([]int{1, 2}, func(distance int) bool {
+		for sleep(ctx, checkPlaceEvery) {
+			layout, began := m.Layout(), time.Now()
+			if len(layout.Nodes) <= 2 || !slices.ContainsFunc(layout.PartitionsOn(m.ID), m.mayBeOnlyVoter) {
+				continue
+			}
+			next := layout.Nodes[(slices.Index(layout.Nodes, layout.Node(m.ID))+distance)%len(layout.Nodes)]
+			asking, cancel := context.WithTimeout(ctx, reachTime)
+			if heard := m.askAboutSelf(asking, client, next.Id); heard.answered && !heard.succeeded {
+				m.touch.Store(&began)
+			}
+			cancel()
+		}
+		return true
+	})
 }
 
 // callOwnAddress tells whom the helpers find there.
