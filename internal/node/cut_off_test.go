@@ -51,6 +51,9 @@ func TestALoneVoterThatIsReplacedWhileCutOffAcknowledgesNothing(t *testing.T) {
 		t.Error("a process that may have been replaced has acknowledged a write")
 	}
 	cancel()
+	if text := fetch(t, b.Addrs[host], "/metrics"); !strings.Contains(text, `_troubled{partition="1"} 1`) || !strings.Contains(text, `_leads{partition="1"} 0`) {
+		t.Error("the metrics show a replica that is well")
+	}
 	cut.Store(false)
 	client.put("key", "after")
 }

@@ -132,12 +132,9 @@ func (r *round) freeTarget(g *group, from *node) *node {
 }
 
 // awaitedTarget is a node that is away, though not lost, and whose zone holds fewer of g's replicas than that of the best
-// node at hand. It is nil if g has lost redundancy, and so cannot wait. But a drain alone makes no silent node's repair more urgent.
+// node at hand. It is nil if g has lost a replica for good, and so cannot wait. A drain or a removal makes no repair more urgent.
 func (s *survey) awaitedTarget(g *group, from, atHand *node) *node {
-	isUrgent := func(n *node) bool {
-		return slices.Contains(g.Nodes, n.Id) && !g.well(n) && (n != from || n.Duty != api.Duty_DUTY_DRAIN || n.Lost || n.answers())
-	}
-	if atHand == nil || g.isLoneHeir() || g.leader == nil || slices.ContainsFunc(g.members, isUrgent) || slices.Contains(g.stalled, from) {
+	if atHand == nil || g.isLoneHeir() || g.leader == nil || from != nil && from.Lost || slices.Contains(g.stalled, from) {
 		return nil
 	}
 	for _, n := range s.layout.Nodes {

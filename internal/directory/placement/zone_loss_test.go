@@ -109,3 +109,17 @@ func TestANodeWithoutAZoneJoinsNoClusterThatIsSpreadOverZones(t *testing.T) {
 		w.must(directory.Admit(w.layout, "node:1", "")) // A wiped node keeps its zone.
 	}
 }
+
+func TestANodeThatIsBeingEmptiedWaitsForItsZoneHoweverItIsItself(t *testing.T) {
+	for _, duty := range []api.Duty{api.Duty_DUTY_DRAIN, api.Duty_DUTY_REMOVE} {
+		w := newWorld(t, 6, 3, inZones(6, 3)...)
+		w.down[1], w.down[2] = true, true
+		w.must(w.setDuty(1, duty))
+		w.runSpread(10)
+		w.down[1], w.full[1] = false, true // It answers, and its replicas are not open.
+		w.runSpread(10)
+		w.down[2], w.full[1] = false, false
+		w.runSpread(patient)
+		w.requireDone()
+	}
+}

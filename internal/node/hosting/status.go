@@ -110,6 +110,9 @@ func (h *Hosted) Vitals(ctx context.Context) Vitals {
 		p := l.partition
 		v.Status, v.Work, v.StateBytes, v.Backlog = p.Status(), p.Work(), p.Load().Bytes, p.Backlog()
 		v.ScrubAge, v.Damaged = l.scrubs.measure(l.began)
+		if l.paused != "" {
+			v.Waiting, v.Serving, v.Backlog = l.paused, false, nil
+		}
 	})
 	if err != nil {
 		return unread
