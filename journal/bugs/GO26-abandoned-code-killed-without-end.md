@@ -5,6 +5,7 @@ An independent test of the Go worker found it. The retry of the abandoned attemp
 An attempt whose code is left running no longer clears the run's losses. `TestCodeThatKillsItsWorkerAfterItWasAbandonedIsCaught` covers it.
 
 Home knows such an attempt by its error's words, which a codec was wrongly thought to seal (`TestHomeCanReadUnderACodecThatCodeWasAbandoned`).
-A death after the worker has let the run go is not counted either.
+A death after the worker had let the run go was not counted either. So the worker now holds the run through the back-off, for up to five
+minutes, while that code runs (`TestAWorkerHoldsARunWhileItsAbandonedCodeGoesOn`). A death after the next attempt has gone to another worker is still not counted.
 
 TypeScript uses the same words if the code has not settled once the event loop has turned (`sdk/typescript/test/left-running.test.ts`).

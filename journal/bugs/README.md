@@ -609,4 +609,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [LF3-a-keyed-delete-after-a-codec](LF3-a-keyed-delete-after-a-codec.md) | After a codec was turned on, the repeat of a keyed delete was refused |
 | [KN37-a-second-consume-hung](KN37-a-second-consume-hung.md) | A second `stream consume --limit` could hang for an hour |
 | [OX4-a-restore-onto-old-nodes-promised-too-much](OX4-a-restore-onto-old-nodes-promised-too-much.md) | A restore onto nodes of format 9 said that tokens were refused |
+| [KN64-a-client-left-a-sound-link](KN64-a-client-left-a-sound-link.md) | About one Go client in sixty left a sound link |
 | [an-idle-partition-deleted-slowly](an-idle-partition-deleted-slowly.md) | An idle partition took hours to delete what a retention had dropped |

@@ -58,6 +58,8 @@ type call struct {
 	sweepsLeft int64
 	// swept is set by the first sweep, which may have begun to wait before the attempt did.
 	swept bool
+	// moved is set if it was ended only to be made on a better link.
+	moved bool
 	ended chan answer
 	lane  *lane
 	watch scope.Watch
@@ -249,6 +251,9 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 	lost := !a.heard || err != nil
 	if lost || a.resent {
 		c.maybeApplied = c.wire.Command != nil
+	}
+	if c.moved {
+		return nil
 	}
 	if lost {
 		c.noteLost()

@@ -90,14 +90,14 @@ func (l *lane) beginAttempt(c *call, on *link) {
 	l.attempts++
 	c.wire.Tag = l.attempts<<laneBits | uint64(l.partition)
 	c.link, c.lane = on, l
-	c.swept = false
+	c.swept, c.moved = false, false
 	c.place.Store(math.MaxUint64)
 	c.sweepsLeft = int64((c.wait + c.patience) / sweepEvery)
 	l.pending[c.wire.Tag] = c
 }
 
-// endAttempt ends an attempt, unless it has ended.
-func (l *lane) endAttempt(tag uint64, a answer) {
+// endAttempt ends an attempt, or reports false if it has ended.
+func (l *lane) endAttempt(tag uint64, a answer) bool {
 	l.mu.Lock()
 	c := l.pending[tag]
 	delete(l.pending, tag)
@@ -111,6 +111,7 @@ func (l *lane) endAttempt(tag uint64, a answer) {
 	if c != nil {
 		c.ended <- c.admit(a)
 	}
+	return c != nil
 }
 
 // abortAttempts ends the matching attempts without an answer.
@@ -144,7 +145,12 @@ func (l *lane) sweep(sweeps int64) (prompt int, urgent bool) {
 	l.abortAttempts(func(c *call) bool {
 		c.link.pending = true
 		c.link.excused = c.link.excused || c.excusesLink
-		c.link.awaited = c.link.awaited || c.wait == 0 && !c.wire.Stale
+		if c.wait == 0 && !c.wire.Stale {
+			// A node that is cut off takes seconds to refuse a request, so waiting counts as trouble.
+			// That must begin under the mutex, or the answer that is to end it could come first.
+			c.link.awaited = true
+			c.link.trouble.begin()
+		}
 		// An attempt behind one that has just been served stands in a line that moves. A copy would only lengthen that.
 		inLine := c.link == servedOn && c.place.Load() > served
 		if c.swept && !c.link.arriving && !inLine {

@@ -58,7 +58,10 @@ func (s *supervisor) finishLeaseDial(l *link) {
 	l.forLeases = true
 	s.add(l)
 	for _, lane := range s.routes.Load().lanes {
-		lane.abortAttempts(func(c *call) bool { return c.renews && c.link != l })
+		lane.abortAttempts(func(c *call) bool {
+			c.moved = c.renews && c.link != l
+			return c.moved
+		})
 	}
 }
 

@@ -71,10 +71,13 @@ func (d *Driver) receive(l *link) {
 			} else if d.isOutdated(l) { // It may be draining or retired, and so unknown to closeOutdatedLinks.
 				return
 			} else if lane := d.routes.Load().lanes[laneOf(a.Tag)]; lane != nil {
-				lane.endAttempt(a.Tag, answer{
+				awaited := lane.endAttempt(a.Tag, answer{
 					heard: true, reply: a.Reply, index: a.Index, partition: a.Partition, leader: a.Leader,
 					resent: a.Resent, withheld: int(a.Withheld),
 				})
+				if !awaited && a.Leader != 0 && a.Index != 0 { // Its caller has left, and there may be no other to show that the link works.
+					l.trouble.end()
+				}
 			}
 		}
 	}

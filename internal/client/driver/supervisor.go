@@ -91,10 +91,7 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 		if l.worked.Swap(false) {
 			l.workedAt = s.now
 		}
-		if l.awaited { // A node that is cut off takes seconds to refuse a request, so waiting counts as trouble.
-			l.trouble.begin()
-			busy = true
-		}
+		busy = busy || l.awaited
 	}
 	if s.main.workedAt == s.now {
 		s.mainPatience = nodePatience

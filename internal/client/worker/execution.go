@@ -29,6 +29,8 @@ type execution struct {
 	policy Policy
 	// succeeded is set once the code has returned a result.
 	succeeded bool
+	// over is set once the code has returned or panicked.
+	over atomic.Bool
 
 	// The mutex of executions guards these.
 	prev, next *execution
@@ -156,6 +158,7 @@ func (x *executions) clear(ctx context.Context) {
 func (e *execution) end(cause any, attempt *Attempt) {
 	s, r := e.step, e.step.run
 	e.attemptClock.end()
+	e.over.Store(true)
 	if s.interrupted != nil {
 		*attempt, s.interrupted = *s.interrupted, nil
 		defer attempt.Turn.Pass()
@@ -266,6 +269,7 @@ func (e *execution) replaceBranch() {
 	defer func() { s.unwound(recover()) }()
 	defer s.endAttempt(nil)
 	s.endCall()
+	s.abandoned = e
 	r.worker.failureLogs.Do(func() {
 		r.worker.Logger.Warn("keelson: a step's code has ignored its context and outlasted its time-out, and is left running",
 			"workflow", r.Workflow, "run", s.RunID(), "step", s.name, "timeout", e.policy.Timeout)

@@ -177,6 +177,12 @@ func (s *step) await(action *steps.Action) (*api.StepOutcome, *api.Error) {
 	if s.inMemory.stays {
 		return s.stay(action, wait)
 	}
+	if s.abandoned != nil && s.inMemory.length == stayTime && wait > 0 {
+		if !s.abandoned.over.Load() {
+			return s.stayBesideCode(action)
+		}
+		wait = 0
+	}
 	if wait <= 0 {
 		r.markIdle(s.Branch, action.News)
 		r.leaveIfStopped()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // maxLateBytes bounds the results in lateSuccesses. The oldest make room.
@@ -47,6 +48,12 @@ func (l *lateSuccesses) take(key string) (result []byte, ok bool) {
 	return nil, false
 }
 
+func (l *lateSuccesses) has(key string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.results, func(s lateSuccess) bool { return s.key == key })
+}
+
 func (l *lateSuccesses) removeLocked(i int) []byte {
 	result := l.results[i].result
 	l.results, l.bytes = slices.Delete(l.results, i, i+1), l.bytes-len(result)
@@ -76,7 +83,7 @@ func (s *step) lateStep() *api.Step {
 }
 
 // sendLate gives home the result of an abandoned call, since the run may be with another worker, or with none.
-// If that fails, the call is made again under its key.
+// Home puts that off while a holder is at work in another branch. If it fails, the call is made again under its key.
 func (w *worker) sendLate(step *api.Step, key string, result []byte) {
 	if !w.Driver.HasFormat(openedCallsSince) {
 		return
@@ -86,6 +93,8 @@ func (w *worker) sendLate(step *api.Step, key string, result []byte) {
 	step.Result = result
 	if _, err := w.Driver.Do(ctx, &api.Command{Namespace: w.Namespace, Step: step}); err == nil {
 		w.late.take(key)
+	} else if driver.Refusal(err).GetCode() == api.Code_CODE_WRONG_STATUS && w.late.has(key) {
+		time.AfterFunc(jitter(time.Second), w.contained(func() { w.sendLate(step, key, result) }))
 	}
 }
 

@@ -43,6 +43,8 @@ type cacheTime struct {
 func (s *step) cacheTimeFor(step *api.Step) cacheTime {
 	wait := cmp.Or(step.Wait, step.ThenWait)
 	switch {
+	case step.Retry != nil && s.abandoned != nil && s.run.worker.Harness == nil:
+		return cacheTime{length: stayTime}
 	case step.Retry != nil:
 		return s.cacheTimeOver(step.Retry.AfterMs)
 	case wait == nil:
@@ -108,6 +110,15 @@ func (s *step) stay(action *steps.Action, left time.Duration) (outcome *api.Step
 	}
 	s.leaveIfStopping()
 	return outcome, refusal
+}
+
+// stayBesideCode is await for the back-off after an attempt whose code is still running. That code may yet kill the worker,
+// and home can suspect only the runs that a dead worker has held.
+func (s *step) stayBesideCode(action *steps.Action) (*api.StepOutcome, *api.Error) {
+	s.leaveIfStopping()
+	s.lendCredit()
+	defer s.endCall()
+	return s.poll(s.run.ctx, action.Query, holdCheckEvery)
 }
 
 // bytesInMemory is about what the run's input and history take.

@@ -48,6 +48,8 @@ type step struct {
 	needsVersions, crowded bool
 	// calling is set while the step's call has lent the run's credit back.
 	calling bool
+	// abandoned is the attempt whose code has been left running, if any.
+	abandoned *execution
 	// span is that of the attempt in progress, if the worker traces.
 	span trace.Span
 

@@ -2,9 +2,11 @@ package workflow
 
 import (
 	"bytes"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // recordLate takes the success of a call that was given up at its time-out, and is still being tried. All attempts have one
@@ -17,8 +19,8 @@ func recordLate(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutc
 		o.Step.Kind != api.StepKind_STEP_KIND_CALL || o.Step.Name != late.Name || o.Step.Remote || late.ThenWait != nil || late.Failure != nil {
 		return nil, errNotHeld(late.Hold)
 	}
-	if r.Lease != 0 && o.Step.Place.Branch != "" { // Its holder may be making a call in another branch, whose outcome would be lost.
-		return nil, errNotHeld(late.Hold)
+	if r.Lease != 0 && o.Step.Place.Branch != "" && r.mayBeCallingBeside(o) {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q is at work in another branch, whose outcome would be lost: send the result again", r.id)
 	}
 	step := &api.Step{Hold: late.Hold, Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating, Result: late.Result}
 	if err := r.checkLimits(step, true); err != nil {
@@ -27,4 +29,10 @@ func recordLate(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutc
 	r.Revoked = r.Lease != 0
 	r.addNews()
 	return r.takeStep(&api.Command{Namespace: cmd.Namespace, Slot: cmd.Slot, Step: step}, execute)
+}
+
+func (r *run) mayBeCallingBeside(o *pb.Open) bool {
+	return !r.HolderOpensCalls || slices.ContainsFunc(r.Open, func(other *pb.Open) bool {
+		return other != o && (other.Step.Kind == api.StepKind_STEP_KIND_CALL || other.Step.Remote)
+	})
 }

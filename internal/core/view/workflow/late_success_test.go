@@ -17,7 +17,7 @@ func (h *held) succeedLate(at, result string) api.Code {
 func TestALateSuccessCostsNoOtherBranchItsCall(t *testing.T) {
 	_, _, h := story(t)
 	h.step("0.0/0", retry("slow", second))
-	want(t, "the late success", h.succeedLate("0.0/0", "late"), api.Code_CODE_LEASE_LOST)
+	want(t, "the late success", h.succeedLate("0.0/0", "late"), api.Code_CODE_WRONG_STATUS)
 	want(t, "the other call is recorded", h.step("0.1/0", call("other", "")).Event != nil, true)
 }
 
