@@ -313,6 +313,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [dropped-replies-missed-receipts](dropped-replies-missed-receipts.md) | The lab's dropped replies missed the receipts on a node's link |
 | [small-moves-wait-in-line](small-moves-wait-in-line.md) | Small moves waited in line like large ones |
 | [waiting-calls-stacks](waiting-calls-stacks.md) | The calls that waited for a slot were not charged for their stacks |
+| [an-outage-during-a-block-cost-the-lease](an-outage-during-a-block-cost-the-lease.md) | An outage during a blocking call cost a TypeScript worker its lease |
 | [a-python-program-that-ended-failed-its-steps](a-python-program-that-ended-failed-its-steps.md) | A Python program that canceled all its tasks failed the steps in progress |
 | [a-remote-worker-waited-for-its-own-memory](a-remote-worker-waited-for-its-own-memory.md) | A remote worker's link waited for memory that only its own next frames would free |
 | [a-plain-wait-replays-a-select](a-plain-wait-replays-a-select.md) | A plain wait could take a select's outcome for its own |
@@ -345,6 +346,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-handler-was-canceled-after-its-own-ack](a-handler-was-canceled-after-its-own-ack.md) | A handler was canceled after it had acked its own job |
 | [CB1-python-rounded-a-number](CB1-python-rounded-a-number.md) | A Python transaction rounded a number that it never touched |
 | [CB1-typescript-rounds-a-decimal](CB1-typescript-rounds-a-decimal.md) | A TypeScript transaction rounded a decimal that it never touched |
+| [python-without-a-thread-or-its-loop](python-without-a-thread-or-its-loop.md) | A Python worker without a thread to spare failed its steps, and one whose loop was taken hung for good |
 | [CB7-object-as-a-key](CB7-object-as-a-key.md) | `transactOnce` took all objects for one key |
 | [CO1-a-replaced-process-reports](CO1-a-replaced-process-reports.md) | A replaced process answered for its successor |
 | [CO2-a-replaced-process-takes-the-links](CO2-a-replaced-process-takes-the-links.md) | A replaced process cut its successor off |
@@ -438,6 +440,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [CB8-consume-fails-at-an-encoded-record](CB8-consume-fails-at-an-encoded-record.md) | Stream consume failed at the first record of a payload codec |
 | [CL1-CL5-an-unset-enum](CL1-CL5-an-unset-enum.md) | An unset enum was refused where it was only read, and stored where it was written |
 | [CL10-a-passing-codec-error-replaces-a-failures-message](CL10-a-passing-codec-error-replaces-a-failures-message.md) | In Go, one passing error of the payload codec replaces a failure's message for good |
+| [a-frozen-node-cleared-a-python-call](a-frozen-node-cleared-a-python-call.md) | A node that woke from a freeze could let a Python call begin after a terminate |
 | [CL12-a-schedule-without-cron-was-removed](CL12-a-schedule-without-cron-was-removed.md) | Over HTTP and gRPC, a schedule without an expression was removed |
 | [CL2-CL4-CL6-changed-or-moved](CL2-CL4-CL6-changed-or-moved.md) | A changed struct passed for a moved one, and a moved one for a removed one |
 | [CL3-CL11-lengths-do-not-tell-a-loss](CL3-CL11-lengths-do-not-tell-a-loss.md) | A length did not tell whether a custom encoding had lost a field |

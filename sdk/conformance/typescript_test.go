@@ -8,7 +8,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
@@ -98,4 +100,28 @@ func TestARedriveOfAllIsNotCalledUnappliedWhileAPartOfItIsInDoubt(t *testing.T) 
 	p.withhold.Store(new(func(*api.Command) bool { return true }))
 	user := client{startSubject(t, "typescript"), t, with(newPlace(c), "addr", p.addr)}
 	user.begin("redrive").want(`error {"unknown": true}`)
+}
+
+// A call that awaits keeps its lease through an outage, whose time does not count. A stall of the machine can cost any lease, so it has three tries.
+func TestACallThatBlocksKeepsItsLeaseThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	for range 3 {
+		user := client{startSubject(t, "typescript"), t, newPlace(c)}
+		user.begin(`start {"run": "r", "steps": [{"op": "call", "name": "block", "blocksMs": 15000}]}`).value()
+		worker := user.begin("work")
+		worker.awaitEvent("called block")
+		check(t, c.Nodes[0].Terminate())
+		time.Sleep(6500 * time.Millisecond) // The last renewal within the lease is tried for another lease.
+		check(t, c.Nodes[0].Start(t.Context()))
+		var lost bool
+		awaitRun(t, c, user, "the call's end", func(run *keelson.RunInfo) bool {
+			lost = run.LostLeases > 0
+			return lost || run.Status == keelson.RunCompleted
+		})
+		if !lost {
+			return
+		}
+	}
+	t.Error("the lease was lost every time")
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
@@ -25,6 +26,8 @@ type Reader struct {
 	Driver    *driver.Driver
 	Namespace string
 	Ctx       context.Context
+	// MaxKeptBytes, if set, bounds the values that are kept. A larger one is read again if it is asked for again.
+	MaxKeptBytes int
 
 	inStep bool
 	// stepSlot is where a step's command will be sent.
@@ -47,6 +50,8 @@ type Reader struct {
 	inTurn []*api.KeyValue
 	// readLargeValue is set by a read that no claim would bring.
 	readLargeValue bool
+	// forgotten has the keys whose values have not been kept.
+	forgotten map[string]bool
 
 	rerunState
 }
@@ -246,17 +251,35 @@ func (r *Reader) NeedVersion(key string) {
 // Key gives a key as it is stored.
 func (r *Reader) Key(key string) (kv *api.KeyValue, err error) {
 	kv = r.keys.get(key)
-	if kv != nil && (kv.Version != api.Uncommitted || !r.needsVersion(key)) {
+	if kv != nil && !r.Forgot(key) && (kv.Version != api.Uncommitted || !r.needsVersion(key)) {
 		return kv, nil
 	}
 	if kv, err = r.fetch(key); err != nil {
 		return nil, err
 	}
-	r.keys.put(kv)
+	kept := r.partToKeep(kv)
+	r.keys.put(kept)
 	r.readLargeValue = r.readLargeValue || len(kv.Value) > api.MaxPrefetchedBytes
-	r.reads.Add(kv.Unchanged())
+	r.reads.Add(kept.Unchanged())
 	return kv, nil
 }
+
+// partToKeep leaves out a large value, unless its condition needs that.
+func (r *Reader) partToKeep(kv *api.KeyValue) *api.KeyValue {
+	if r.MaxKeptBytes == 0 || len(kv.Value) <= r.MaxKeptBytes || kv.Version == api.Uncommitted || slices.Contains(r.inTurn, kv) {
+		delete(r.forgotten, kv.Key)
+		return kv
+	}
+	if r.forgotten == nil {
+		r.forgotten = map[string]bool{}
+	}
+	bare := &api.KeyValue{Key: strings.Clone(kv.Key), Version: kv.Version} // The name may lie in the value's frame.
+	r.forgotten[bare.Key] = true
+	return bare
+}
+
+// Forgot tells whether a key's value was too large to be kept.
+func (r *Reader) Forgot(key string) bool { return r.forgotten[key] }
 
 // End gives a stream's end as it is stored.
 func (r *Reader) End(stream string) (uint64, error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // Remote ties a worker that runs in a node to the process that has the workflows' code.
@@ -105,8 +106,15 @@ func (b *Branch) Recorded() []*api.Event { return b.track.events }
 // Replaying tells whether the history shows that an earlier activation went on from here.
 func (b *Branch) Replaying() bool { return b.passedBefore() }
 
-// LeaseLeft is how much longer the run's lease is sure to be live.
-func (b *Branch) LeaseLeft() time.Duration { return b.run.lease.timeLeft() }
+// ClearedFor is how much longer the code of the attempt that has ctx may begin. A call may be late by grace. That counts from
+// home's last word and not from now, since this process may have been frozen in between.
+func ClearedFor(ctx context.Context, grace time.Duration) time.Duration {
+	s := ctx.Value(clockKey{}).(*attemptClock).owner.step
+	if s.kind != api.StepKind_STEP_KIND_CALL {
+		return s.run.lease.timeLeft()
+	}
+	return min(s.run.lease.timeLeft(), driver.Until(s.heardUntil)+grace)
+}
 
 // Stopped is closed when the activation has ended.
 func (b *Branch) Stopped() <-chan struct{} { return b.run.ctx.Done() }

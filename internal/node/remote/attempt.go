@@ -41,7 +41,7 @@ func (b *branch) commit(step *api.RemoteStep) worker.Outcome {
 		last.freeReads()
 	}()
 	return b.Commit(step.Name, policyOf(step, worker.DefaultCommitTimeout), func(ctx context.Context, slot uint32) (made worker.Attempt) {
-		a, returned := &attempt{branch: b, ctx: ctx, reader: new(txread.Reader)}, false
+		a, returned := &attempt{branch: b, ctx: ctx, reader: &txread.Reader{MaxKeptBytes: maxKeptValueBytes}}, false
 		a.reader.Follow(last.reader)
 		last.freeReads()
 		last = a
@@ -92,7 +92,7 @@ func (a *attempt) run(key string) worker.Attempt {
 	defer a.requests.chargeTo(context.Background())
 	defer a.forThread.set(a.ctx, false)
 	a.began, a.lagBeforeUs = time.Now(), w.lagUs.Load()
-	by := w.clear(a.LeaseLeft)
+	by := w.clear(func() time.Duration { return worker.ClearedFor(a.ctx, maxClearance) })
 	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key}}})
 	var overdue <-chan time.Time
 	for ended, hurried, jam := a.ctx.Done(), w.hurried.Done(), *w.jam.Load(); ; {
@@ -242,13 +242,28 @@ var errNoRoomToRead = api.Errorf(api.Code_CODE_OVERLOADED, "the worker's node ha
 
 func (a *attempt) read(read *api.RemoteRead) *api.Reply {
 	reply, err := a.fetch(read)
-	if size := reply.SizeVT() + read.SizeVT() + itemBytes; err == nil && a.worker.reserve(size) {
-		a.readBytes += size
+	if err == nil && a.makeRoom(read, reply) {
 		return reply
 	}
 	a.noRoom = a.noRoom || err == nil
 	a.abort() // If that is the reason, the code must hear of it first.
 	return &api.Reply{Error: cmp.Or(driver.Refusal(err), errNoRoomToRead)}
+}
+
+// makeRoom counts what the attempt keeps of a read. A large value only passes through, and the link counts it meanwhile.
+func (a *attempt) makeRoom(read *api.RemoteRead, reply *api.Reply) bool {
+	w, size := a.worker, reply.SizeVT()+read.SizeVT()+itemBytes
+	if kv := reply.GetKey(); a.reader.Forgot(kv.GetKey()) {
+		if !w.link.Memory.FitsAnswer(size) {
+			return false
+		}
+		size -= len(kv.Value)
+	}
+	if !w.reserve(size) && !w.overdraw(a, size) {
+		return false
+	}
+	a.readBytes += size
+	return true
 }
 
 func (a *attempt) fetch(read *api.RemoteRead) (*api.Reply, error) {
@@ -264,6 +279,7 @@ func (a *attempt) fetch(read *api.RemoteRead) (*api.Reply, error) {
 }
 
 func (a *attempt) freeReads() {
+	a.worker.overdrawnBy.CompareAndSwap(a, nil)
 	if a.readBytes > 0 {
 		a.worker.release(a.readBytes)
 	}

@@ -14,6 +14,8 @@ const (
 	laneBytes, claimsPerLane = 52 << 10, 5
 	// itemBytes is about what a decoded event, or a read, costs besides its size.
 	itemBytes = 384
+	// maxKeptValueBytes bounds the values that the node keeps for a commit which has read them.
+	maxKeptValueBytes = 1 << 10
 	// Runs and their reads leave as much free as they take, up to maxSpareBytes. They could not end if their results found no room.
 	maxSpareBytes = 5 * api.MaxCommandBytes
 	// After lackTime a worker claims again though there is still no room for what it lacked, since smaller runs may fit.
@@ -25,6 +27,8 @@ type room struct {
 	taken atomic.Int64
 	// lacked is the size of what has last found no room, until there is.
 	lacked atomic.Int64
+	// overdrawnBy is the one attempt whose reads need not leave any room to spare.
+	overdrawnBy atomic.Pointer[attempt]
 }
 
 // Admit is for worker.Remote.
@@ -73,6 +77,16 @@ func (w *Worker) reserve(size int) bool {
 		w.lacked.Store(int64(size))
 		return false
 	}
+	w.taken.Add(int64(size))
+	return true
+}
+
+// overdraw is for a read that reserve has refused. A run that takes half of the room could otherwise never read at all.
+func (w *Worker) overdraw(a *attempt, size int) bool {
+	if w.overdrawnBy.CompareAndSwap(nil, a); w.overdrawnBy.Load() != a || a.readBytes > api.MaxCommandBytes || !w.link.Memory.FitsAnswer(size) {
+		return false
+	}
+	w.link.Memory.Hold(size)
 	w.taken.Add(int64(size))
 	return true
 }

@@ -143,3 +143,37 @@ func TestAnAbandonedCallLetsGoOfItsRunAndItsLateSuccessCounts(t *testing.T) {
 		t.Errorf("the outcome is %v", outcome)
 	}
 }
+
+// The run takes over half of what the worker may have, and its reads are several times all of that.
+func TestACommitMayReadMoreThanItsNodeCanKeep(t *testing.T) {
+	t.Parallel()
+	const budget, values = 3 << 20, 16
+	p := startProcess(t, budget)
+	for i := range values {
+		check(t, keelson.NewKeys[[]byte]("").Put(t.Context(), p.client, fmt.Sprint("{r}", i), make([]byte, 256<<10)))
+	}
+	idle := p.memory.Usage().Held
+	_, err := flow.Start(t.Context(), p.client, "r", strings.Repeat("x", 500<<10))
+	check(t, err)
+	reads := 0
+	p.serveUntil(func() bool { return p.describe("r").Status == keelson.RunCompleted && p.memory.Usage().Held == idle }, func(tag uint64, message *api.ToWorker) {
+		switch {
+		case message.GetBegin() != nil:
+			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_COMMIT}))
+		case message.GetAttempt() != nil:
+			reads = 0
+			p.say(tag, read("{r}0"))
+		case message.GetRead().GetError().GetCode() == api.Code_CODE_UNAVAILABLE: // The lease was lost on a slow machine.
+			p.say(tag, result(&api.RemoteResult{Late: true}))
+		case message.GetRead() != nil && len(message.GetRead().GetKey().GetValue()) != 256<<10:
+			t.Fatalf("read %d gave no value, and the error %v", reads, message.GetRead().Error)
+		case message.GetRead() != nil && reads < values:
+			reads++
+			p.say(tag, read(fmt.Sprint("{r}", reads%values)))
+		case message.GetRead() != nil:
+			p.say(tag, result(&api.RemoteResult{}))
+		case message.GetOutcome() != nil:
+			p.say(tag, finish())
+		}
+	})
+}

@@ -6,6 +6,7 @@ import math
 import signal
 import sys
 import threading
+import time
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
@@ -14,6 +15,7 @@ from conftest import await_block, eventually, execute, flow, refused, running, w
 
 import keelson
 from keelson import _failures
+from keelson._wire import Response
 
 jobs = keelson.Queue("jobs", str)
 
@@ -405,3 +407,70 @@ async def test_a_bug_leaves_none_of_several_steps_before_its_raise(client):
     async with working(client, code):
         await await_block(client, "uper")
     assert (await client.runs.describe("r")).steps == 0
+
+
+@pytest.fixture
+def few_threads(monkeypatch):
+    """The first two threads for handlers cannot be started."""
+    start, refusals = threading.Thread.start, [RuntimeError("can't start new thread")] * 2
+
+    def start_in_the_end(thread):
+        if thread.name.startswith("keelson-handler") and refusals:
+            raise refusals.pop()
+        start(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", start_in_the_end)
+
+
+async def test_a_call_that_finds_no_thread_loses_no_attempt(client, few_threads):
+    calls = []
+
+    def charge(key) -> str:
+        calls.append(key)
+        return "paid"
+
+    assert await execute(client, lambda run: run.call("charge", charge, max_attempts=1)) == "paid"
+    assert len(calls) == 1
+
+
+async def test_a_job_that_finds_no_thread_loses_no_attempt(client, few_threads):
+    async def is_settled():
+        info = await jobs.describe(client)
+        return info.ready + info.leased + info.waiting == 0
+
+    jobs, handled = keelson.Queue("jobs", int), []
+    await jobs.push(client, 1, max_attempts=1)
+    async with running(jobs.consume(client, handled.append, lease=600)):
+        await eventually(is_settled, True)
+    assert [job.attempt for job in handled] == [1]
+
+
+@pytest.mark.parametrize("where", ["between steps", "in a call"])
+async def test_code_that_never_gives_the_loop_back_is_interrupted(client, monkeypatch, where):
+    async def spin(_=None):
+        until = time.monotonic() + 60
+        while time.monotonic() < until and not ended:
+            sum(range(1000))
+
+    async def watched(_=None):
+        try:
+            await spin()
+        finally:
+            ended.append(type(sys.exception()))
+
+    async def code(run):
+        if where == "in a call":
+            await run.call("spin", watched, timeout=0.1)
+        elif not ended:
+            link = run._branch.dispatcher.link  # The node would say this after 30 s.
+            link.service._to_consumer.post(lambda: link._receive(run._branch.tag, Response(worker={"evict": True}).worker))
+            try:
+                await watched()
+            finally:
+                link.service._to_consumer.post(link._link.end)
+        return "done"
+
+    ended = []
+    monkeypatch.setattr(keelson._worker_link, "_OVERSTAY_PINGS", {"evict": 1, "abort": 1}, raising=False)
+    assert await execute(client, code) == "done"
+    assert ended[0] is asyncio.CancelledError

@@ -35,7 +35,7 @@ interface Request
     Record<"op" | "key" | "name" | "run" | "value" | "prefix" | "after" | "cursor" | "lease" | "once" | "ifValue", string>,
     Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid" | "provenance", string>,
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "epoch" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
-    Record<"maxAttempts" | "priority" | "ms" | "timeoutMs" | "takesMs" | "leaseMs", number>,
+    Record<"maxAttempts" | "priority" | "ms" | "timeoutMs" | "takesMs" | "leaseMs" | "blocksMs", number>,
     Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
   client: ConnectOptions & { secret?: string };
   values: string[];
@@ -464,6 +464,7 @@ class Worker {
     const label = step.value ?? step.name;
     this.#pass(`called ${label}`, idempotencyKey);
     if (step.crash && this.request.edition === 0) process.exit(1);
+    if (step.blocksMs) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, step.blocksMs);
     while (step.deaf && !existsSync(step.key ?? "")) await takeTime(250);
     if (step.hang || label === this.request.value) {
       await once(signal, "abort");

@@ -5,6 +5,7 @@ Nobody knows beforehand which handlers will compute, so it would not do to begin
 For a moment, a hook then has each handler that is computing sleep until its place in a line, from which they come back one by one.
 """
 
+import asyncio
 import os
 import sys
 import threading
@@ -82,6 +83,16 @@ class _Brake:
                 self._end_of_line, handler.hooked_at = place + _SPACING_SECONDS, None
                 time.sleep(place - now)
         return 0
+
+
+def interrupt(thread: int, is_meant: Callable[[], bool]) -> None:
+    """Raises CancelledError in the code that another thread is running, if that is still the code which is meant."""
+    with suppress(ImportError, AttributeError):  # Not every Python has that.
+        from ctypes import c_ulong, py_object, pythonapi
+
+        throw, arguments = pythonapi.PyThreadState_SetAsyncExc, (c_ulong(thread), py_object(asyncio.CancelledError))
+        if is_meant():
+            throw(*arguments)
 
 
 brake = _Brake()

@@ -27,6 +27,7 @@ STOP_TIMEOUT = 25.0
 # A consumer that has stopped waits so long for the answers to its last reports.
 GRACE_SECONDS = 3
 _SLICE_SECONDS = 0.02
+_NO_THREAD_SECONDS = 0.5
 
 
 class _Cancel(Future[None]):
@@ -78,7 +79,7 @@ async def settle(result: object) -> object:
 
 
 class NotBegun(Exception):
-    """The handler was not called, since the consumer is stopping or the lease is over."""
+    """The handler was not called, since the consumer is stopping, the lease is over, or there was no thread for it."""
 
 
 class _Mailbox:
@@ -121,6 +122,7 @@ class Service:
         self.is_stopping = False
         self.stopping: asyncio.Future[None] = own_loop.create_future()
         self.hurried: asyncio.Future[None] = own_loop.create_future()
+        self.user_thread = threading.get_ident()
         self._handle = handle
         self._is_async = is_async(handle)
         self._threads = ThreadPoolExecutor(threads, "keelson-handler")
@@ -135,7 +137,24 @@ class Service:
     async def on_thread(self, code: Callable[[], T]) -> T:
         """A cancel only shows in `check_canceled`, and the code is still waited for."""
         _cut_short.set(cancel := _Cancel())
-        running = self._threads.submit(contextvars.copy_context().run, brake.run, code)
+        running, context = Future[T](), contextvars.copy_context()
+
+        def run() -> None:
+            if running.set_running_or_notify_cancel():
+                try:
+                    running.set_result(context.run(brake.run, code))
+                except BaseException as error:
+                    running.set_exception(error)
+
+        try:
+            self._threads.submit(run)
+        except RuntimeError:  # There can be no more threads, which is not the code's failure. It is in the pool's line all the same.
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(_NO_THREAD_SECONDS)
+            if running.cancel():
+                raise NotBegun from None
+            if (task := asyncio.current_task()) and task.cancelling():
+                cancel.set_result(None)
         ended = asyncio.Event()
         running.add_done_callback(lambda _: self._to_user.post(ended.set))
         while not ended.is_set():

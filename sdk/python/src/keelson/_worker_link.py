@@ -8,6 +8,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, Protocol
 
+from ._brake import interrupt
 from ._connection import Backoff, Connection
 from ._link import Link
 from ._services import GRACE_SECONDS, Service
@@ -22,6 +23,9 @@ _LEAST_SILENCE_TICKS = 6
 _MOST_SILENCE_TICKS = 16
 # A loop that is behind but gets on is said to be blocked for only so long. The node then stops claiming, and hands nothing back.
 _BUSY_PINGS = 4
+# Code that keeps the loop for so long after the node has given it up is interrupted. Otherwise it would stop one worker after another.
+# A step gets longer than the code between steps, since it may still succeed.
+_OVERSTAY_PINGS = {"evict": 120, "abort": 1200}
 
 
 class Clearance:
@@ -63,6 +67,8 @@ class WorkerLink:
         self._stopped: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
         self._unanswered_pings = 0
         self._unbegun: set[int] = set()
+        self._given_up: dict[int, int] = {}
+        """Has the branches whose evictions or aborts wait for the loop, and for how many more pings each may keep that."""
         link.to_worker = self._receive
         link.bound_silence(_LEAST_SILENCE_TICKS, _MOST_SILENCE_TICKS)
 
@@ -107,6 +113,10 @@ class WorkerLink:
             if not clearance.holds() and clearance.take():
                 self._write_late(tag)
         self._write_ping()
+        if self._given_up and (pings := self._given_up.get(tag := self._listener.running_now())):
+            self._given_up[tag] = pings - 1 or _OVERSTAY_PINGS["evict"]
+            if pings == 1:
+                interrupt(self.service.user_thread, lambda: self._listener.running_now() == tag)
         self._unanswered_pings += 1
         self.service._to_user.post(partial(setattr, self, "_unanswered_pings", 0))
 
@@ -114,6 +124,8 @@ class WorkerLink:
         if not (kind := message.WhichOneof("kind")):
             return
         content = getattr(message, kind)
+        if kind in _OVERSTAY_PINGS:
+            self._given_up.setdefault(tag, _OVERSTAY_PINGS["abort" if tag in self._clearances else "evict"])
         if kind == "attempt":
             content = self._clearances[tag] = Clearance(self, content)
         elif kind == "begin":
@@ -128,6 +140,8 @@ class WorkerLink:
     def _pass_on(self, tag: int, kind: str, content: Any) -> None:
         """It is called on the client's loop."""
         self._unanswered_pings = min(self._unanswered_pings, _BUSY_PINGS)
+        if kind in _OVERSTAY_PINGS:
+            self._given_up.pop(tag, None)
         if kind == "begin":
             if tag not in self._unbegun or self.ended:
                 return

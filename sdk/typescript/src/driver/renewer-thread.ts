@@ -3,7 +3,9 @@
 import { readFile } from "node:fs/promises";
 import { receiveMessageOnPort, workerData } from "node:worker_threads";
 import { ignore, MAX_TIMER_MS, within } from "../async.js";
+import { codeOf } from "../errors.js";
 import { LayoutSchema } from "../gen/api/cluster_pb.js";
+import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
 import { Connection } from "./connection.js";
 import { Driver } from "./driver.js";
@@ -27,6 +29,7 @@ interface Lease {
   grantedMs: number;
   /** When a long turn was last seen to keep the event loop from renewing it. */
   heldUpMs: number;
+  refused?: boolean;
 }
 
 const NEVER = { sentMs: -Infinity, grantedMs: -Infinity, heldUpMs: -Infinity };
@@ -70,7 +73,8 @@ function dueAt(now: number): Lease[] {
   return [...leases.values()].filter((lease) => {
     const [{ leaseMs }, { sentMs, grantedMs }] = [lease.order, lease];
     const isEndless = turnMs > MAX_TURN_LEASES * leaseMs + mayBlockMs;
-    const isOver = now >= Math.max(beganMs, grantedMs) + leaseMs;
+    // An outage does not count against a lease, so only a refusal ends one. But a member's sync that came too late would join anew.
+    const isOver = lease.refused || (lease.order.effect.case === "syncGroup" && now >= Math.max(beganMs, grantedMs) + leaseMs);
     if (isEndless || isOver) return false;
     if (turnMs >= LONG_TURN_SHARE * leaseMs) lease.heldUpMs = now;
     return now < lease.heldUpMs + leaseMs && now >= sentMs + leaseMs / 3;
@@ -99,11 +103,15 @@ async function renewAt(destination: Destination, due: Lease[], sentMs: number, s
   if (!connection) return;
   const driver = new Driver(connection, namespace);
   const renew = async (lease: Lease) => {
-    await within(sentMs + lease.order.leaseMs - clock(), undefined, (limit) => send(driver, lease.order, limit));
+    try {
+      await within(sentMs + lease.order.leaseMs - clock(), undefined, (limit) => send(driver, lease.order, limit));
+    } catch (error) {
+      return void (lease.refused ||= codeOf(error) === Code.LEASE_LOST); // The holder's own renewals find that too.
+    }
     lease.grantedMs = Math.max(lease.grantedMs, sentMs);
     if (!standIn) port.postMessage({ id: lease.id, sentMs, answeredMs: clock(), leadMs } satisfies Grant);
   };
-  await Promise.allSettled(due.map(renew)); // A failure is left for the holder's own renewals to find.
+  await Promise.allSettled(due.map(renew));
   connection.close();
 }
 
