@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -175,4 +177,31 @@ func TestAReplicaOnAFullDiskIsRebuiltOnceItsGroupHasShrunk(t *testing.T) {
 	})
 	c.Stop(0)
 	user.expect(linearizable, "key", "new")
+}
+
+func TestWritesThatAreRefusedForRoomKeepOutNoReadOrDelete(t *testing.T) {
+	t.Parallel()
+	var taken atomic.Uint64
+	c := nodetest.Start(t, nodetest.Options{Partitions: 1, Configure: func(_ int, cfg *node.Config) { cfg.FS = smallDisk{vfs.Default, &taken} }})
+	user := connect(t, c.Addrs...)
+	user.put("key", "value")
+	taken.Store(smallDiskBytes * 3 / 4)
+	c.Await("a refusal", user.isRefusedForRoom)
+
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for i := range 24 {
+		writers.Go(func() {
+			put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprint("large", i), Value: make([]byte, 750<<10)}}}
+			_, _ = user.Do(ctx, &api.Command{Effects: []*api.Effect{put}})
+		})
+	}
+	manyRefused := regexp.MustCompile(`code="overloaded"\} \d{3}`)
+	c.Await("the writes' retries", func() bool { return manyRefused.MatchString(fetch(t, c.Addrs[0], "/metrics")) })
+	user.expect(linearizable, "key", "value")
+	if _, err := user.Do(user.ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Delete{Delete: &api.Delete{Key: "key"}}}}}); err != nil {
+		t.Fatal(err)
+	}
 }

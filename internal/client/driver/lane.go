@@ -176,6 +176,7 @@ type purpose int
 const (
 	forAnswer  purpose = iota // whatever else does not wait
 	forIntake                 // pushes and starts, which a saturated leader paces
+	forData                   // other writes that add data, which nearly full disks may refuse for long
 	forLease                  // a worker's claims and renewals
 	forHolder                 // what keeps or ends the lease of a job or of a group's member
 	forStep                   // a worker's waits for its open steps
@@ -185,7 +186,7 @@ const (
 	purposes
 )
 
-func (p purpose) waits() bool { return p != forAnswer && p != forIntake && p != forHolder }
+func (p purpose) waits() bool { return p != forAnswer && p != forIntake && p != forData && p != forHolder }
 
 // onlyTendsLeases tells whether a command does nothing but keep or end the leases of jobs or of a group's member.
 // In line behind the holder's own writes, it could come after they have run out.
@@ -212,6 +213,8 @@ func purposeOf(cmd *api.Command, q *api.Query) purpose {
 		return forHolder
 	case cmd.OnlyAddsWork():
 		return forIntake
+	case cmd.AddsData() && cmd.WaitMs == 0:
+		return forData
 	case cmd.GetWaitMs() == 0 && q.GetWaitMs() == 0:
 		return forAnswer
 	case q.GetAwaitStep() != nil:
