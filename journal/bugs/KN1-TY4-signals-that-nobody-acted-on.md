@@ -12,8 +12,10 @@ is listed as in doubt. An update goes back, and code that has kept it can still 
 **Left.** A signal is not listed if the loser waited for its name more than once. Nothing tells the first of two
 such payments from a heartbeat, and to list every heartbeat would flood the dead letters.
 
-**Tried and taken back.** A signal was also listed if a cancel stopped the step after it. But the history shows it as read, and the
-audits demand that such a signal is not listed too.
+A loop that collects a batch until a timer wins has the very same history as those payments, keys and payloads included, and has
+used its signals. To give them back made it handle an item twice (GB7). So no rule that reads the history is right for both.
+
+[Several losers and cancels](LF7-more-signals-that-were-lost-unlisted.md) were mended later.
 
 **Tests.** `TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat`, `TestAForkTakesTheSignalThatALoserHasNotActedOn`,
 `TestATerminateListsALosersSignalOnce`, `TestALoserGivesBackItsUpdate`.

@@ -6,4 +6,7 @@ An independent test of the promises found it. The run was blocked by a `TypeErro
 
 **Fix.** Every step is sent until it has an event or a refusal.
 
-**Test.** `sdk/typescript/test/held-steps.test.ts`.
+The released SDK cannot be mended. So for an older worker, home records the join itself, and lets the run go at a held start, as
+format 9 did. To let it go at a join too would have cut off the calls beside the race.
+
+**Tests.** `sdk/typescript/test/held-steps.test.ts`, `TestAnOlderWorkerIsNeverAskedToRepeatAJoinOrAStart`.

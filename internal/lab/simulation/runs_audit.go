@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 
 	"keelson.dev/keelson/api"
 )
@@ -110,10 +111,16 @@ func (t *task) undeliveredIn(p *api.Partition) (letters []*api.Job) {
 func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {
 	unread := len(r.signaled)
 	c.require(unread <= 1, requestsOnce, "%s accepted one signal %d times", r.id, unread)
-	for _, s := range r.steps {
+	for i, s := range r.steps {
 		switch {
 		case s.kind != awaitSignal || s.event == nil || s == r.setAside:
 		case s.event.Failure == nil:
+			// From format 11 on, it is listed too if a cancel has stopped the step that was to act on it.
+			if len(undelivered) > 0 && undelivered[0].Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT &&
+				r.canceled && i+1 < len(r.steps) && r.steps[i+1].wasKeptFromActing() {
+				c.counts["signals that a cancel left in doubt"]++
+				undelivered = undelivered[1:]
+			}
 			unread--
 			c.require(unread == 0, requestsOnce, "%s read a signal more often than it accepted it", r.id)
 		case s.event.Failure.Kind == api.Failure_KIND_TIMEOUT:
@@ -127,6 +134,14 @@ func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {
 	c.require(!r.signaledAgain || len(r.signaled) == 1, signalsOnce, "%s called a signal a duplicate, and never accepted it", r.id)
 	c.require(!r.signaledLate || unread == len(r.signaled), signalsOnce, "%s read its signal, and called a copy too late", r.id)
 	c.counts["undelivered signals"] += unread
+}
+
+func (s *step) wasKeptFromActing() bool {
+	if s.kind == inParallel {
+		return slices.ContainsFunc(s.arms, (*step).wasKeptFromActing) &&
+			!slices.ContainsFunc(s.arms, func(arm *step) bool { return arm.event != nil && arm.event.Failure == nil })
+	}
+	return (s.kind == reserve || s.kind == call || s.kind == startChild) && s.event.GetFailure().GetKind() == api.Failure_KIND_CANCELED
 }
 
 func (c *cluster) auditEnd(r *run, info *api.RunInfo, recorded int) {

@@ -73,6 +73,13 @@ func (r *run) holdBack(step *api.Step) *api.StepOutcome {
 	if !leaves && !r.takesEffect(step) || !r.wouldOvertake(r.scope(), step.Place, step.Compensating) {
 		return nil
 	}
+	if !leaves && step.Kind == api.StepKind_STEP_KIND_CHILD && r.holderSendsOnce() {
+		r.noteStrayCalls()
+		r.leaveForBarrier()
+		r.unsettle()
+		r.save()
+		return &api.StepOutcome{Yielded: true}
+	}
 	if !leaves {
 		o := r.open(step)
 		o.Step.WakeAtMs, o.Step.LastError = heldBack, whyHeldBack
@@ -84,6 +91,9 @@ func (r *run) holdBack(step *api.Step) *api.StepOutcome {
 	r.save()
 	return &api.StepOutcome{Yielded: true}
 }
+
+// holderSendsOnce tells whether the holder may be of an earlier release, and unable to send a join or a start again.
+func (r *run) holderSendsOnce() bool { return r.Lease != 0 && !r.HolderOpensCalls }
 
 // leaveForBarrier takes the run from its worker. It is replayed once the members of its scope have ended.
 func (r *run) leaveForBarrier() {
@@ -107,11 +117,18 @@ func (s *scope) wakeRun() {
 }
 
 func (r *run) letGo(s *scope) (some bool) {
-	for _, o := range r.Open {
-		if isHeldBack(o) && !r.wouldOvertake(s, o.Step.Place, o.Compensating) {
-			o.Step.WakeAtMs, some = 0, true
-			r.addNews()
+	for _, o := range slices.Clone(r.Open) {
+		if !isHeldBack(o) || r.wouldOvertake(s, o.Step.Place, o.Compensating) {
+			continue
 		}
+		o.Step.WakeAtMs, some = 0, true
+		// A wait that is decided on the way could add to the scope, of which the caller has a copy.
+		if o.Step.Kind == api.StepKind_STEP_KIND_JOIN && r.holderSendsOnce() &&
+			!slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.UndecidedUntilMs != 0 }) {
+			r.settleRace(o.Step.Place)
+			r.record(r.eventOf(o, new(pb.Arrival)))
+		}
+		r.addNews()
 	}
 	return some
 }

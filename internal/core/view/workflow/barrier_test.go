@@ -43,7 +43,10 @@ func (h *held) wantLetGo(at string, cmd *api.Command) {
 
 func TestOnlyItsOwnRaceWaitsForALosersChild(t *testing.T) {
 	for at, cmd := range map[string]func() *api.Command{"0.0/0.0/1": refund, "0.0/0": join} {
-		c, _, h := anotherStory(t)
+		c := newCluster(t)
+		w := c.worker(home, longLease)
+		w.opensCalls = true
+		h := w.begin("run")
 		kid := c.startAndTake(h, "0.0/0.0/0", in(site, "loser"))
 		h.step("0.0/0.1/0", win())
 		h.wantHeldBack(at, cmd())
@@ -259,4 +262,25 @@ func TestACompensationWaitsForTheOutboxOfADetachedChildThatWasWaitedFor(t *testi
 		c.letHeldRunsTell()
 		want(t, "it follows the deposit", w.take().step("2", refund()).Event != nil, true)
 	}
+}
+
+func TestAnOlderWorkerIsNeverAskedToRepeatAJoinOrAStart(t *testing.T) {
+	c, w, h := story(t)
+	kid := c.startAndTake(h, "0.0/0", in(site, "loser"))
+	c.pay(h.id(), "")
+	h.step("0.0/1", signalOr("pay", minute))
+	h.step("0.1/0", win())
+	h.wantHeldBack("0", join())
+	kid.fail()
+	c.settle()
+	want(t, "the join", show(h.await("0").GetStep().Event), "0:join")
+	want(t, "the loser's signal", show(h.step("1", signalOr("pay", minute)).Event), "1:pay=100")
+
+	kid = c.startAndTake(h, "2.0/0", in(site, "second"))
+	h.step("2.1/0", win())
+	want(t, "the run is let go", h.step("2.0/1", compensating(child(in(site, "refund")))).Yielded, true)
+	w.findsNothing()
+	kid.fail()
+	c.settle()
+	want(t, "the start", show(w.take().step("2.0/1", compensating(child(in(site, "refund")))).Event), "2.0/1:child")
 }

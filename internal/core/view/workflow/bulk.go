@@ -71,7 +71,7 @@ func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
 		takeBulkOrder(tx, &pb.BulkOrder{Bulk: request, CreatedAtMs: tx.Now})
 		return nil
 	}
-	if sameDigest(known.PayloadDigest, request.PayloadDigest) || bytes.Equal(known.Payload, request.Payload) {
+	if sameDigest(known.PayloadDigest, request.PayloadDigest) || bytes.Equal(valueOf(tx, known.Payload), valueOf(tx, request.Payload)) {
 		known.Payload, known.PayloadDigest = request.Payload, request.PayloadDigest
 	}
 	if !bytes.Equal(api.Encode(known), api.Encode(request)) {

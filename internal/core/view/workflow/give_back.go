@@ -15,7 +15,7 @@ import (
 // acted on go to the run's other waits, each in its old turn. A signal on which one may have acted is listed as in doubt.
 func (r *run) giveBackSignals(events []*api.Event) {
 	unused, waitedOn, doubtful := unusedSignals(events, r.beatenAtMs(events[0].Place.Branch))
-	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT)
+	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
 	if len(unused) == 0 {
 		return
 	}
@@ -31,12 +31,12 @@ func (r *run) giveBackSignals(events []*api.Event) {
 		signal, receipt := r.signalIn(wait), receipts[placeName(wait.Place)]
 		if receipt == nil { // It was read before format 10, and neither its turn nor the beginning of the next wait is known.
 			if lastWaits[wait] {
-				r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_IN_DOUBT)
+				r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_IN_DOUBT, afterLostRace)
 			}
 			continue
 		}
 		if receipt.Start != nil && !lastWaits[wait] { // The code may have collected it, and a second run would then act on it again.
-			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_IN_DOUBT)
+			r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_IN_DOUBT, afterLostRace)
 			continue
 		}
 		if signal.UpdateId != "" && !r.untakeUpdate(signal.Name, signal.UpdateId) {
@@ -103,8 +103,10 @@ func (r *run) signalIn(wait *api.Event) *api.Signal {
 	return &api.Signal{RunId: r.id, Name: signalOf(wait), Key: wait.SignalKey, Payload: wait.Result, UpdateId: wait.UpdateId}
 }
 
+const afterLostRace, afterCancel = "its branch lost a race", "was canceled"
+
 // listReadSignals leaves out updates, whose callers hear of the run's end.
-func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason) {
+func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason, then string) {
 	for _, wait := range waits {
 		if wait.UpdateId != "" {
 			continue
@@ -114,7 +116,7 @@ func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason)
 		}
 		r.UndeliveredSignals++
 		undeliveredSignal(r.tx, r.signalIn(wait), reason,
-			fmt.Sprintf("run %q read the signal %q, and its branch lost a race before a call, a commit or a start had succeeded", r.id, signalOf(wait)))
+			fmt.Sprintf("run %q read the signal %q, and %s before a call, a commit or a start had succeeded", r.id, signalOf(wait), then))
 	}
 }
 
@@ -133,9 +135,37 @@ func (r *run) listLosersSignals() {
 		if r.Lease != 0 || r.Unsettled || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return strings.HasPrefix(o.Step.Place.Branch, loser) }) {
 			unused, doubtful = nil, append(doubtful, unused...)
 		}
-		r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT)
-		r.listReadSignals(unused, api.Undelivered_REASON_UNREAD)
+		r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
+		r.listReadSignals(unused, api.Undelivered_REASON_UNREAD, afterLostRace)
 	}
+}
+
+// listCanceledSignals is for a run that ends. It lists the signals whose next call, commit or start its cancel has stopped. They are
+// in doubt, since the code has seen them. A run that ends without an error, or whose fork goes on, may have passed them on.
+func (r *run) listCanceledSignals() {
+	if r.Cancel == nil || r.Ending.Failure == nil || r.Heir != "" {
+		return
+	}
+	events := r.events()
+	r.tx.Spend(len(events) * eventWork)
+	if !slices.ContainsFunc(events, isSignal) {
+		return
+	}
+	slices.Reverse(events)
+	var stopped []string
+	cutShort := map[*api.Event]bool{}
+	for _, e := range events {
+		switch branch := e.Place.Branch; {
+		case e.Compensating || r.outermostLoser(branch) != "":
+		case e.Failure.GetKind() == api.Failure_KIND_CANCELED && e.Failure.Message != lostRace.Message && mayAct(e):
+			stopped = note(stopped, branch)
+		case isSignal(e) && (branch != "" || e.Place.Number+1 != r.AfterSourcesSignal):
+			cutShort[e] = slices.ContainsFunc(stopped, func(later string) bool { return !areSideBySide(branch, later) })
+		}
+	}
+	unused, _, doubtful := unusedSignals(slices.DeleteFunc(events, (*api.Event).GetCompensating), api.MaxTimeMs)
+	r.listReadSignals(slices.DeleteFunc(append(unused, doubtful...), func(e *api.Event) bool { return !cutShort[e] }),
+		api.Undelivered_REASON_IN_DOUBT, afterCancel)
 }
 
 // outermostLoser gives the widest arm of a race that has lost and has a branch within it, or nothing.
@@ -173,22 +203,19 @@ func (r *run) eventsWithin(branch string) (events []*api.Event) {
 // A loop of waits has used its signals, as a watchdog uses heartbeats, or a cart its items.
 func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, doubtful []*api.Event) {
 	var acted, waited, called, undone, joined, innerLosers []string
-	note := func(branches []string, branch string) []string {
-		if slices.Contains(branches, branch) {
-			return branches
-		}
-		return append(branches, branch)
-	}
-	waits, setAside := map[string]int{}, setAsideIn(events)
+	waits, setAside := map[string][]*api.Event{}, setAsideIn(events)
 	for _, e := range events {
 		if e.Kind == api.StepKind_STEP_KIND_WAIT && !setAside[placeName(e.Place)] {
-			waits[e.Name]++
+			waits[e.Name] = append(waits[e.Name], e)
 		}
+	}
+	isRepeated := func(wait *api.Event) bool {
+		return slices.ContainsFunc(waits[wait.Name], func(e *api.Event) bool { return e != wait && !areSideBySide(e.Place.Branch, wait.Place.Branch) })
 	}
 	for _, e := range events {
 		branch := e.Place.Branch
 		follows := func(later string) bool { return !areSideBySide(branch, later) }
-		switch acts := e.Failure == nil && (couldBeUndone(e) || e.Kind == api.StepKind_STEP_KIND_COMMIT); {
+		switch acts := e.Failure == nil && mayAct(e); {
 		case e.Kind == api.StepKind_STEP_KIND_JOIN:
 			joined = append(slices.DeleteFunc(joined, func(later string) bool { return strings.HasPrefix(later, branch) }), innerPrefix(e.Place))
 		case isLoss(e) && slices.ContainsFunc(joined, func(prefix string) bool { return strings.HasPrefix(branch, prefix) }):
@@ -203,7 +230,7 @@ func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, dou
 		case e.Compensating && slices.ContainsFunc(undone, follows):
 		case slices.ContainsFunc(innerLosers, func(inner string) bool { return strings.HasPrefix(branch, inner) }):
 		case slices.ContainsFunc(waited, follows):
-			if waits[e.Name] == 1 {
+			if !isRepeated(e) {
 				waitedOn = append(waitedOn, e)
 			}
 		case slices.ContainsFunc(called, follows) || slices.ContainsFunc(undone, follows):
@@ -219,6 +246,16 @@ func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, dou
 	slices.Reverse(waitedOn)
 	slices.Reverse(doubtful)
 	return unused, waitedOn, doubtful
+}
+
+func mayAct(e *api.Event) bool { return couldBeUndone(e) || e.Kind == api.StepKind_STEP_KIND_COMMIT }
+
+// note adds a branch to a set.
+func note(branches []string, branch string) []string {
+	if slices.Contains(branches, branch) {
+		return branches
+	}
+	return append(branches, branch)
 }
 
 // isLoss tells whether an event is the one by which a branch learns that it has lost its race.

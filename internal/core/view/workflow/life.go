@@ -120,6 +120,7 @@ func (r *run) conclude() {
 		return
 	}
 	if r.tx.Mended() {
+		r.listCanceledSignals()
 		r.listUndoneWork()
 		r.dropReceipts()
 	}

@@ -369,3 +369,58 @@ func TestASignalThatCameTooEarlyIsTakenFromAnotherSenderWithASlowClock(t *testin
 	c.refused(c.try(own), api.Code_CODE_RUN_ENDED)
 	c.ok(c.try(others))
 }
+
+func TestAnotherLosersWaitDoesNotMakeASignalAHeartbeat(t *testing.T) {
+	c, _, h := story(t)
+	c.pay(h.id(), "")
+	h.step("0.0/0", signalOr("pay", minute))
+	h.step("0.0/1", signalOr("approve", minute))
+	h.step("0.1/0", signalOr("pay", minute))
+	c.pass(second)
+	for _, at := range []string{"0.2/0", "0.0/2", "0.1/1"} {
+		h.step(at, win())
+	}
+	h.step("0", join())
+	want(t, "letters", c.letters(), "in_doubt:100")
+}
+
+func TestACancelListsTheSignalThatItKeptTheRunFromActingOn(t *testing.T) {
+	for _, tc := range []struct {
+		next      *api.Command
+		completes bool
+		letters   string
+	}{
+		{commit("book"), false, "in_doubt:100"}, {canceledCall(), false, "in_doubt:100"}, {child(in(site, "kid")), false, "in_doubt:100"},
+		{commit("book"), true, ""}, {call("book", ""), false, ""}, {signalOr("pay", minute), false, ""}, {refund(), false, ""},
+	} {
+		c, _, h := anotherStory(t)
+		c.signal(h.id(), "pay", "earlier")
+		h.step("0", signalOr("pay", minute))
+		h.step("1", signalOr("pay", minute))
+		c.pay(h.id(), "k")
+		c.control(h.id(), cancel)
+		h.step("2", tc.next)
+		if h.step("3", compensating(sleep(0))); tc.completes {
+			h.finish("100")
+		} else {
+			h.fail()
+		}
+		want(t, "letters after "+tc.next.Step.Name, c.letters(), tc.letters)
+	}
+}
+
+func TestARepeatOfAnUpdateOrABulkSignalMayOrderItsFieldsOtherwise(t *testing.T) {
+	c, _, h := story(t)
+	for _, send := range []func([]byte) *api.Reply{
+		func(p []byte) *api.Reply {
+			return c.tryEffect(&api.Signal{RunId: h.id(), Name: "s", UpdateId: "u", Payload: p})
+		},
+		func(p []byte) *api.Reply {
+			return c.tryEffect(&api.Bulk{Id: "b", Action: api.Bulk_ACTION_SIGNAL, Filter: &api.ListRuns{Workflow: flow}, Signal: "s", Payload: p})
+		},
+	} {
+		c.ok(send([]byte(`{"b":1,"a":2}`)))
+		c.ok(send([]byte(`{"a": 2, "b": 1}`)))
+		want(t, "another value is refused", send([]byte(`{"a":1,"b":2}`)).Error != nil, true)
+	}
+}

@@ -67,6 +67,8 @@ type simulation struct {
 	read    map[string]string
 	// The places that forks have copied.
 	copied map[string]bool
+	// The signals on which a cancel has kept a run from acting.
+	cutShort map[string]bool
 }
 
 type attempt struct{ name, key, sentKey string }
@@ -91,7 +93,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 	s := &simulation{
 		cluster: newCluster(t), rand: rand.New(rand.NewPCG(seed, 0)),
 		runs: map[string]bool{}, epochs: map[string]uint64{}, told: map[string]string{}, committed: map[string]bool{},
-		read: map[string]string{}, copied: map[string]bool{},
+		read: map[string]string{}, copied: map[string]bool{}, cutShort: map[string]bool{},
 	}
 	for p, part := range s.partitions {
 		s.replicate(part)
@@ -222,7 +224,7 @@ func placeIn(incarnation []byte, e *api.Event) string {
 // note checks that a history has no place twice, and nothing but what was told of it before.
 func (s *simulation) note(incarnation []byte, events []*api.Event) {
 	seen := map[string]bool{}
-	for _, e := range events {
+	for i, e := range events {
 		at := placeIn(incarnation, e)
 		if before, ok := s.told[at]; seen[at] || ok && before != show(e) {
 			s.t.Fatalf("place %s had %s, and now has %s", at, before, show(e))
@@ -231,6 +233,7 @@ func (s *simulation) note(incarnation []byte, events []*api.Event) {
 		s.committed[e.Name] = e.Failure == nil
 		if e.Name == "s" && e.Failure == nil && !s.copied[at] {
 			s.read[at] = string(e.Result)
+			s.cutShort[string(e.Result)] = s.cutShort[string(e.Result)] || cancelFollows(e, events[i+1:])
 		}
 		if e.Kind == api.StepKind_STEP_KIND_SET_ASIDE { // The signal before it must be a dead letter instead.
 			if e.Failure.GetKind() != api.Failure_KIND_TERMINATED {
@@ -239,6 +242,18 @@ func (s *simulation) note(incarnation []byte, events []*api.Event) {
 			delete(s.read, placeIn(incarnation, &api.Event{Place: &api.Place{Branch: e.Place.Branch, Number: e.Place.Number - 1}}))
 		}
 	}
+}
+
+// cancelFollows tells whether a cancel has stopped an act after a signal, and its branch has neither acted nor waited since.
+func cancelFollows(signal *api.Event, later []*api.Event) (stopped bool) {
+	for _, e := range later {
+		acts := e.Kind == api.StepKind_STEP_KIND_COMMIT || e.Kind == api.StepKind_STEP_KIND_CALL || e.Kind == api.StepKind_STEP_KIND_CHILD
+		if !e.Compensating && e.Place.Branch == signal.Place.Branch && (acts && e.Failure == nil || e.Kind == api.StepKind_STEP_KIND_WAIT) {
+			return false
+		}
+		stopped = stopped || acts && e.Failure.GetKind() == api.Failure_KIND_CANCELED
+	}
+	return stopped
 }
 
 func replay(a *api.Activation, name string) *branch {
@@ -502,7 +517,11 @@ func (s *simulation) auditSignals() {
 		fates[payload] = append(fates[payload], "read at "+at)
 	}
 	for _, letter := range s.undelivered() {
-		if letter.Undelivered.Kind == "signal" {
+		if strings.Contains(letter.LastError, "and was canceled before") { // It is no fate, but goes with that of being read.
+			want(s.t, letter.LastError+", and its history shows that, once", s.cutShort[string(letter.Payload)], true)
+			want(s.t, "its reason", letter.Undelivered.Reason, api.Undelivered_REASON_IN_DOUBT)
+			delete(s.cutShort, string(letter.Payload))
+		} else if letter.Undelivered.Kind == "signal" {
 			fates[string(letter.Payload)] = append(fates[string(letter.Payload)], letter.LastError)
 		}
 	}

@@ -1,6 +1,19 @@
 package workflow
 
-import "strings"
+import (
+	"strings"
+
+	"keelson.dev/keelson/internal/core/view/spelling"
+	"keelson.dev/keelson/internal/core/view/state"
+)
+
+// valueOf is what a payload and its repeat are compared by.
+func valueOf(tx *state.Tx, payload []byte) []byte {
+	if !tx.Mended() {
+		return payload
+	}
+	return spelling.Canonical(payload)
+}
 
 // A text is stored bare, or as a string in JSON, and the SDKs and their releases differ in which they choose. These replacers
 // are written out, since no change in a library may change what an entry does.

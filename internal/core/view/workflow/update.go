@@ -50,7 +50,8 @@ func (r *run) judgeRepeat(s *api.Signal) (duplicate bool, _ *api.Error) {
 	// If only one of the two has been through a codec, they cannot be compared, and the id decides.
 	differByCodec := r.tx.Mended() && (len(u.PayloadDigest) == 0) != (len(s.PayloadDigest) == 0)
 	if u.counts() && !differByCodec &&
-		!sameDigest(u.PayloadDigest, s.PayloadDigest) && !bytes.Equal(u.PayloadHash, hash(s.Payload, "")) {
+		!sameDigest(u.PayloadDigest, s.PayloadDigest) && !bytes.Equal(u.PayloadHash, hash(s.Payload, "")) &&
+		!bytes.Equal(u.PayloadHash, hash(valueOf(r.tx, s.Payload), "")) {
 		return false, api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "run %q has had the update %q with the id %q and another payload: "+
 			"give each request an id of its own", r.id, s.Name, s.UpdateId)
 	}
@@ -62,7 +63,8 @@ func (r *run) acceptUpdate(s *api.Signal) {
 	u := loadUpdate(r.tx, r.id, s.Name, s.UpdateId)
 	r.tx.Reschedule(state.Chores, u.key, u.ScheduledMs, 0)
 	r.tx.Save(u.key, &pb.Update{
-		Outcome: &api.UpdateOutcome{Status: api.UpdateOutcome_STATUS_UNREAD}, PayloadHash: hash(s.Payload, ""), PayloadDigest: s.PayloadDigest,
+		Outcome:     &api.UpdateOutcome{Status: api.UpdateOutcome_STATUS_UNREAD},
+		PayloadHash: hash(valueOf(r.tx, s.Payload), ""), PayloadDigest: s.PayloadDigest,
 	})
 }
 

@@ -40,6 +40,8 @@ type worker struct {
 	length    int64
 	version   uint32
 	codeID    uint64
+	// opensCalls is set for a worker of this release.
+	opensCalls bool
 }
 
 func (c *cluster) worker(p int, leaseMs int64) *worker {
@@ -60,7 +62,8 @@ func (w *worker) renew() *api.Reply {
 func (w *worker) giveUp() { w.c.ok(w.c.try(w.command(&api.Renew{Lease: w.lease, GiveUp: true}))) }
 
 func (w *worker) claimCommand(limit uint32) *api.Command {
-	return w.command(&api.Claim{Lease: w.lease, Limit: limit, Sources: []*api.Claim_Source{{Workflow: flow, Queue: jobs, Version: w.version}}})
+	return w.command(&api.Claim{Lease: w.lease, Limit: limit, OpensCalls: w.opensCalls,
+		Sources: []*api.Claim_Source{{Workflow: flow, Queue: jobs, Version: w.version}}})
 }
 
 func (w *worker) claim(limit uint32) (runs []*held) {
