@@ -95,7 +95,8 @@ func (r *run) placeLikeChild(member *pb.Member, parent *pb.Follower) (lost bool)
 // findParent gives the run that has a scope, which is the parent or one of its forks, or nil.
 func findParent(tx *state.Tx, parent *pb.Follower, scope uint64) *run {
 	r := load(tx, parent.RunId)
-	isParent := bytes.Equal(r.Incarnation, parent.Incarnation) || bytes.Equal(r.FirstIncarnation, parent.Incarnation)
+	isParent := bytes.Equal(r.Incarnation, parent.Incarnation) || bytes.Equal(r.FirstIncarnation, parent.Incarnation) ||
+		(scope == 0 || r.Scope != scope) && r.hasContinuedFrom(parent.Incarnation)
 	for depth := 0; r.Heir != "" && depth < api.MaxForkDepth; depth++ {
 		source := r
 		if r = r.heirOf(r.Incarnation); r == nil || r.id == source.id {
@@ -106,6 +107,20 @@ func findParent(tx *state.Tx, parent *pb.Follower, scope uint64) *run {
 		return nil
 	}
 	return r
+}
+
+// maxGenerationsBack bounds the work of hasContinuedFrom.
+const maxGenerationsBack = 1 << 14
+
+// hasContinuedFrom tells whether an incarnation is that of one of the run's earlier generations.
+func (r *run) hasContinuedFrom(incarnation []byte) bool {
+	for range min(r.Generation, maxGenerationsBack) {
+		r.tx.Spend(api.RowWorkBytes)
+		if incarnation = hash(incarnation, r.id); bytes.Equal(incarnation, r.Incarnation) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasCanceledChildren tells whether a child that the run had now would have been canceled.
@@ -131,7 +146,7 @@ func takeAdoption(tx *state.Tx, notice *pb.Notice, answer *pb.Adoption) []*pb.Me
 		s.save()
 	}
 	if answer.TooLate && !isOlder && !r.hasCanceledChildren() && !r.endDecided() {
-		r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("the run does the work of a child of %q, which has stopped that child or is gone, "+
+		r.pause(overRelative, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("the run does the work of a child of %q, which has stopped that child or is gone, "+
 			"and whose compensations have not waited for it: cancel this run, or resume it if its effects are to stand by themselves",
 			cmp.Or(r.parent(), r.Guardian).RunId)))
 	}

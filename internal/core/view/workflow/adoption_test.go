@@ -108,3 +108,22 @@ func TestASignalThatALoserReadBeforeTheRaiseKeepsItsKey(t *testing.T) {
 	want(t, "letters", c.letters(), "")
 	want(t, "a repeat is accepted", c.pay(h.id(), "k"), false)
 }
+
+func TestTheRaiseReachesTheChildOfAMiddleGeneration(t *testing.T) {
+	c, kid := newCluster(t), in(site, "payment")
+	newest := c.at.Format
+	c.at.Format = format.Last
+	c.beforeTheRaise(func() {
+		w := c.worker(home, longLease)
+		w.begin("parent").continueAsNew("")
+		middle := w.take()
+		middle.step("0", child(kid))
+		middle.continueAsNew("")
+		w.take().continueAsNew("")
+		c.settle()
+	})
+	c.at.Format = newest
+	c.letHeldRunsTell()
+	c.control(in(home, "parent"), cancel)
+	c.wantFate(kid, "cancel")
+}

@@ -284,3 +284,34 @@ func TestAnOlderWorkerIsNeverAskedToRepeatAJoinOrAStart(t *testing.T) {
 	c.settle()
 	want(t, "the start", show(w.take().step("2.0/1", compensating(child(in(site, "refund")))).Event), "2.0/1:child")
 }
+
+func TestACompensationWaitsForWhatADetachedChildsDescendantsHaveSent(t *testing.T) {
+	for _, depth := range []int{1, 2} {
+		c, w, h := anotherStory(t)
+		start := child(in(site, "payment"))
+		start.Step.Sent[0].GetStart().Detached = true
+		h.step("0", start)
+		c.settle()
+		line := []*held{c.takeAt(in(site, "payment"))}
+		for _, name := range []string{"a", "b"}[:depth] {
+			line = append(line, c.startAndTake(line[len(line)-1], "0", in(site, name)))
+		}
+		c.startAndTake(line[depth], "0", in(site, "never-ends"))
+		line[depth].step("1", deposit())
+		line[depth].fail()
+		for i := depth - 1; i >= 0; i-- {
+			line[i].finish("")
+		}
+		c.carry(site, home)
+		h.step("1", awaitChild(line[0].id()))
+		want(t, "the refund is put off", h.step("2", refund()).Yielded, true)
+		for range 3 {
+			c.pass(second)
+			c.carry(home, site)
+			c.carry(site, home)
+		}
+		w.findsNothing()
+		c.letHeldRunsTell()
+		want(t, "it follows the deposit", w.take().step("2", refund()).Event != nil, true)
+	}
+}

@@ -253,6 +253,11 @@ func (b *bulk) takeTurn() (rows int) {
 func (b *bulk) treat(id string) {
 	what := b.Order.Bulk
 	err := b.tx.Atomically(func() (err *api.Error) {
+		if what.Action == api.Bulk_ACTION_RESUME && b.tx.Mended() && what.Reason != api.KeyInDoubtCode {
+			if err := load(b.tx, id).checkBulkResume(); err != nil {
+				return err
+			}
+		}
 		if what.Action != api.Bulk_ACTION_SIGNAL {
 			return Control(b.tx, &api.Control{RunId: id, Action: api.Control_Action(what.Action), Reason: what.Reason})
 		}
@@ -261,6 +266,9 @@ func (b *bulk) treat(id string) {
 	})
 	if err != nil {
 		b.Refused, b.Refusal = b.Refused+1, err.Message
+		if what.Action == api.Bulk_ACTION_SIGNAL && b.tx.Mended() {
+			undeliveredSignal(b.tx, &api.Signal{RunId: id, Name: what.Signal, Payload: what.Payload}, api.Undelivered_REASON_FAILED, err.Message)
+		}
 	} else {
 		b.Treated++
 	}

@@ -265,12 +265,15 @@ func (c *claim) give(r *run, source *api.Claim_Source) {
 		return
 	}
 	r.settlePermits()
-	if limit.Asking(r.Permits) {
+	switch {
+	case !limit.Asking(r.Permits):
+		r.Roomless = false
+		limit.Use(c.tx, r.Permits)
+	case !r.Roomless:
 		r.save()
 		c.skipped++
 		return
 	}
-	limit.Use(c.tx, r.Permits)
 	activation, hold := state.Borrow[api.Activation](c.tx), state.Borrow[api.Hold](c.tx)
 	activation.First, activation.Hold = !r.Begun, hold
 	if r.Trace != nil {
@@ -362,7 +365,8 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		}
 		a.InputVersion = r.InputVersion
 		// A revoked hold is handed over too, since only its worker can yield it. The opening of a call then tells of the pause.
-		a.OpenCallsFirst = r.repeatsLostSteps() || r.KeysMayBeNew || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() || r.Revoked && tx.Mended()
+		a.OpenCallsFirst = r.repeatsLostSteps() || r.KeysMayBeNew || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() ||
+			r.Revoked && tx.Mended() || r.Roomless
 		a.RefuseNewCalls = r.isFull() && r.isSettled() && !r.repeatsLostSteps() && !r.CallInDoubt
 		a.Settled = r.Steps > 0 && (r.isSettled() || tx.Mended() && !r.Unsettled)
 		a.CallsInDoubt, a.EventsInDoubt = tx.Mended() && (r.repeatsLostSteps() || r.CallInDoubt), r.EventsInDoubt

@@ -60,12 +60,14 @@ func (r *run) terminate(why string, copied int) {
 	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
 	r.stopChildren(api.Failure_KIND_TERMINATED, "its parent was terminated")
 	if r.hasRemoteStep() {
-		r.ProbeAtMs = r.tx.After(probeAfterMs)
+		if r.ProbeAtMs = r.tx.After(probeAfterMs); r.tx.Mended() {
+			r.ProbeAtMs = r.tx.Now
+		}
 	}
 }
 
-// The end of a terminated run waits for its steps that are out. If they take this long, a probe follows them, and
-// closes any whose outcome will never come, whatever has become of it. By then a visit is over.
+// The end of a terminated run waits for its steps that are out. A probe follows them, which ends their visits, and
+// closes any whose outcome will never come. Format 9 sends it only after this long.
 const probeAfterMs = maxVisitMs
 
 // terminateForGood is for a run that no other is to follow under its id, as a signal with a start would have one do.
@@ -79,7 +81,7 @@ func (r *run) cancel(why *api.Failure) {
 	if r.Cancel != nil {
 		return
 	}
-	r.endPauses(byOperator, asPrecaution)
+	r.endPauses(byOperator, asPrecaution, overRelative)
 	r.endPauseIfReleased()
 	r.fireTimers()
 	r.Cancel, r.WakeAtMs = why, 0

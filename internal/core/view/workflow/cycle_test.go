@@ -109,3 +109,17 @@ func TestNoCycleOfAdoptionsIsLeftAndNoOtherWaitFails(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowersThatWereRefusedAsACircleTakeNoRoom(t *testing.T) {
+	c, w, h := story(t)
+	for i := range api.MaxFollowers {
+		kid := c.startAndTake(h, fmt.Sprint(i), in(site, fmt.Sprint("kid", i)))
+		kid.startAndAwait(0, adopt(h.id()))
+		c.settle()
+		kid.finish("")
+	}
+	other := w.begin("other")
+	other.startAndAwait(0, adopt(h.id()))
+	c.settle()
+	want(t, "a sound wait has failed", other.waitFailed(0), false)
+}

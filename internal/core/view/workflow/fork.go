@@ -37,6 +37,9 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	if tx.Mended() {
 		r.inheritSignalKeys(events)
 		r.DroppedCompensations = source.DroppedCompensations
+		if !source.Begun && source.WakeAtMs != 0 && source.Blocks == 0 { // It is paused within its delay.
+			r.WakeAtMs, r.WakeDoubt, r.DueSinceMs = source.WakeAtMs, source.WakeDoubt, source.DueSinceMs
+		}
 	}
 	r.inheritVersion(source, events)
 	r.CallInDoubt = source.CallInDoubt || source.mayHaveUnrecordedCall()
@@ -87,7 +90,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		}
 		source.save()
 	} else if remedies {
-		source.pause(asPrecaution, failure(api.Failure_KIND_REFUSED,
+		source.pause(overRelative, failure(api.Failure_KIND_REFUSED,
 			"its fork "+r.id+" goes on without its effects: cancel this run to undo them, or terminate it"))
 		source.save()
 	}
@@ -204,7 +207,7 @@ func (r *run) pauseIfCallInDoubt(step *api.Step) (paused bool) {
 	if !r.CallInDoubt || step.Kind != api.StepKind_STEP_KIND_CALL || !onlyOpens(step) || step.Compensating || r.Cancel != nil {
 		return false
 	}
-	r.pause(asPrecaution, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: the run that this one was forked from may have begun a call that its history "+
+	r.pause(overRelative, failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: the run that this one was forked from may have begun a call that its history "+
 		"does not show, and step %q and those after it have new keys: ask the outside service, and then resume this run or terminate it",
 		api.CallInDoubt, step.Name)))
 	r.rememberDoubt()

@@ -31,7 +31,7 @@ func (r *run) tellHeldInMs() int64 {
 }
 
 func (r *run) planTellingHeld() {
-	if !r.tx.Mended() || !limit.Asking(r.Permits) || !r.isFollowed() && r.Membership == nil && len(r.LentTo) == 0 ||
+	if !r.tx.Mended() || !limit.Asking(r.Permits) || !r.isFollowed() && r.Membership == nil && len(r.LentTo) == 0 && !r.mayTryWithoutRoom() ||
 		r.AwaitsRoomBack && !r.wantsWorker() {
 		r.HeldSinceMs, r.TellHeldAtMs = 0, 0
 	} else if r.TellHeldAtMs == 0 {
@@ -46,6 +46,7 @@ func (r *run) tellHeld() {
 		return
 	}
 	r.TellHeldAtMs = 0
+	r.tryWithoutRoom()
 	if gate := r.Permits[len(r.Permits)-1].Scope; limit.BoundsRuns(r.tx, gate.Workflow, gate.Key) {
 		held := &pb.Held{Room: &pb.Room{Workflow: gate.Workflow, Key: gate.Key}, ForMs: 2 * r.tellHeldInMs(), RunId: r.id}
 		r.outbox = append(append(r.outbox, r.heldMessages(held)...), askForJams(r.id, held))

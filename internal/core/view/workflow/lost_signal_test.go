@@ -424,3 +424,13 @@ func TestARepeatOfAnUpdateOrABulkSignalMayOrderItsFieldsOtherwise(t *testing.T) 
 		want(t, "another value is refused", send([]byte(`{"a":1,"b":2}`)).Error != nil, true)
 	}
 }
+
+func TestABulkSignalThatARunRefusesIsListed(t *testing.T) {
+	c, _, h := story(t)
+	for c.tryEffect(&api.Signal{RunId: h.id(), Name: "s"}).Error == nil {
+	}
+	c.do(&api.Bulk{Id: "b", Action: api.Bulk_ACTION_SIGNAL, Filter: &api.ListRuns{Workflow: flow}, Signal: "s", Payload: []byte("news"), Rate: api.MaxRate})
+	c.turns(10)
+	want(t, "the action", c.bulk("b"), "completed 0+1")
+	want(t, "letters", c.letters(), "failed:news")
+}

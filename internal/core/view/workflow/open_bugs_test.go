@@ -77,16 +77,3 @@ func TestARunIsNotPausedForWorkersThatWereOnlyCutOff(t *testing.T) {
 	}
 	c.wantStatus(id, ready)
 }
-
-func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
-	c, kid := newCluster(t), in(site, "kid")
-	c.limitKey("a", 1)
-	h := c.beginWithKey(in(home, "parent"), "a")
-	h.step("0", childWithKey(kid, "a"))
-	h.step("1", yielding(wait("await", &api.Wait{ChildRunId: kid, ForMs: new(minute)})))
-	c.letHeldRunsTell()
-	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
-	c.pass(minute)
-	c.letHeldRunsTell()
-	c.wantStatus(h.id(), ready)
-}

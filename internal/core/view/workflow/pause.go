@@ -11,6 +11,7 @@ import (
 // A run may be paused for several reasons at once. Its description has them all, and each lasts until its own remedy:
 //
 //   - A resume ends every one. It names the run, so its sender can have read them.
+//   - A bulk resume is refused while the run might repeat work that is known to have been done, or undone.
 //   - A release ends only a doubt about keys.
 //   - A run's first cancel ends those that do not put its compensations in doubt too.
 const (
@@ -18,6 +19,7 @@ const (
 	asPrecaution       = pb.Pause_KIND_PRECAUTION
 	overEffectsInDoubt = pb.Pause_KIND_EFFECTS_IN_DOUBT
 	overKeyInDoubt     = pb.Pause_KIND_KEY_IN_DOUBT
+	overRelative       = pb.Pause_KIND_RELATIVE
 	overNewKey         = pb.Pause_KIND_KEY_MAY_BE_NEW
 )
 
@@ -64,6 +66,15 @@ func (r *run) endPauses(kinds ...pb.Pause_Kind) {
 	} else {
 		r.Pauses, r.Trouble = left, nil
 	}
+}
+
+// checkBulkResume says why the run must be resumed by name, if it must.
+func (r *run) checkBulkResume() *api.Error {
+	if r.isPaused(overEffectsInDoubt) || r.isPaused(overRelative) {
+		return api.Errorf(api.Code_CODE_WRONG_STATUS,
+			"run %q is paused because its work could be done twice or not at all: describe it, and resume it by name", r.id)
+	}
+	return nil
 }
 
 // resume also cuts short a blocked run's back-off, but not a delayed start.

@@ -151,3 +151,46 @@ func TestARepeatedClaimLetsNoCallOfAPausedRunBegin(t *testing.T) {
 	runs := c.ok(c.try(claim)).Results[0].GetClaim().Runs
 	want(t, "the worker must ask before a call", runs[0].OpenCallsFirst, true)
 }
+
+func TestABulkResumeLeavesRunsThatCouldRepeatWork(t *testing.T) {
+	c, w, h := story(t)
+	kid, fork, plain := c.startAndTake(h, "0", in(site, "payment")), in(site, "fork"), w.begin("plain")
+	kid.fail()
+	h.fail()
+	c.settle()
+	c.do(&api.Fork{RunId: kid.id(), NewRunId: fork})
+	plain.handBack()
+	c.control(plain.id(), pause)
+	c.settle()
+	c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Status: paused}, Action: api.Bulk_ACTION_RESUME, Rate: api.MaxRate})
+	c.turns(10)
+	want(t, "the action", c.bulk("b"), "completed 1+1")
+	c.wantStatus(plain.id(), ready)
+	c.wantStatus(fork, paused)
+	c.control(fork, resume)
+	c.wantStatus(fork, ready)
+}
+
+func TestACancelDoesNotUndoAStepWhoseRecordIsInDoubt(t *testing.T) {
+	c, _, h := story(t)
+	recoverHome := c.survivor(home)
+	h.step("0", commit("take", add(in(site, "n"))))
+	c.carry(home, site)
+	recoverHome()
+	c.letHeldRunsTell()
+	c.wantStatus(h.id(), paused)
+	c.control(h.id(), cancel)
+	c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Status: paused}, Action: api.Bulk_ACTION_RESUME, Rate: api.MaxRate})
+	c.turns(10)
+	c.wantStatus(h.id(), paused)
+}
+
+func TestTheForkOfADelayedRunKeepsTheDelay(t *testing.T) {
+	c, id, fork := newCluster(t), in(home, "run"), in(home, "fork")
+	c.do(&api.Start{RunId: id, Workflow: flow, DelayMs: minute})
+	c.control(id, pause)
+	c.do(&api.Fork{RunId: id, NewRunId: fork})
+	c.wantStatus(fork, waiting)
+	c.pass(minute + second)
+	c.wantStatus(fork, ready)
+}

@@ -25,9 +25,9 @@ import (
 // settlePermits asks for those that the run needs, and returns those that it has no use for.
 func (r *run) settlePermits() {
 	if r.OwesRoom && r.Lease == 0 {
-		r.OwesRoom, r.StandsAside, r.Permits = false, true, limit.Withdraw(r.tx, r.Permits)
+		r.giveWay()
 	}
-	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
+	r.StandsAside = r.Roomless || r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
 	r.AwaitsRoomBack = r.AwaitsRoomBack && !r.StandsAside && !r.ended()
 	switch {
 	case r.ended():
@@ -38,6 +38,11 @@ func (r *run) settlePermits() {
 		r.askForPermit(borrowerPriority)
 		r.AwaitsRoomBack = limit.Asking(r.Permits)
 	case r.Begun && !r.StandsAside:
+	case r.Roomless && r.Lease != 0:
+		if r.askForPermit(0); !limit.Asking(r.Permits) {
+			r.Roomless, r.StandsAside = false, false
+			limit.Use(r.tx, r.Permits)
+		}
 	case r.needsWorker() && len(r.LentTo) > 0:
 		r.askForPermit(borrowerPriority)
 	case r.needsWorker(), r.Blocks > 0 && r.wantsWorker(): // Other code may take a blocked run at any moment.
@@ -45,6 +50,21 @@ func (r *run) settlePermits() {
 	default:
 		r.Permits = limit.Withdraw(r.tx, r.Permits)
 	}
+}
+
+// giveWay gives up the room that the run owes. A busy lender first asks for its key's permit again. Another run could otherwise
+// take that, wait with it for the borrower's room, and keep the lender from asking for this.
+func (r *run) giveWay() {
+	r.OwesRoom, r.StandsAside = false, true
+	i := r.permitFor(&pb.Room{Workflow: r.Workflow, Key: r.FairnessKey})
+	if i < 0 || i == len(r.Permits)-1 || len(r.LentTo) == 0 || !r.needsWorker() {
+		r.Permits = limit.Withdraw(r.tx, r.Permits)
+		return
+	}
+	own := r.Permits[i:]
+	r.Permits = slices.Clone(r.Permits[:i])
+	r.askForPermit(borrowerPriority)
+	limit.Return(r.tx, own)
 }
 
 func (r *run) askForPermit(priority uint32) {

@@ -135,7 +135,35 @@ func (r *run) aftermath() *pb.Aftermath {
 	return a
 }
 
-// isOver leaves out children that linger. Those may need the room of the run that asks, and could not tell it so.
+// isOver leaves out runs that are still going. Those may need the room of the run that asks, and could not tell it so.
 func isOver(tx *state.Tx, a *pb.Aftermath) bool {
-	return !relay.HasUnsent(tx, a.FirstMessage, a.LastMessage) && (a.Scope == 0 || loadScope(tx, a.Slot, a.Scope).Remnants == 0)
+	return !relay.HasUnsent(tx, a.FirstMessage, a.LastMessage) && (a.Scope == 0 || !loadScope(tx, a.Slot, a.Scope).hasRemnants())
+}
+
+func (s *scope) hasRemnants() bool { return s.Remnants+s.RemnantsBelow > 0 }
+
+// tellOfRemnants keeps the scope above that of an ended run up to date. The caller saves this one.
+func (s *scope) tellOfRemnants() []*pb.Message {
+	if s.Membership == nil || s.ToldOfRemnants == s.hasRemnants() {
+		return nil
+	}
+	s.ToldOfRemnants = s.hasRemnants()
+	return []*pb.Message{noticeMessage(&pb.Notice{Membership: s.Membership, Kind: &pb.Notice_HasRemnants{HasRemnants: s.ToldOfRemnants}}, nil)}
+}
+
+func takeHasRemnants(tx *state.Tx, m *pb.Membership, has bool) (further []*pb.Message) {
+	member := new(pb.Member)
+	if !tx.Load(memberKey(tx, m), member) || member.HasRemnants == has {
+		return nil
+	}
+	s := loadScope(tx, m.Slot, m.Scope)
+	if member.HasRemnants = has; has {
+		s.RemnantsBelow++
+	} else {
+		s.RemnantsBelow--
+	}
+	tx.Save(memberKey(tx, m), member)
+	further = s.tellOfRemnants()
+	s.save()
+	return further
 }

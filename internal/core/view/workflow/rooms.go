@@ -89,7 +89,9 @@ func (r *run) holdsAnyOf(rooms *pb.Rooms) bool {
 // noteRivalBelow saves the run. awaited says that its compensations would wait for the rival.
 func (r *run) noteRivalBelow(awaited bool) {
 	if s := r.scope(); s != nil && awaited {
-		s.SharesLimit = true
+		if s.SharesLimit = true; s.Rivals > 0 {
+			s.Rivals++ // Nothing tells of this one's end.
+		}
 		s.save()
 	}
 	r.SharesLimit = true

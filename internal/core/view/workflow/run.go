@@ -116,7 +116,7 @@ func (r *run) hasRemoteStep() bool {
 	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Remote })
 }
 
-func (r *run) claimable() bool { return r.needsWorker() && !limit.Asking(r.Permits) }
+func (r *run) claimable() bool { return r.needsWorker() && (r.Roomless || !limit.Asking(r.Permits)) }
 
 func (r *run) needsWorker() bool { return r.WakeAtMs == 0 && r.wantsWorker() }
 
@@ -161,6 +161,7 @@ func (r *run) addNews() {
 // release ends the hold, if there is one.
 func (r *run) release(wanted bool) {
 	r.Lease, r.Epoch, r.Revoked, r.Wanted = 0, 0, false, wanted
+	r.Roomless = false
 	r.endProbation()
 }
 

@@ -87,6 +87,9 @@ func (r *run) addMember(member *pb.Member, sharesLimit bool) *pb.Membership {
 	}
 	if !member.Compensating {
 		s.Awaited++
+		if member.Rival = sharesLimit && r.tx.Mended() && (s.Rivals > 0 || !s.SharesLimit); member.Rival {
+			s.Rivals++
+		}
 		s.SharesLimit = s.SharesLimit || sharesLimit
 		r.StoppedWaiting = r.StoppedWaiting && isRemnant(member) // The operator has not known of a new child.
 	}
@@ -267,6 +270,7 @@ func (r *run) leaveParent() {
 	if s.Membership = m; r.tx.Mended() {
 		// This goes ahead of the run's result, after which the parent may complete.
 		r.outbox = slices.Insert(r.outbox, 0, noticeMessage(&pb.Notice{Membership: m, Kind: &pb.Notice_Lingers{Lingers: true}}, nil))
+		r.outbox = slices.Insert(r.outbox, 1, s.tellOfRemnants()...)
 		s.Completed = r.hasCompleted()
 	}
 	s.save()
@@ -317,9 +321,17 @@ func takeLeft(tx *state.Tx, m *pb.Membership) (further []*pb.Message) {
 	if member.Lingers {
 		s.Lingering--
 	}
+	if member.HasRemnants {
+		s.RemnantsBelow--
+	}
+	if member.Rival {
+		s.Rivals--
+		s.SharesLimit = s.Rivals > 0
+	}
 	if !s.keepsMembership(s.Completed) {
 		further = s.endMembership()
 	}
+	further = append(further, s.tellOfRemnants()...)
 	if s.Awaited == 0 {
 		s.wakeRun()
 	}
@@ -376,6 +388,7 @@ func (s *scope) losersTo(w *pb.Winner) uint32 { return s.race(w.Branch).GetLoser
 func (s *scope) endMembership() (messages []*pb.Message) {
 	if s.Membership != nil {
 		messages, s.Membership = append(messages, leftMessage(s.Membership)), nil
+		s.ToldOfRemnants = false
 	}
 	return messages
 }

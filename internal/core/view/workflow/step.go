@@ -90,6 +90,9 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 	if outcome := r.yieldIfOwesRoom(step); outcome != nil {
 		return outcome, nil
 	}
+	if outcome := r.yieldIfNeedsRoom(cmd); outcome != nil {
+		return outcome, nil
+	}
 	return r.takeStep(cmd, execute)
 }
 

@@ -688,6 +688,7 @@ type Notice struct {
 	//	*Notice_Held
 	//	*Notice_Jam
 	//	*Notice_Aftermath
+	//	*Notice_HasRemnants
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
 	// With those three, and with the start of a child that is not detached.
 	Membership *Membership `protobuf:"bytes,14,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -911,6 +912,15 @@ func (x *Notice) GetAftermath() *Aftermath {
 	return nil
 }
 
+func (x *Notice) GetHasRemnants() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_HasRemnants); ok {
+			return x.HasRemnants
+		}
+	}
+	return false
+}
+
 func (x *Notice) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
@@ -1045,6 +1055,11 @@ type Notice_Aftermath struct {
 	Aftermath *Aftermath `protobuf:"bytes,82,opt,name=aftermath,proto3,oneof"`
 }
 
+type Notice_HasRemnants struct {
+	// This goes to a scope: whether the member, which has ended, has remnants in its scope or below.
+	HasRemnants bool `protobuf:"varint,83,opt,name=has_remnants,json=hasRemnants,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -1078,6 +1093,8 @@ func (*Notice_Held) isNotice_Kind() {}
 func (*Notice_Jam) isNotice_Kind() {}
 
 func (*Notice_Aftermath) isNotice_Kind() {}
+
+func (*Notice_HasRemnants) isNotice_Kind() {}
 
 // Held says that the run cannot end before some run gets this room.
 type Held struct {
@@ -1627,7 +1644,7 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12%\n" +
-	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\x97\t\n" +
+	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xbc\t\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1648,7 +1665,8 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\badoption\x18\x13 \x01(\v2\x1f.keelson.view.workflow.AdoptionH\x00R\badoption\x121\n" +
 	"\x04held\x18P \x01(\v2\x1b.keelson.view.workflow.HeldH\x00R\x04held\x12.\n" +
 	"\x03jam\x18Q \x01(\v2\x1a.keelson.view.workflow.JamH\x00R\x03jam\x12@\n" +
-	"\taftermath\x18R \x01(\v2 .keelson.view.workflow.AftermathH\x00R\taftermath\x12A\n" +
+	"\taftermath\x18R \x01(\v2 .keelson.view.workflow.AftermathH\x00R\taftermath\x12#\n" +
+	"\fhas_remnants\x18S \x01(\bH\x00R\vhasRemnants\x12A\n" +
 	"\n" +
 	"membership\x18\x0e \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12\x10\n" +
@@ -1851,6 +1869,7 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Held)(nil),
 		(*Notice_Jam)(nil),
 		(*Notice_Aftermath)(nil),
+		(*Notice_HasRemnants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

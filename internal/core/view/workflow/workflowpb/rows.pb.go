@@ -28,12 +28,14 @@ type Pause_Kind int32
 const (
 	Pause_KIND_UNSPECIFIED Pause_Kind = 0
 	Pause_KIND_OPERATOR    Pause_Kind = 1
-	// It crashes its workers, is at its limits, has been forked, or is a fork with a call in doubt.
+	// It crashes its workers, or is at its limits.
 	Pause_KIND_PRECAUTION Pause_Kind = 2
 	// The record of a step and its effects may disagree.
 	Pause_KIND_EFFECTS_IN_DOUBT Pause_Kind = 3
 	Pause_KIND_KEY_IN_DOUBT     Pause_Kind = 4
 	Pause_KIND_KEY_MAY_BE_NEW   Pause_Kind = 5
+	// Its fork, its source or its parent may have done or undone the same work.
+	Pause_KIND_RELATIVE Pause_Kind = 6
 )
 
 // Enum value maps for Pause_Kind.
@@ -45,6 +47,7 @@ var (
 		3: "KIND_EFFECTS_IN_DOUBT",
 		4: "KIND_KEY_IN_DOUBT",
 		5: "KIND_KEY_MAY_BE_NEW",
+		6: "KIND_RELATIVE",
 	}
 	Pause_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":      0,
@@ -53,6 +56,7 @@ var (
 		"KIND_EFFECTS_IN_DOUBT": 3,
 		"KIND_KEY_IN_DOUBT":     4,
 		"KIND_KEY_MAY_BE_NEW":   5,
+		"KIND_RELATIVE":         6,
 	}
 )
 
@@ -287,6 +291,10 @@ type Run struct {
 	LentTo []string `protobuf:"bytes,470,rep,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`
 	// It has handed its room back for as long as it only waits, and is next in line for it.
 	AwaitsRoomBack bool `protobuf:"varint,471,opt,name=awaits_room_back,json=awaitsRoomBack,proto3" json:"awaits_room_back,omitempty"`
+	// It stands aside, and may be claimed all the same, for steps that need no room. See roomless.go.
+	Roomless bool `protobuf:"varint,472,opt,name=roomless,proto3" json:"roomless,omitempty"`
+	// Its news when that was last allowed, plus one.
+	RoomlessNews uint64 `protobuf:"varint,473,opt,name=roomless_news,json=roomlessNews,proto3" json:"roomless_news,omitempty"`
 	// A compensating step in its history has failed. See failed_compensation.go.
 	HasFailedCompensation bool `protobuf:"varint,475,opt,name=has_failed_compensation,json=hasFailedCompensation,proto3" json:"has_failed_compensation,omitempty"`
 	// How many of its generations have continued as new with compensations.
@@ -1104,6 +1112,20 @@ func (x *Run) GetAwaitsRoomBack() bool {
 		return x.AwaitsRoomBack
 	}
 	return false
+}
+
+func (x *Run) GetRoomless() bool {
+	if x != nil {
+		return x.Roomless
+	}
+	return false
+}
+
+func (x *Run) GetRoomlessNews() uint64 {
+	if x != nil {
+		return x.RoomlessNews
+	}
+	return 0
 }
 
 func (x *Run) GetHasFailedCompensation() bool {
@@ -2946,7 +2968,13 @@ type Scope struct {
 	// Those, and the children that have ended and are still members.
 	Lingering uint32 `protobuf:"varint,10,opt,name=lingering,proto3" json:"lingering,omitempty"`
 	// With a membership: the run has completed, so that only the lingering members prolong that.
-	Completed     bool `protobuf:"varint,11,opt,name=completed,proto3" json:"completed,omitempty"`
+	Completed bool `protobuf:"varint,11,opt,name=completed,proto3" json:"completed,omitempty"`
+	// The children that have ended, and have remnants in their scopes or below.
+	RemnantsBelow uint32 `protobuf:"varint,12,opt,name=remnants_below,json=remnantsBelow,proto3" json:"remnants_below,omitempty"`
+	// With a membership: the scope above has been told that there are remnants here or below.
+	ToldOfRemnants bool `protobuf:"varint,13,opt,name=told_of_remnants,json=toldOfRemnants,proto3" json:"told_of_remnants,omitempty"`
+	// The reasons for shares_limit, if they are counted. Those that are no rival members never end.
+	Rivals        uint32 `protobuf:"varint,14,opt,name=rivals,proto3" json:"rivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3058,6 +3086,27 @@ func (x *Scope) GetCompleted() bool {
 	return false
 }
 
+func (x *Scope) GetRemnantsBelow() uint32 {
+	if x != nil {
+		return x.RemnantsBelow
+	}
+	return 0
+}
+
+func (x *Scope) GetToldOfRemnants() bool {
+	if x != nil {
+		return x.ToldOfRemnants
+	}
+	return false
+}
+
+func (x *Scope) GetRivals() uint32 {
+	if x != nil {
+		return x.Rivals
+	}
+	return 0
+}
+
 // Race is one race's share of Scope.losers.
 type Race struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3135,7 +3184,11 @@ type Member struct {
 	Call         *Grace `protobuf:"bytes,12,opt,name=call,proto3" json:"call,omitempty"`
 	SinceMs      int64  `protobuf:"varint,13,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	// Of a remnant that stands for another run's. Its message is then the last question about that.
-	Aftermath     *Aftermath `protobuf:"bytes,14,opt,name=aftermath,proto3" json:"aftermath,omitempty"`
+	Aftermath *Aftermath `protobuf:"bytes,14,opt,name=aftermath,proto3" json:"aftermath,omitempty"`
+	// It counts in Scope.remnants_below.
+	HasRemnants bool `protobuf:"varint,15,opt,name=has_remnants,json=hasRemnants,proto3" json:"has_remnants,omitempty"`
+	// It counts in Scope.rivals.
+	Rival         bool `protobuf:"varint,16,opt,name=rival,proto3" json:"rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3266,6 +3319,20 @@ func (x *Member) GetAftermath() *Aftermath {
 		return x.Aftermath
 	}
 	return nil
+}
+
+func (x *Member) GetHasRemnants() bool {
+	if x != nil {
+		return x.HasRemnants
+	}
+	return false
+}
+
+func (x *Member) GetRival() bool {
+	if x != nil {
+		return x.Rival
+	}
+	return false
 }
 
 // Membership names a Member row.
@@ -4135,7 +4202,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xdd%\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xa0&\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4260,23 +4327,26 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tpassed_on\x18\xac\x03 \x03(\v2\x1f.keelson.view.workflow.PassedOnR\bpassedOn\x12\x1c\n" +
 	"\towes_room\x18\xad\x03 \x01(\bR\bowesRoom\x12\x18\n" +
 	"\alent_to\x18\xd6\x03 \x03(\tR\x06lentTo\x12)\n" +
-	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBack\x127\n" +
+	"\x10awaits_room_back\x18\xd7\x03 \x01(\bR\x0eawaitsRoomBack\x12\x1b\n" +
+	"\broomless\x18\xd8\x03 \x01(\bR\broomless\x12$\n" +
+	"\rroomless_news\x18\xd9\x03 \x01(\x04R\froomlessNews\x127\n" +
 	"\x17has_failed_compensation\x18\xdb\x03 \x01(\bR\x15hasFailedCompensation\x124\n" +
 	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensations\x12-\n" +
 	"\x12has_raced_children\x18\xdd\x03 \x01(\bR\x10hasRacedChildren\x128\n" +
 	"\breceipts\x18\xde\x03 \x01(\v2\x1b.keelson.view.workflow.TapeR\breceiptsB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
-	"\x0e_input_versionJ\x04\b}\x10~\"\xf7\x01\n" +
+	"\x0e_input_versionJ\x04\b}\x10~\"\x8a\x02\n" +
 	"\x05Pause\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.keelson.view.workflow.Pause.KindR\x04kind\x12%\n" +
-	"\x03why\x18\x02 \x01(\v2\x13.keelson.v1.FailureR\x03why\"\x8f\x01\n" +
+	"\x03why\x18\x02 \x01(\v2\x13.keelson.v1.FailureR\x03why\"\xa2\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_OPERATOR\x10\x01\x12\x13\n" +
 	"\x0fKIND_PRECAUTION\x10\x02\x12\x19\n" +
 	"\x15KIND_EFFECTS_IN_DOUBT\x10\x03\x12\x15\n" +
 	"\x11KIND_KEY_IN_DOUBT\x10\x04\x12\x17\n" +
-	"\x13KIND_KEY_MAY_BE_NEW\x10\x05\"m\n" +
+	"\x13KIND_KEY_MAY_BE_NEW\x10\x05\x12\x11\n" +
+	"\rKIND_RELATIVE\x10\x06\"m\n" +
 	"\x06Winner\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12'\n" +
@@ -4416,7 +4486,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"4\n" +
 	"\x04Room\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xf3\x02\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xdc\x03\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x18\n" +
@@ -4431,10 +4501,13 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bremnants\x18\t \x01(\rR\bremnants\x12\x1c\n" +
 	"\tlingering\x18\n" +
 	" \x01(\rR\tlingering\x12\x1c\n" +
-	"\tcompleted\x18\v \x01(\bR\tcompleted\"6\n" +
+	"\tcompleted\x18\v \x01(\bR\tcompleted\x12%\n" +
+	"\x0eremnants_below\x18\f \x01(\rR\rremnantsBelow\x12(\n" +
+	"\x10told_of_remnants\x18\r \x01(\bR\x0etoldOfRemnants\x12\x16\n" +
+	"\x06rivals\x18\x0e \x01(\rR\x06rivals\"6\n" +
 	"\x04Race\x12\x16\n" +
 	"\x06winner\x18\x01 \x01(\tR\x06winner\x12\x16\n" +
-	"\x06losers\x18\x02 \x01(\rR\x06losers\"\xdb\x03\n" +
+	"\x06losers\x18\x02 \x01(\rR\x06losers\"\x94\x04\n" +
 	"\x06Member\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\x12\"\n" +
@@ -4450,7 +4523,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\flast_message\x18\v \x01(\x04R\vlastMessage\x120\n" +
 	"\x04call\x18\f \x01(\v2\x1c.keelson.view.workflow.GraceR\x04call\x12\x19\n" +
 	"\bsince_ms\x18\r \x01(\x03R\asinceMs\x12>\n" +
-	"\taftermath\x18\x0e \x01(\v2 .keelson.view.workflow.AftermathR\taftermath\"h\n" +
+	"\taftermath\x18\x0e \x01(\v2 .keelson.view.workflow.AftermathR\taftermath\x12!\n" +
+	"\fhas_remnants\x18\x0f \x01(\bR\vhasRemnants\x12\x14\n" +
+	"\x05rival\x18\x10 \x01(\bR\x05rival\"h\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +

@@ -1,0 +1,88 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+// timedOutOnChild is a parent whose time-out has struck while its child, which waits for a signal, has the only room.
+func timedOutOnChild(t *testing.T) (c *cluster, parent *held, kid string) {
+	c, kid = newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	parent = c.beginWithKey(in(home, "parent"), "a")
+	parent.startAndAwait(0, childWithKey(kid, "a"))
+	parent.step("0.1/0", yielding(sleep(minute)))
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.pass(minute)
+	c.letHeldRunsTell()
+	return c, c.takeAt(parent.id()), kid
+}
+
+func TestAParentStopsItsChildWithoutRoom(t *testing.T) {
+	for _, bySignal := range []bool{false, true} {
+		c, parent, kid := timedOutOnChild(t)
+		stop := win()
+		if bySignal {
+			stop = commit("stop", &api.Signal{RunId: kid, Name: "stop"})
+		}
+		want(t, "the parent is taken away", parent.step("0.1/1", stop).Yielded, false)
+		c.settle()
+		c.takeAt(kid).finish("")
+		c.settle()
+		want(t, "it has room once the child has ended", parent.step("0.1/2", opening("work")).RetryNow, true)
+		c.do(&api.Start{RunId: in(third, "other"), Workflow: flow, FairnessKey: "a"})
+		c.letHeldRunsTell()
+		c.wantStatus(in(third, "other"), waiting)
+	}
+}
+
+func TestAParentWithoutRoomDoesNoWork(t *testing.T) {
+	reading := commit("stop", &api.Signal{RunId: in(site, "kid"), Name: "stop"})
+	reading.Conditions = swap(in(site, "n"), "1", "").Conditions
+	for _, work := range []*api.Command{
+		opening("work"), commit("add", add(in(home, "n"))), sending(commit("send"), add(in(site, "n"))), child(in(site, "second")),
+		commit("tell", &api.Signal{RunId: in(site, "stranger"), Name: "go", BeforeStart: true}), reading,
+	} {
+		c, parent, kid := timedOutOnChild(t)
+		want(t, "calls are opened first", parent.OpenCallsFirst, true)
+		want(t, "the parent is taken away at "+work.Step.Name, parent.step("0.1/1", work).Yielded, true)
+		c.letHeldRunsTell()
+		c.wantStatus(parent.id(), waiting)
+		c.control(kid, terminate)
+		c.settle()
+		want(t, "with room it is", c.takeAt(parent.id()).step("0.1/1", opening("work")).Yielded, false)
+	}
+}
+
+func TestABusyParentGetsItsRoomBackUnderTwoLimits(t *testing.T) {
+	c, kid, other := newCluster(t), in(site, "kid"), in(third, "other")
+	c.limitKey("", 1)
+	c.limitKey("a", 1)
+	parent := c.beginWithKey(in(home, "parent"), "a")
+	parent.startAndAwait(0, childWithKey(kid, "b"))
+	c.do(&api.Start{RunId: other, Workflow: flow, FairnessKey: "a"})
+	c.letHeldRunsTell()
+	parent.step("0.1/0", signalOr("tick", 200))
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.letHeldRunsTell()
+	c.wantStatus(other, waiting)
+	want(t, "the parent has room", c.takeAt(parent.id()).step("0.1/0", opening("work")).RetryNow, true)
+}
+
+func TestCompensationsKeepTheRoomOnceTheRivalHasEnded(t *testing.T) {
+	c, rival, other := newCluster(t), in(site, "rival"), in(site, "other")
+	c.limitKey("a", 1)
+	parent := c.beginWithKey(in(home, "parent"), "a")
+	c.startAndTake(parent, "0", in(third, "payment"))
+	parent.step("1", childWithKey(rival, "a"))
+	c.settle()
+	c.control(rival, terminate)
+	c.do(&api.Start{RunId: other, Workflow: flow, FairnessKey: "a"})
+	c.settle()
+	want(t, "the refund is put off", parent.step("2", refund()).Yielded, true)
+	c.letHeldRunsTell()
+	c.wantStatus(other, waiting)
+}
