@@ -34,7 +34,13 @@ type poppedJobs struct {
 	extended time.Time
 	// shared is set in the arms of a parallel step that came after the pop.
 	shared *sharedJobs
+	// joined are those of the jobs that the arms of a parallel step have popped.
+	joined []*api.Job
+	past   branchPast
 }
+
+// branchPast is what no pop makes a branch forget, since it may concern the jobs of the branch that has forked it.
+type branchPast struct{ popped, passedOn, mayHaveAcked bool }
 
 // sharedJobs are jobs that any arm may rightly ack. So a loss counts only if it came before the first step that could do that.
 type sharedJobs struct {
@@ -50,6 +56,7 @@ func mayEndLeases(kind api.StepKind) bool {
 // jobsForArms is for a parallel step whose arms have not begun to replay.
 func (s *step) jobsForArms() poppedJobs {
 	p := s.popped
+	p.past, p.joined = branchPast{}, nil
 	if !p.areNeeded() || p.shared != nil {
 		return p
 	}
@@ -81,9 +88,11 @@ func (s *step) checkSharedJobs() {
 
 // note takes account of a step's event.
 func (p *poppedJobs) note(event *api.Event) {
-	p.called = p.called || event.Kind == api.StepKind_STEP_KIND_CALL
+	if event.Kind == api.StepKind_STEP_KIND_CALL {
+		p.called, p.past.mayHaveAcked = true, true
+	}
 	if saysLeaseLost(event.Failure) {
-		p.passedOn = true // After a refused ack or extension the code knows of the loss.
+		p.passOn() // After a refused ack or extension the code knows of the loss.
 	}
 	if event.Kind == api.StepKind_STEP_KIND_WIN && event.Failure != nil {
 		p.lostRace = true
@@ -97,48 +106,61 @@ func (p *poppedJobs) note(event *api.Event) {
 			}
 			popped.jobs = append(popped.jobs, effect.Jobs...)
 		case "ack", "release":
+			p.past.mayHaveAcked = true
 			p.jobs = slices.DeleteFunc(slices.Clone(p.jobs), func(job *api.Job) bool { return job.Lease == effect.Name })
 		case "extend", "add", "delete": // These carry no payload.
 		default:
-			p.passedOn = true
+			p.passOn()
 		}
 	}
 	if popped != nil {
+		popped.past = p.past
+		popped.past.popped = true
 		*p = *popped
 	}
 }
+
+func (p *poppedJobs) passOn() { p.passedOn, p.past.passedOn = true, true }
 
 func saysLeaseLost(f *api.Failure) bool {
 	var refusal api.Error
 	return f.GetKind() == api.Failure_KIND_REFUSED && refusal.UnmarshalVT(f.Details) == nil && refusal.Code == api.Code_CODE_LEASE_LOST
 }
 
-// join takes account of the arms of a parallel step, which have ended. Their last pops together count as one.
+// join takes account of the arms of a parallel step, which have ended. The jobs that they have popped and made no call for are
+// for the code after it. Those take the place of an earlier join's, beside the branch's own. Their other jobs are left to run out.
 func (p *poppedJobs) join(arms []*Branch) {
 	var theirs poppedJobs
+	mayBeLeft := p.called // The later calls may then be only for the arms' jobs.
 	for _, arm := range arms {
 		held := &arm.popped
-		p.passedOn = p.passedOn || held.passedOn || !slices.Equal(p.jobs, held.jobs) && !slices.Contains(p.jobs, held.ranOut)
-		if slices.Contains(p.jobs, held.ranOut) { // That is why the arm has fewer jobs.
-			p.ranOut = held.ranOut
-		} else if held.ranOut != nil && held.ranOut != p.ranOut && !held.lostRace {
-			held.jobs = append(slices.Clip(held.jobs), held.ranOut) // It is the arm's own, and the next extension finds it out.
+		p.past = branchPast{p.past.popped || held.past.popped, p.past.passedOn || held.past.passedOn, p.past.mayHaveAcked || held.past.mayHaveAcked}
+		if !held.past.popped {
+			hasAcked := !slices.Equal(p.jobs, held.jobs) && !slices.Contains(p.jobs, held.ranOut)
+			p.passedOn, p.called, p.ranOut = p.passedOn || held.passedOn || hasAcked, p.called || held.called, cmp.Or(p.ranOut, held.ranOut)
+			continue
 		}
-		p.called = p.called || held.called
-		if len(held.jobs) > 0 && !held.lostRace && !slices.Contains(p.jobs, held.jobs[0]) {
-			theirs.jobs, theirs.passedOn = append(theirs.jobs, held.jobs...), theirs.passedOn || held.passedOn
-			theirs.called = theirs.called || held.called
+		p.passedOn, p.called = p.passedOn || held.past.passedOn, p.called || held.past.mayHaveAcked
+		if !held.called && !held.lostRace && len(held.jobs) > 0 {
+			theirs.jobs, theirs.passedOn = append(theirs.jobs, withoutJobs(held.jobs, p.jobs)...), theirs.passedOn || held.passedOn
 		}
 	}
-	if len(theirs.jobs) == 0 {
+	if !slices.ContainsFunc(arms, func(arm *Branch) bool { return arm.popped.past.popped && !arm.popped.lostRace }) {
 		return
 	}
-	for _, own := range p.jobs { // They are still extended, and an arm may have acked them before it popped.
-		if theirs.passedOn = true; !slices.Contains(theirs.jobs, own) {
-			theirs.jobs = append(theirs.jobs, own)
-		}
+	theirs.joined, theirs.past = theirs.jobs, p.past
+	if !slices.Contains(p.joined, p.ranOut) {
+		theirs.ranOut = p.ranOut
+	}
+	if own := withoutJobs(p.jobs, p.joined); len(own) > 0 || theirs.ranOut != nil {
+		theirs.jobs = slices.Concat(theirs.jobs, own)
+		theirs.passedOn, theirs.called = theirs.passedOn || p.passedOn || mayBeLeft, p.called || p.shared != nil
 	}
 	*p = theirs
+}
+
+func withoutJobs(jobs, others []*api.Job) []*api.Job {
+	return slices.DeleteFunc(slices.Clone(jobs), func(job *api.Job) bool { return slices.Contains(others, job) })
 }
 
 // areNeeded tells whether a call may begin only while the leases are live.

@@ -1,16 +1,53 @@
 package worker
 
 import (
-	"slices"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
 )
 
+// play notes steps such as "pop:a call ack:a".
+func (p *poppedJobs) play(steps string) {
+	for step := range strings.FieldsSeq(steps) {
+		kind, job, _ := strings.Cut(step, ":")
+		if kind == "call" {
+			p.note(&api.Event{Kind: api.StepKind_STEP_KIND_CALL})
+		} else {
+			p.note(&api.Event{Effects: []*api.EffectRecord{{Kind: kind, Name: job, Jobs: []*api.Job{{Lease: job}}}}})
+		}
+	}
+}
+
 func TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms(t *testing.T) {
-	own, theirs := new(api.Job), new(api.Job)
-	p := poppedJobs{jobs: []*api.Job{own}}
-	if p.join([]*Branch{{popped: p}, {popped: poppedJobs{jobs: []*api.Job{theirs}}}}); !slices.Equal(p.jobs, []*api.Job{theirs, own}) {
-		t.Errorf("%d of 2 jobs are extended", len(p.jobs))
+	for _, tc := range []struct {
+		before, parallels, extended string
+		checked                     bool
+	}{
+		{"pop:own", "|pop:a", "a own", true},
+		{"pop:own", "ack:own pop:a", "a own", false},
+		{"pop:own", "put pop:a", "a own", false},
+		{"pop:own", "pop:a; pop:b", "b own", true},
+		{"", "pop:a|pop:b; pop:c", "c", true},
+		{"", "pop:a; pop:b call ack:b", "", false},
+		{"", "pop:a call|pop:b", "b", true},
+	} {
+		forker := &step{Branch: &Branch{run: new(run)}}
+		forker.popped.play(tc.before)
+		for parallel := range strings.SplitSeq(tc.parallels, ";") {
+			var arms []*Branch
+			for steps := range strings.SplitSeq(parallel, "|") {
+				arms = append(arms, &Branch{popped: forker.jobsForArms()})
+				arms[len(arms)-1].popped.play(steps)
+			}
+			forker.popped.join(arms)
+		}
+		var leases []string
+		for _, job := range forker.popped.jobs {
+			leases = append(leases, job.Lease)
+		}
+		if checked := forker.popped.areNeeded(); strings.Join(leases, " ") != tc.extended || checked != tc.checked {
+			t.Errorf("%+v: it extends %q, and its check of the next call is %v", tc, leases, checked)
+		}
 	}
 }

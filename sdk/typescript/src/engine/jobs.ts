@@ -31,8 +31,12 @@ export class PoppedJobs {
   #called: boolean;
   /** A job whose lease is known to have ended without an ack or a release. */
   #ranOut?: Job;
-  /** The jobs are this branch's own, and not those of the one that forked it. */
+  /** Those of the jobs that the arms of a parallel step have popped. */
+  #joined: readonly Job[] = [];
+  /** No pop makes a branch forget these three, since they may concern the jobs of the branch that has forked it. */
   #hasPopped = false;
+  #everPassedOn = false;
+  #mayHaveAcked = false;
   /** The code after a race does not act on a loser's jobs. */
   #lostRace = false;
   /** When the last extension before a call was sent. */
@@ -88,37 +92,53 @@ export class PoppedJobs {
   /** Takes account of a step's event. After a refused ack or extension, the code knows of the loss. */
   note({ kind, failure, effects }: Event): void {
     this.#called ||= kind === StepKind.CALL;
-    this.#passedOn ||= failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost";
+    this.#mayHaveAcked ||= kind === StepKind.CALL;
+    if (failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost") this.#passedOn = this.#everPassedOn = true;
     this.#lostRace ||= kind === StepKind.WIN && !!failure;
     let popped: Job[] | undefined;
     for (const { kind, name, jobs } of effects) {
       if (kind === "pop") (popped ??= []).push(...jobs);
-      else if (kind === "ack" || kind === "release") this.#jobs = this.#jobs.filter(({ lease }) => lease !== name);
-      else this.#passedOn ||= !WITHOUT_PAYLOAD.includes(kind);
+      else if (kind === "ack" || kind === "release")
+        [this.#jobs, this.#mayHaveAcked] = [this.#jobs.filter(({ lease }) => lease !== name), true];
+      else if (!WITHOUT_PAYLOAD.includes(kind)) this.#passedOn = this.#everPassedOn = true;
     }
     if (popped) this.#begin(popped);
   }
 
-  /** Takes account of the arms of a parallel step, which have ended. Their last pops together count as one. */
+  /**
+   * Takes account of the arms of a parallel step, which have ended. The jobs that they have popped and made no call for are for the
+   * code after it. Those take the place of an earlier join's, beside the branch's own. Their other jobs are left to run out.
+   */
   join(arms: readonly PoppedJobs[]): void {
-    const poppers = arms.filter((arm) => arm.#hasPopped && !arm.#lostRace && (arm.areHeld || arm.#ranOut));
-    if (poppers.length > 0) {
-      const own = this.#jobs; // They are still extended, and an arm may have acked them before it popped.
-      this.#begin([...new Set([...poppers.flatMap((arm) => arm.#jobs), ...own])]);
-      this.#passedOn = own.length > 0;
+    const mayBeLeft = this.#called; // The later calls may then be only for the arms' jobs.
+    for (const arm of arms) {
+      this.#hasPopped ||= arm.#hasPopped;
+      this.#everPassedOn ||= arm.#everPassedOn;
+      this.#mayHaveAcked ||= arm.#mayHaveAcked;
+      if (arm.#hasPopped) {
+        this.#called ||= arm.#mayHaveAcked;
+        this.#passedOn ||= arm.#everPassedOn;
+      } else {
+        this.#called ||= arm.#called;
+        this.#passedOn ||= arm.#passedOn || (!arm.#ranOut && this.#jobs.some((job) => !arm.#jobs.includes(job)));
+        this.#ranOut ??= arm.#ranOut;
+      }
     }
-    for (const arm of poppers.length > 0 ? poppers : arms) {
-      const ranOut = poppers.length > 0 || !arm.#hasPopped ? arm.#ranOut : undefined;
-      const hasAcked = poppers.length === 0 && !ranOut && this.#jobs.some((job) => !arm.#jobs.includes(job));
-      this.#called ||= arm.#called;
-      this.#passedOn ||= arm.#passedOn || hasAcked;
-      this.#ranOut ??= ranOut;
-    }
+    const poppers = arms.filter((arm) => arm.#hasPopped && !arm.#lostRace);
+    if (poppers.length === 0) return;
+    const givers = poppers.filter((arm) => arm.areHeld && !arm.#called);
+    const theirs = givers.flatMap((arm) => arm.#jobs).filter((job) => !this.#jobs.includes(job));
+    const own = this.#jobs.filter((job) => !this.#joined.includes(job));
+    const ranOut = this.#ranOut && !this.#joined.includes(this.#ranOut) ? this.#ranOut : undefined;
+    const [passedOn, called] = own.length > 0 || ranOut ? [this.#passedOn || mayBeLeft, this.#called || !!this.#shared] : [false, false];
+    this.#begin([...theirs, ...own]);
+    [this.#joined, this.#ranOut, this.#called] = [theirs, ranOut, called];
+    this.#passedOn = passedOn || givers.some((arm) => arm.#passedOn);
   }
 
   #begin(jobs: readonly Job[]): void {
     [this.#jobs, this.#hasPopped, this.#passedOn, this.#called] = [jobs, true, false, false];
-    [this.#ranOut, this.#extendedMs] = [undefined, -Infinity];
+    [this.#ranOut, this.#extendedMs, this.#joined] = [undefined, -Infinity, []];
   }
 
   /** Extends the leases if that is due, and gives a job whose lease is lost, if there is one and the run itself cannot have ended it. */
