@@ -1,10 +1,12 @@
 package keelson
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -57,9 +59,11 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 					"deploy code that has it, or if it is no longer wanted, code with a higher Version", *version, part))
 			}
 		}
+		origins := codec.NoteOrigins(nil, in)
 		result, err := encodeResult(fn(run, in))
 		if next, again := continuationOf(err); again && (version == nil || *version >= opts.Version) && codec.HasFields[In](next.input) {
-			next.input = keepUnknownInput[In](run, data, next.input)
+			value, _ := next.value.(In)
+			next.input = keepUnknownInput[In](run, data, next.input, codec.UnmovedIn(origins, value))
 			if version == nil {
 				kept, _ := codec.Decode[In](next.input) // If it cannot be read, the next generation says so.
 				next.passesOnFields = codec.DroppedPart(next.input, kept) != ""
@@ -72,8 +76,8 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 
 // keepUnknownInput gives a run's next input the fields of its present one that an In lacks, or blocks the run.
 // That goes for zeros too, since newer code may tell a zero from a missing field.
-func keepUnknownInput[In any](run *Run, present, next []byte) []byte {
-	kept, lost, err := codec.PassOn[In](present, next)
+func keepUnknownInput[In any](run *Run, present, next []byte, unmoved codec.Unmoved) []byte {
+	kept, lost, err := codec.PassOn[In](present, next, unmoved)
 	if run.branch.Canceled() && len(run.undo) > 0 { // It ends here instead.
 		return next
 	}
@@ -131,12 +135,14 @@ func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 	if err != nil {
 		return err
 	}
-	return continuation{workflow: wf.name, input: data}
+	return continuation{workflow: wf.name, input: data, value: input}
 }
 
 type continuation struct {
 	workflow string
 	input    []byte
+	// value is what input was encoded from.
+	value any
 	// passesOnFields is as in api.Finish.
 	passesOnFields bool
 }
@@ -217,7 +223,27 @@ func (wf Workflow[In, Out]) Start(ctx context.Context, c *Client, id string, inp
 	key := opts.IdempotencyKey
 	opts.IdempotencyKey = ""
 	result, err := c.write(ctx, wf.start(id, input, []StartOptions{opts}), WriteOptions{IdempotencyKey: key})
+	if c.sealer.codec != nil && errors.Is(err, ErrAlreadyExists) && strings.Contains(err.Error(), " that has another input: ") {
+		if uid := wf.runWithInput(ctx, c, id, input); uid != "" {
+			return Started{UID: uid}, nil
+		}
+	}
 	return startedOf(result.GetStart()), err
+}
+
+// runWithInput gives the uid of an id's run if that is seen to have this input. The cluster cannot compare an encoded input
+// with one that was stored before the codec was turned on, or under another key for digests.
+func (wf Workflow[In, Out]) runWithInput(ctx context.Context, c *Client, id string, input In) (uid string) {
+	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_History{History: &api.History{RunId: id}}})
+	h := reply.GetHistory()
+	if err != nil || h.GetRun().GetWorkflow() != wf.name || h.Run.Generation > 0 {
+		return ""
+	}
+	stored, err := c.sealer.open(h.Input)
+	if data, _ := encodeForRun(input); err != nil || !bytes.Equal(stored, data) {
+		return ""
+	}
+	return h.Run.Uid
 }
 
 // StartTx is [Workflow.Start] in a transaction or an outbox. One from an outbox that is refused goes to [Undelivered].

@@ -299,6 +299,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-read-outlives-its-caller-in-a-fetch](a-read-outlives-its-caller-in-a-fetch.md) | A read that waited for the disk outlived its caller |
 | [many-small-files-slow-a-rebuild](many-small-files-slow-a-rebuild.md) | Many small files made a rebuild too slow |
 | [bulk-share-left](bulk-share-left.md) | A partition's share of a bulk action stayed for ever |
+| [typescript-promises-that-never-settle](typescript-promises-that-never-settle.md) | A promise that never settled kept a TypeScript process alive, and its step's name put off |
 | [a-held-back-request-had-no-refusal](a-held-back-request-had-no-refusal.md) | A request that was held back for a remote worker crashed its node |
 | [a-full-backlog-left-a-push-in-doubt](a-full-backlog-left-a-push-in-doubt.md) | A full backlog left a push in doubt |
 | [bulk-begins-again](bulk-begins-again.md) | A finished bulk action began again after its retention |
@@ -340,6 +341,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [BU6-a-release-missed-runs-with-a-step-out](BU6-a-release-missed-runs-with-a-step-out.md) | A release missed runs that had a step out |
 | [BU8-LD5-KN11-new-keys-after-a-loss](BU8-LD5-KN11-new-keys-after-a-loss.md) | After a loss, calls had new keys and nothing was paused |
 | [BU9-lists-were-empty-after-a-raise](BU9-lists-were-empty-after-a-raise.md) | After a raise from format 5, searches left out every run of a quiet partition |
+| [a-handler-was-canceled-after-its-own-ack](a-handler-was-canceled-after-its-own-ack.md) | A handler was canceled after it had acked its own job |
 | [CB1-python-rounded-a-number](CB1-python-rounded-a-number.md) | A Python transaction rounded a number that it never touched |
 | [CB1-typescript-rounds-a-decimal](CB1-typescript-rounds-a-decimal.md) | A TypeScript transaction rounded a decimal that it never touched |
 | [CB7-object-as-a-key](CB7-object-as-a-key.md) | `transactOnce` took all objects for one key |
@@ -382,6 +384,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [LG5-opening-deletes-sound-files](LG5-opening-deletes-sound-files.md) | Opening a damaged store deleted its sound files |
 | [LG6-a-survey-shows-an-older-state](LG6-a-survey-shows-an-older-state.md) | Debug showed a damaged store as sound |
 | [LG7-a-lone-voter-is-set-aside](LG7-a-lone-voter-is-set-aside.md) | A lone voter was set aside for good |
+| [late-successes-in-python-and-typescript](late-successes-in-python-and-typescript.md) | Python and TypeScript dropped a late success once its run had left the worker |
 | [OP1-a-drain-doubles-a-zone](OP1-a-drain-doubles-a-zone.md) | A drain put two replicas into one zone |
 | [OP2-a-returning-node-deletes-given-up-writes](OP2-a-returning-node-deletes-given-up-writes.md) | A returning node deleted given-up writes |
 | [OP4-a-vouch-skips-lone-replicas](OP4-a-vouch-skips-lone-replicas.md) | Lone replicas missed the leap of a vouch |
@@ -581,6 +584,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UP4-UP5-UP6-gaps-in-the-pause-over-new-keys](UP4-UP5-UP6-gaps-in-the-pause-over-new-keys.md) | Gaps in the pause over keys that may be new |
 | [a-fork-dropped-its-jobs-room](a-fork-dropped-its-jobs-room.md) | A fork dropped its job's room under a queue's limit |
 | [a-rivals-folder-was-deleted-by-a-move](a-rivals-folder-was-deleted-by-a-move.md) | A move deleted the folder of a rival history of the same era |
+| [a second damaged log](a-second-damaged-log-deleted-the-first.md) | A second damage to a node's log lost what a closed replica needed of the first. |
 | [a-vouch-and-a-recovery-broke-off-at-a-cut-link](a-vouch-and-a-recovery-broke-off-at-a-cut-link.md) | A vouch for all and a recovery broke off at a cut link |
 | [lead-a-carried-field-failed-a-swap-by-value](lead-a-carried-field-failed-a-swap-by-value.md) | A field that older Go code had carried failed every swap by value |
 | [refuse-blamed-the-directory](refuse-blamed-the-directory.md) | `cluster refuse` blamed a directory that was well |
@@ -592,3 +596,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [LF1-LF2-LF5-LF6-regressions-in-late-successes-and-jobs](LF1-LF2-LF5-LF6-regressions-in-late-successes-and-jobs.md) | Regressions from the fixes of late successes and of popped jobs |
 | [UP3-a-blip-of-a-zone-during-a-drain](UP3-a-blip-of-a-zone-during-a-drain.md) | A short absence of a drained node's zone put two replicas into another |
 | [a-stall-failed-a-restore](a-stall-failed-a-restore.md) | A stall of a second failed a restore |
+| [CT2-the-console-showed-what-was-lost](CT2-the-console-showed-what-was-lost.md) | After a restore, open pages of the console showed lost steps and records |
+| [KN4-consume-into-a-socket](KN4-consume-into-a-socket.md) | `stream consume` skipped records when its output was a socket |
+| [KN55-no-alert-for-a-node-without-a-target](KN55-no-alert-for-a-node-without-a-target.md) | No alert fired for a node without a target |
+| [a-session-outgrew-its-header](a-session-outgrew-its-header.md) | A session over many partitions outgrew its header |
+| [a-transfer-to-a-full-account](a-transfer-to-a-full-account.md) | The transfer example accepted a payee whose balance no deposit fits |
+| [LF3-a-keyed-delete-after-a-codec](LF3-a-keyed-delete-after-a-codec.md) | After a codec was turned on, the repeat of a keyed delete was refused |

@@ -7,6 +7,7 @@ import os
 import random
 import socket
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from contextlib import suppress
 from contextvars import ContextVar
 from typing import Any
@@ -26,6 +27,8 @@ _FIRST_TIMEOUT_MS, _MAX_TIMEOUT_MS = 2000, 32_000
 _LEAVE_AFTER_MS = 8000
 _DIAL_GAP = 0.2
 _GAPS_PER_DIALING = 15
+# A job that nobody wants gets its attempt back even after its lease, so this many efforts to give one back outlast an outage.
+_MAX_PATIENT_CLEAN_UPS, _PATIENT_CLEAN_UP_SECONDS = 256, 600
 _CLEAN_UP_SECONDS = 5
 
 
@@ -43,6 +46,19 @@ _tags = itertools.count(1)
 
 stopwatch: ContextVar[Callable[[bool], None] | None] = ContextVar("keelson_stopwatch", default=None)
 """Is told when a request of a step's code begins and ends, since a wait for the cluster does not count toward its time-out."""
+
+own_ends: dict[str, list[Future[bool]]] = {}
+"""Tells for each lease whose job is being handled whether this process's own acks and releases of it have applied."""
+
+
+def _begin_own_ends(request: Message) -> Future[bool] | None:
+    applied = None
+    for effect in request.command.effects or request.transaction.effects:
+        if (ends := own_ends.get(effect.ack.lease or effect.release.lease)) is not None:
+            if not applied:
+                (applied := Future[bool]()).set_running_or_notify_cancel()  # Nobody who waits for it can cancel it now.
+            ends.append(applied)
+    return applied
 
 
 async def _poll_instead(request: Message) -> None:
@@ -92,7 +108,7 @@ class Connection:
     async def call(self, request: Message, *, write: bool = False) -> Message:
         """Repeats a request until it is settled or its task is canceled. It leaves `in_doubt` set if a copy has gone unanswered."""
         request.timeout_ms = request.timeout_ms or _FIRST_TIMEOUT_MS
-        pause = Backoff()
+        pause, own_end, applied = Backoff(), _begin_own_ends(request) if write and own_ends else None, False
         if count_wait := None if request.wait_ms else stopwatch.get():
             count_wait(True)
         try:
@@ -103,6 +119,7 @@ class Connection:
                 if not response.reply.HasField("error"):
                     if write or not request.query.consistency:  # A node that is cut off still answers stale reads.
                         link.successes += 1
+                    applied = True
                     return response
                 refusal = response.reply.error
                 code = word(refusal, "code", "CODE_")
@@ -127,6 +144,8 @@ class Connection:
                 self.clean_up(self.call(request, write=True))
             raise
         finally:
+            if own_end:
+                own_end.set_result(applied)
             if count_wait:
                 count_wait(False)
             if write and (number := request.id.number):
@@ -273,12 +292,13 @@ class Connection:
 
     def clean_up(self, work: Coroutine[Any, Any, object]) -> None:
         """Does work for a caller who has given up. If that fails, a lease runs out."""
+        seconds = _PATIENT_CLEAN_UP_SECONDS if len(self._cleaning) < _MAX_PATIENT_CLEAN_UPS else _CLEAN_UP_SECONDS
 
-        async def try_briefly() -> None:
-            await asyncio.gather(asyncio.wait_for(working, _CLEAN_UP_SECONDS), return_exceptions=True)
+        async def keep_trying() -> None:
+            await asyncio.gather(asyncio.wait_for(working, seconds), return_exceptions=True)
 
         working = asyncio.create_task(work)
-        self._cleaning.add(task := asyncio.create_task(try_briefly()))
+        self._cleaning.add(task := asyncio.create_task(keep_trying()))
         task.add_done_callback(self._cleaning.discard)
 
     async def cleaned_up(self) -> None:
