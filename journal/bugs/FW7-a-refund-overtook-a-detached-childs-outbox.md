@@ -9,6 +9,8 @@ that work is over (`remnant.go`).
 
 **Rejected.** To hold back the end itself would delay every result while some third partition is down.
 
-**Left.** What the detached child's own children have sent is not waited for.
+What the detached child's ended descendants have sent is waited for too. Each tells the scope above whether it still has such work.
+Descendants that are still going are not waited for, since they may need the asker's room.
 
-**Test.** `TestACompensationWaitsForTheOutboxOfADetachedChildThatWasWaitedFor`.
+**Tests.** `TestACompensationWaitsForWhatADetachedChildsDescendantsHaveSent`,
+`TestACompensationWaitsForTheOutboxOfADetachedChildThatWasWaitedFor`.

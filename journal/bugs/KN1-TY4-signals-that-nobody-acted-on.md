@@ -15,7 +15,7 @@ such payments from a heartbeat, and to list every heartbeat would flood the dead
 A loop that collects a batch until a timer wins has the very same history as those payments, keys and payloads included, and has
 used its signals. To give them back made it handle an item twice (GB7). So no rule that reads the history is right for both.
 
-[Several losers and cancels](LF7-more-signals-that-were-lost-unlisted.md) were mended later.
+[Several losers and cancels](LF7-EV3-more-signals-that-were-lost-unlisted.md) were mended later.
 
 **Tests.** `TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat`, `TestAForkTakesTheSignalThatALoserHasNotActedOn`,
 `TestATerminateListsALosersSignalOnce`, `TestALoserGivesBackItsUpdate`.

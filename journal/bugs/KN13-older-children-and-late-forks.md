@@ -9,6 +9,7 @@ if the parent had since been replaced or had continued as new.
 A replaced parent's history is read too, and a run remembers across generations that a branch with a child has lost.
 
 **Left.** Format 9 must apply entries as its release did, so the bug stays until the raise to 10, and until the pass has reached the child.
-An older child of a generation other than its parent's first or present one is not adopted.
+A middle generation is recognized by hashing its incarnation forward, so its child is not adopted after 16,384 more generations.
 
-**Tests.** `TestTheRaisePutsOlderChildrenInTheirParentsScopes`, `TestAForkIsPausedAfterALostRaceThatItsParentsHistoryNoLongerShows`.
+**Tests.** `TestTheRaiseReachesTheChildOfAMiddleGeneration`,
+`TestTheRaisePutsOlderChildrenInTheirParentsScopes`, `TestAForkIsPausedAfterALostRaceThatItsParentsHistoryNoLongerShows`.

@@ -9,4 +9,4 @@ An independent test of those fixes found them.
 | LF5 | A job that no key opens never became a dead letter. | A lease that was marked as unseen excused even a release. | A release counts. So a loop of pops and releases can again make such a job a dead letter. | `TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck` |
 | LF6 | A run's own job went to a second consumer during a call. | A join replaced the branch's jobs with those that its arms had popped. | It keeps extending both, in Go and TypeScript. | `TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms`, for Go only |
 
-**What is left of LF6.** After such a join no call is refused over a lost lease, since an arm may have acked or passed on the branch's job before it popped.
+That fix of LF6 [needed another](LF6-LF8-CX1-jobs-after-a-join.md).

@@ -14,9 +14,10 @@ busy parent gives way, and the parent is next.
 | Only a wait with no deadline hands the room back. | Children with a deadline never got their parent's signal (GB4). |
 | A busy child hands it over between any two steps, and a parent that waits for a signal lends it (KN26). | Both let two runs into a limit of one where nothing would have hung. |
 
-**Left.** PR3 is open, since nothing says whom a signal will come from, and a hang is better than a lost update. A busy parent can still
-work in the middle of a child that waits for another's signal. A child that works until its parent stops it hangs with that parent.
-Under a limit for each key and one for all, a parent that is held for its key asks its child for the wrong room (GB10).
+PR3 was [fixed in another way](PR3-GB10-a-parent-could-not-stop-its-child.md).
+
+**Left.** A busy parent can still work in the middle of a child that waits for another's signal, since nothing says whom a signal
+will come from. A parent that must work before it stops a working child hangs with it, as a limit of one demands.
 
 **Tests.** `TestAChildThatPollsForASignalHandsTheRoomBack`, `TestAChildThatWillGoOnByItselfKeepsTheRoom`,
 `TestABusyParentsRoomGoesToTheChildThatItWaitsForAndThenBack`.

@@ -8,7 +8,11 @@ A job was judged at its claim, by its number.
 
 **Fixes.** A loop is paused once at its first push in a later generation. A fork is a remedy for both kinds. A job is marked at its push.
 
-**Left.** A run that never continues as new has all of its jobs paused until it ends. A bulk resume still ends every reason for a pause.
+A bulk resume is refused for a run whose work a relative may have done or undone, or whose step and effects may disagree.
 
-**Tests.** `TestALoopThatPushesJobsIsPausedOnceAndItsLaterJobsAreNot`, `TestAForkEndsASourceWhoseKeyMayBeNew`,
+**Left.** A run that never continues as new has all of its jobs paused until it ends. Nothing says which of them the lost history had.
+To pause the pusher instead would also stop every run whose jobs go to plain consumers.
+
+**Tests.** `TestABulkResumeLeavesRunsThatCouldRepeatWork`,
+`TestALoopThatPushesJobsIsPausedOnceAndItsLaterJobsAreNot`, `TestAForkEndsASourceWhoseKeyMayBeNew`,
 `TestASecondLossDoesNotHideThatAJobsKeysAreNew`.

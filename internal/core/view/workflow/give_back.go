@@ -203,12 +203,8 @@ func (r *run) eventsWithin(branch string) (events []*api.Event) {
 // A loop of waits has used its signals, as a watchdog uses heartbeats, or a cart its items.
 func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, doubtful []*api.Event) {
 	var acted, waited, called, undone, joined, innerLosers []string
-	waits, setAside := map[string][]*api.Event{}, setAsideIn(events)
-	for _, e := range events {
-		if e.Kind == api.StepKind_STEP_KIND_WAIT && !setAside[placeName(e.Place)] {
-			waits[e.Name] = append(waits[e.Name], e)
-		}
-	}
+	setAside := setAsideIn(events)
+	waits := waitsSinceLastAct(events, setAside)
 	isRepeated := func(wait *api.Event) bool {
 		return slices.ContainsFunc(waits[wait.Name], func(e *api.Event) bool { return e != wait && !areSideBySide(e.Place.Branch, wait.Place.Branch) })
 	}
@@ -246,6 +242,21 @@ func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, dou
 	slices.Reverse(waitedOn)
 	slices.Reverse(doubtful)
 	return unused, waitedOn, doubtful
+}
+
+// waitsSinceLastAct gives, by their names, the waits that no successful call, commit or start follows, but for compensations.
+func waitsSinceLastAct(events []*api.Event, setAside map[string]bool) map[string][]*api.Event {
+	var acted []string
+	waits := map[string][]*api.Event{}
+	for _, e := range events {
+		follows := func(later string) bool { return !areSideBySide(e.Place.Branch, later) }
+		if e.Failure == nil && mayAct(e) && !e.Compensating {
+			acted = note(acted, e.Place.Branch)
+		} else if e.Kind == api.StepKind_STEP_KIND_WAIT && !setAside[placeName(e.Place)] && !slices.ContainsFunc(acted, follows) {
+			waits[e.Name] = append(waits[e.Name], e)
+		}
+	}
+	return waits
 }
 
 func mayAct(e *api.Event) bool { return couldBeUndone(e) || e.Kind == api.StepKind_STEP_KIND_COMMIT }

@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -433,4 +434,18 @@ func TestABulkSignalThatARunRefusesIsListed(t *testing.T) {
 	c.turns(10)
 	want(t, "the action", c.bulk("b"), "completed 0+1")
 	want(t, "letters", c.letters(), "failed:news")
+}
+
+func TestALosingLoopListsTheSignalThatItHasYetToActOn(t *testing.T) {
+	c, _, h := story(t)
+	c.signal(h.id(), "pay", "used")
+	c.pay(h.id(), "")
+	for i, cmd := range []*api.Command{signalOr("pay", minute), sleep(0), commit("ship"), signalOr("pay", minute), sleep(minute)} {
+		h.step(fmt.Sprint("0.0/", i), cmd)
+	}
+	c.pass(second)
+	h.step("0.1/0", win())
+	h.step("0.0/5", win())
+	h.step("0", join())
+	want(t, "letters", c.letters(), "in_doubt:100")
 }

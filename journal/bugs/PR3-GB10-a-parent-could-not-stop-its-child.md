@@ -1,0 +1,18 @@
+# PR3, GB10: under a full limit, a parent could not stop the child that had its room
+
+Found by independent tests of limits. A parent's time-out on its waiting child never struck (PR3). Under a limit for each key and one for
+all, a busy parent never got its room back (GB10).
+
+**Causes.** A parent needed room for any step, even to decide a race. A third run took the parent's permit for its key, and waited with it
+for the child's.
+
+**Fixes.** A parent that stays held is claimed without room, and leaves its worker at the first step that does work (`roomless.go`).
+So the child keeps the room, and the two never overlap. A busy parent asks for its key's permit again before it returns it.
+
+**Wrong guess.** [To hand the room back](PR3-PR4-PR7-GB4-GB5-who-hands-the-room-back.md) let the parent work in the middle of its child.
+
+**Cost.** A parent with unfinished children that is held for half a second is replayed once more for each piece of news.
+
+**Left.** It is not claimed so while a call or a commit of it is open, and it stops at one branch's work even if another could win.
+
+**Tests.** `TestAParentStopsItsChildWithoutRoom`, `TestAParentWithoutRoomDoesNoWork`, `TestABusyParentGetsItsRoomBackUnderTwoLimits`.
