@@ -602,3 +602,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-session-outgrew-its-header](a-session-outgrew-its-header.md) | A session over many partitions outgrew its header |
 | [a-transfer-to-a-full-account](a-transfer-to-a-full-account.md) | The transfer example accepted a payee whose balance no deposit fits |
 | [LF3-a-keyed-delete-after-a-codec](LF3-a-keyed-delete-after-a-codec.md) | After a codec was turned on, the repeat of a keyed delete was refused |
+| [KN2-a-fork-dropped-another-payload](KN2-a-fork-dropped-another-payload.md) | KN2 in a fork: a signal with a copied key and another payload was dropped as a duplicate |
+| [LF4-a-respelled-update-was-refused](LF4-a-respelled-update-was-refused.md) | The repeat of an update was refused if its fields had another order |
+| [LF6-LF8-CX1-jobs-after-a-join](LF6-LF8-CX1-jobs-after-a-join.md) | A join kept too many popped jobs, and checked too few |
+| [LF7-EV3-more-signals-that-were-lost-unlisted](LF7-EV3-more-signals-that-were-lost-unlisted.md) | A second loser, an earlier round or a cancel, hid a signal that nobody had acted on |
+| [PR3-GB10-a-parent-could-not-stop-its-child](PR3-GB10-a-parent-could-not-stop-its-child.md) | Under a full limit, a parent could not stop the child that had its room |
+| [an-idle-partition-deleted-slowly](an-idle-partition-deleted-slowly.md) | An idle partition took hours to delete what a retention had dropped |
+| [leads-in-workflows](leads-in-workflows.md) | Four leads in workflows that turned out to be bugs |

@@ -60,14 +60,12 @@ func (r *run) terminate(why string, copied int) {
 	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
 	r.stopChildren(api.Failure_KIND_TERMINATED, "its parent was terminated")
 	if r.hasRemoteStep() {
-		if r.ProbeAtMs = r.tx.After(probeAfterMs); r.tx.Mended() {
-			r.ProbeAtMs = r.tx.Now
-		}
+		r.ProbeAtMs = r.tx.After(probeAfterMs)
 	}
 }
 
-// The end of a terminated run waits for its steps that are out. A probe follows them, which ends their visits, and
-// closes any whose outcome will never come. Format 9 sends it only after this long.
+// The end of a terminated run waits for its steps that are out. If they take this long, a probe follows them, and
+// closes any whose outcome will never come, whatever has become of it. By then a visit is over.
 const probeAfterMs = maxVisitMs
 
 // terminateForGood is for a run that no other is to follow under its id, as a signal with a start would have one do.

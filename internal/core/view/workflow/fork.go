@@ -35,7 +35,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		r.extendHistory(event)
 	}
 	if tx.Mended() {
-		r.inheritSignalKeys(events)
+		r.inheritSignalKeys(source, events)
 		r.DroppedCompensations = source.DroppedCompensations
 		if !source.Begun && source.WakeAtMs != 0 && source.Blocks == 0 { // It is paused within its delay.
 			r.WakeAtMs, r.WakeDoubt, r.DueSinceMs = source.WakeAtMs, source.WakeDoubt, source.DueSinceMs
@@ -100,7 +100,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 
 // inheritSignalKeys is for a sender that turns to the fork with its repeat.
 // It leaves out the signals that were set aside, and those that the loser of a race has not acted on.
-func (r *run) inheritSignalKeys(events []*api.Event) {
+func (r *run) inheritSignalKeys(source *run, events []*api.Event) {
 	unread, within := setAsideIn(events), map[string][]*api.Event{}
 	for _, e := range events {
 		if isLoss(e) {
@@ -124,9 +124,17 @@ func (r *run) inheritSignalKeys(events []*api.Event) {
 			}
 		}
 	}
+	marks := map[string][]byte{}
+	for entry := range slices.Chunk(source.readTape(source.SignalKeys), hashBytes) {
+		marks[string(entry[:keyBytes])] = entry[keyBytes:]
+	}
 	for _, e := range events {
 		if e.SignalKey != "" && !unread[placeName(e.Place)] {
-			r.rememberKey(r.SignalKeys, signalOf(e), e.SignalKey, nil)
+			mark := marks[string(r.hashKey(signalOf(e), e.SignalKey)[:keyBytes])]
+			if mark == nil {
+				mark = r.markOf(r.signalIn(e))
+			}
+			r.rememberKey(r.SignalKeys, signalOf(e), e.SignalKey, mark)
 		}
 	}
 }

@@ -442,10 +442,21 @@ func TestALosingLoopListsTheSignalThatItHasYetToActOn(t *testing.T) {
 	c.pay(h.id(), "")
 	for i, cmd := range []*api.Command{signalOr("pay", minute), sleep(0), commit("ship"), signalOr("pay", minute), sleep(minute)} {
 		h.step(fmt.Sprint("0.0/", i), cmd)
+		c.pass(second)
 	}
-	c.pass(second)
 	h.step("0.1/0", win())
 	h.step("0.0/5", win())
 	h.step("0", join())
 	want(t, "letters", c.letters(), "in_doubt:100")
+}
+
+func TestAForkRefusesACopiedKeyWithAnotherPayload(t *testing.T) {
+	c, _, h := story(t)
+	fork := in(home, "fork")
+	c.pay(h.id(), "k")
+	h.step("0", signalOr("pay", minute))
+	h.finish("")
+	c.do(&api.Fork{RunId: h.id(), NewRunId: fork, FromStep: 1})
+	want(t, "a repeat is accepted", c.pay(fork, "k"), false)
+	c.refused(c.tryEffect(&api.Signal{RunId: fork, Name: "pay", Key: "k", Payload: []byte("250")}), api.Code_CODE_IDEMPOTENCY_MISMATCH)
 }

@@ -67,13 +67,3 @@ func TestAStartsRepeatIsKnownAfterACodecIsTurnedOn(t *testing.T) {
 	c, _, h := story(t)
 	c.do(&api.Start{RunId: h.id(), Workflow: flow, Input: []byte(api.SealedPrefix + " order"), InputDigest: make([]byte, 32)})
 }
-
-func TestARunIsNotPausedForWorkersThatWereOnlyCutOff(t *testing.T) {
-	c, id := lostOnce(t)
-	for range 4 {
-		var cutOff *held
-		c.loseWith(func(h *held) { cutOff = h; h.beginProbation() })
-		cutOff.handBack() // The worker shows that it is alive.
-	}
-	c.wantStatus(id, ready)
-}

@@ -84,7 +84,10 @@ func (r *run) loseLease() {
 	crashed := losses.OnProbation || losses.Crashes >= aloneAfter && !losses.Survived && r.hasAbandonedCode()
 	lastAttempt := losses.LastAttempt
 	if crashed {
-		losses.Crashes++
+		if losses.Crashes++; r.tx.Mended() {
+			holds := losses.CrashedHolds
+			losses.CrashedHolds = append(slices.Clone(holds[len(holds)-min(len(holds), int(losses.Crashes)-1):]), r.Epoch)
+		}
 	} else if losses.Survived {
 		losses.Late = min(losses.Late+1, maxLateLosses)
 	}
@@ -99,6 +102,22 @@ func (r *run) loseLease() {
 	if crashed && (losses.Crashes >= pauseAfter || losses.Crashes > aloneAfter && lastAttempt) {
 		r.pause(asPrecaution, r.crashFailure("it is paused so that it kills no more: deploy a fix and resume it, or cancel it"))
 	}
+}
+
+// excuse is for a worker that hands a run back after its lease has ended. It was only cut off, so that loss was no crash.
+func (r *run) excuse(hold *api.Hold) (excused bool) {
+	i := slices.Index(r.Losses.GetCrashedHolds(), hold.Epoch)
+	if i < 0 || r.Losses.Crashes == 0 {
+		return false
+	}
+	r.Losses.CrashedHolds = slices.Delete(r.Losses.CrashedHolds, i, i+1)
+	r.Losses.Crashes--
+	if len(r.Pauses) > 0 {
+		r.Pauses = slices.DeleteFunc(r.Pauses, func(p *pb.Pause) bool { return p.Why.Kind == api.Failure_KIND_CRASHED })
+		r.Paused = len(r.Pauses) > 0
+	}
+	r.save()
+	return true
 }
 
 // endProbation forgets what a holder has said, as the run is released.

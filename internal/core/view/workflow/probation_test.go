@@ -199,3 +199,13 @@ func TestCodeThatKillsItsWorkerAfterItWasAbandonedIsCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestARunIsNotPausedForWorkersThatWereOnlyCutOff(t *testing.T) {
+	c, id := lostOnce(t)
+	for range 4 {
+		var cutOff *held
+		c.loseWith(func(h *held) { cutOff = h; h.beginProbation() })
+		cutOff.handBack() // The worker shows that it is alive.
+	}
+	c.wantStatus(id, ready)
+}

@@ -242,11 +242,3 @@ func TestAVisitThatWasAskedForLastsLongerBehindASlowRelay(t *testing.T) {
 		}
 	}
 }
-
-func TestATerminateEndsAVisitWithItsNextMessage(t *testing.T) {
-	c, _, h, key := visiting(t)
-	c.control(h.id(), terminate)
-	c.settle()
-	c.refused(h.try("0", atSite(swap(key, "2", "late"))), api.Code_CODE_LEASE_LOST)
-	c.wantStatus(h.id(), terminated)
-}

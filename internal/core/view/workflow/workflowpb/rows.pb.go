@@ -1560,7 +1560,9 @@ type Losses struct {
 	Step        string `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
 	LastAttempt bool   `protobuf:"varint,7,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
 	// The calls and commits that were under way at the last loss, and have ended no attempt since. See probation.go.
-	Interrupted   []*api.Place `protobuf:"bytes,20,rep,name=interrupted,proto3" json:"interrupted,omitempty"`
+	Interrupted []*api.Place `protobuf:"bytes,20,rep,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// The epochs of the holds whose loss has counted as a crash, and which their workers may yet disown.
+	CrashedHolds  []uint64 `protobuf:"varint,21,rep,packed,name=crashed_holds,json=crashedHolds,proto3" json:"crashed_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1647,6 +1649,13 @@ func (x *Losses) GetLastAttempt() bool {
 func (x *Losses) GetInterrupted() []*api.Place {
 	if x != nil {
 		return x.Interrupted
+	}
+	return nil
+}
+
+func (x *Losses) GetCrashedHolds() []uint64 {
+	if x != nil {
+		return x.CrashedHolds
 	}
 	return nil
 }
@@ -4369,7 +4378,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\vKeptTimeout\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12)\n" +
-	"\x05doubt\x18\x03 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"\xf9\x01\n" +
+	"\x05doubt\x18\x03 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"\x9e\x02\n" +
 	"\x06Losses\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x18\n" +
 	"\acrashes\x18\x02 \x01(\rR\acrashes\x12\x12\n" +
@@ -4378,7 +4387,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bsurvived\x18\x05 \x01(\bR\bsurvived\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\tR\x04step\x12!\n" +
 	"\flast_attempt\x18\a \x01(\bR\vlastAttempt\x123\n" +
-	"\vinterrupted\x18\x14 \x03(\v2\x11.keelson.v1.PlaceR\vinterrupted\"\xa7\x01\n" +
+	"\vinterrupted\x18\x14 \x03(\v2\x11.keelson.v1.PlaceR\vinterrupted\x12#\n" +
+	"\rcrashed_holds\x18\x15 \x03(\x04R\fcrashedHolds\"\xa7\x01\n" +
 	"\aMailbox\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\rR\x06unread\x12!\n" +
