@@ -585,6 +585,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-fork-dropped-its-jobs-room](a-fork-dropped-its-jobs-room.md) | A fork dropped its job's room under a queue's limit |
 | [a-rivals-folder-was-deleted-by-a-move](a-rivals-folder-was-deleted-by-a-move.md) | A move deleted the folder of a rival history of the same era |
 | [a second damaged log](a-second-damaged-log-deleted-the-first.md) | A second damage to a node's log lost what a closed replica needed of the first. |
+| [EV1-OX3-full-disks-refused-what-makes-room](EV1-OX3-full-disks-refused-what-makes-room.md) | Nearly full disks refused a limit's permits, so the backlog that filled them could never be worked off |
+| [failed-cuts-used-up-the-copies](failed-cuts-used-up-the-copies.md) | After 16 failed cuts within 30 s, a good cut left no copy, and its backup failed |
+| [a-restore-applied-the-retention-at-once](a-restore-applied-the-retention-at-once.md) | A restore deleted an old backup's ended runs and records before anybody could raise the retention |
 | [a-vouch-and-a-recovery-broke-off-at-a-cut-link](a-vouch-and-a-recovery-broke-off-at-a-cut-link.md) | A vouch for all and a recovery broke off at a cut link |
 | [lead-a-carried-field-failed-a-swap-by-value](lead-a-carried-field-failed-a-swap-by-value.md) | A field that older Go code had carried failed every swap by value |
 | [refuse-blamed-the-directory](refuse-blamed-the-directory.md) | `cluster refuse` blamed a directory that was well |
@@ -609,3 +612,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [PR3-GB10-a-parent-could-not-stop-its-child](PR3-GB10-a-parent-could-not-stop-its-child.md) | Under a full limit, a parent could not stop the child that had its room |
 | [an-idle-partition-deleted-slowly](an-idle-partition-deleted-slowly.md) | An idle partition took hours to delete what a retention had dropped |
 | [leads-in-workflows](leads-in-workflows.md) | Four leads in workflows that turned out to be bugs |
+| [KN37-a-second-consume-hung](KN37-a-second-consume-hung.md) | A second `stream consume --limit` could hang for an hour |
+| [OX4-a-restore-onto-old-nodes-promised-too-much](OX4-a-restore-onto-old-nodes-promised-too-much.md) | A restore onto nodes of format 9 said that tokens were refused |
+| [an-idle-partition-deleted-slowly](an-idle-partition-deleted-slowly.md) | An idle partition took hours to delete what a retention had dropped |
