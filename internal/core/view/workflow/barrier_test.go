@@ -43,7 +43,10 @@ func (h *held) wantLetGo(at string, cmd *api.Command) {
 
 func TestOnlyItsOwnRaceWaitsForALosersChild(t *testing.T) {
 	for at, cmd := range map[string]func() *api.Command{"0.0/0.0/1": refund, "0.0/0": join} {
-		c, _, h := anotherStory(t)
+		c := newCluster(t)
+		w := c.worker(home, longLease)
+		w.opensCalls = true
+		h := w.begin("run")
 		kid := c.startAndTake(h, "0.0/0.0/0", in(site, "loser"))
 		h.step("0.0/0.1/0", win())
 		h.wantHeldBack(at, cmd())
@@ -249,6 +252,58 @@ func TestACompensationWaitsForTheOutboxOfADetachedChildThatWasWaitedFor(t *testi
 			continue
 		}
 		want(t, "the result comes at once", show(h.step("1", awaitChild(id)).Event), "1:await=paid")
+		want(t, "the refund is put off", h.step("2", refund()).Yielded, true)
+		for range 3 {
+			c.pass(second)
+			c.carry(home, site)
+			c.carry(site, home)
+		}
+		w.findsNothing()
+		c.letHeldRunsTell()
+		want(t, "it follows the deposit", w.take().step("2", refund()).Event != nil, true)
+	}
+}
+
+func TestAnOlderWorkerIsNeverAskedToRepeatAJoinOrAStart(t *testing.T) {
+	c, w, h := story(t)
+	kid := c.startAndTake(h, "0.0/0", in(site, "loser"))
+	c.pay(h.id(), "")
+	h.step("0.0/1", signalOr("pay", minute))
+	h.step("0.1/0", win())
+	h.wantHeldBack("0", join())
+	kid.fail()
+	c.settle()
+	want(t, "the join", show(h.await("0").GetStep().Event), "0:join")
+	want(t, "the loser's signal", show(h.step("1", signalOr("pay", minute)).Event), "1:pay=100")
+
+	kid = c.startAndTake(h, "2.0/0", in(site, "second"))
+	h.step("2.1/0", win())
+	want(t, "the run is let go", h.step("2.0/1", compensating(child(in(site, "refund")))).Yielded, true)
+	w.findsNothing()
+	kid.fail()
+	c.settle()
+	want(t, "the start", show(w.take().step("2.0/1", compensating(child(in(site, "refund")))).Event), "2.0/1:child")
+}
+
+func TestACompensationWaitsForWhatADetachedChildsDescendantsHaveSent(t *testing.T) {
+	for _, depth := range []int{1, 2} {
+		c, w, h := anotherStory(t)
+		start := child(in(site, "payment"))
+		start.Step.Sent[0].GetStart().Detached = true
+		h.step("0", start)
+		c.settle()
+		line := []*held{c.takeAt(in(site, "payment"))}
+		for _, name := range []string{"a", "b"}[:depth] {
+			line = append(line, c.startAndTake(line[len(line)-1], "0", in(site, name)))
+		}
+		c.startAndTake(line[depth], "0", in(site, "never-ends"))
+		line[depth].step("1", deposit())
+		line[depth].fail()
+		for i := depth - 1; i >= 0; i-- {
+			line[i].finish("")
+		}
+		c.carry(site, home)
+		h.step("1", awaitChild(line[0].id()))
 		want(t, "the refund is put off", h.step("2", refund()).Yielded, true)
 		for range 3 {
 			c.pass(second)

@@ -79,7 +79,7 @@ func (r *run) cancel(why *api.Failure) {
 	if r.Cancel != nil {
 		return
 	}
-	r.endPauses(byOperator, asPrecaution)
+	r.endPauses(byOperator, asPrecaution, overRelative)
 	r.endPauseIfReleased()
 	r.fireTimers()
 	r.Cancel, r.WakeAtMs = why, 0

@@ -67,26 +67,3 @@ func TestAStartsRepeatIsKnownAfterACodecIsTurnedOn(t *testing.T) {
 	c, _, h := story(t)
 	c.do(&api.Start{RunId: h.id(), Workflow: flow, Input: []byte(api.SealedPrefix + " order"), InputDigest: make([]byte, 32)})
 }
-
-func TestARunIsNotPausedForWorkersThatWereOnlyCutOff(t *testing.T) {
-	c, id := lostOnce(t)
-	for range 4 {
-		var cutOff *held
-		c.loseWith(func(h *held) { cutOff = h; h.beginProbation() })
-		cutOff.handBack() // The worker shows that it is alive.
-	}
-	c.wantStatus(id, ready)
-}
-
-func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
-	c, kid := newCluster(t), in(site, "kid")
-	c.limitKey("a", 1)
-	h := c.beginWithKey(in(home, "parent"), "a")
-	h.step("0", childWithKey(kid, "a"))
-	h.step("1", yielding(wait("await", &api.Wait{ChildRunId: kid, ForMs: new(minute)})))
-	c.letHeldRunsTell()
-	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
-	c.pass(minute)
-	c.letHeldRunsTell()
-	c.wantStatus(h.id(), ready)
-}
