@@ -17,6 +17,7 @@ import {
   type Run,
 } from "keelson";
 import { eventually, open, serve, until } from "./fixture.js";
+import { unlessStalled } from "./stalls.js";
 
 const counts = counters("");
 const go = signal("go");
@@ -80,18 +81,11 @@ describe("a workflow", { concurrency: true }, () => {
       });
       return second.catch((failure: Failure) => failure.code);
     });
-    // An attempt that is under way when a stall of the machine ends the lease is not recorded, and so is made again.
-    const said: string[] = [];
-    const client = await serve(t, [taken], { logger: { warn: (line) => said.push(line), error() {} } });
-    for (const id of ["first", "second", "third"]) {
-      attempts = said.length = 0;
-      assert.equal(await taken.execute(client, id, undefined), "conflict");
-      const lost = said.filter((line) => line.includes("its runs will be claimed anew")).length;
-      if (lost === 0) break;
-      assert.ok(attempts >= 1 && attempts <= 1 + lost, `${attempts} attempts, with ${lost} leases lost`);
-      assert.notEqual(id, "third", "the worker loses its lease in every run");
-    }
-    assert.equal(attempts, 1);
+    await unlessStalled(t, async () => {
+      attempts = 0;
+      assert.equal(await taken.execute(await serve(t, [taken]), "r", undefined), "conflict");
+      return () => assert.equal(attempts, 1);
+    });
   });
 
   test("stays with a worker whose lease it has roused", async (t) => {
@@ -206,22 +200,13 @@ describe("a workflow", { concurrency: true }, () => {
     const slow = workflow("slow", (run) =>
       run.call("hang", ({ signal }) => new Promise(() => signals.push(signal)), { timeoutMs: 20, maxAttempts: 2, firstDelayMs: 1 }),
     );
-    // An attempt that is under way when a stall of the machine ends the lease is not recorded, and so is made again.
-    const said: string[] = [];
-    const client = await serve(t, [slow], { logger: { warn: (line) => said.push(line), error() {} } });
-    for (const id of ["first", "second", "third"]) {
-      signals.length = said.length = 0;
-      await assert.rejects(slow.execute(client, id, undefined), (error: Failure) => error.is("keelson.deadline_exceeded"));
-      const lost = said.filter((line) => line.includes("its runs will be claimed anew")).length;
-      if (lost === 0) break;
-      assert.ok(signals.length >= 2 && signals.length <= 2 + lost, `${signals.length} attempts, with ${lost} leases lost`);
-      assert.ok(signals.every(({ aborted }) => aborted));
-      assert.notEqual(id, "third", "the worker loses its lease in every run");
-    }
-    assert.deepEqual(
-      signals.map(({ aborted }) => aborted),
-      [true, true],
-    );
+    await unlessStalled(t, async () => {
+      signals.length = 0;
+      const client = await serve(t, [slow]);
+      await assert.rejects(slow.execute(client, "r", undefined), (error: Failure) => error.is("keelson.deadline_exceeded"));
+      assert.ok(signals.length >= 2 && signals.every(({ aborted }) => aborted));
+      return () => assert.equal(signals.length, 2);
+    });
   });
 
   test("sees the same at a replay as the first time", async (t) => {

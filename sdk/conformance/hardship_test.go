@@ -1,0 +1,163 @@
+package conformance
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+)
+
+const (
+	smallMemoryMB = 512
+	// deadSlot is all that the dead partition owns, so that no story's name falls there.
+	deadSlot = api.Slots - 1
+)
+
+// needsEveryPartition matches the requests that list, count or set something in all of them.
+var needsEveryPartition = regexp.MustCompile(`(?m)^(other |meanwhile )?(count|dead|limit|runs|scan|schedules|search|undelivered)\b`)
+
+// playAll plays stories side by side with one subject, each in the namespace of its own name.
+func playAll(t *testing.T, c *cluster.Cluster, s *subject, stories []string, before func(client)) {
+	if len(stories) == 0 {
+		t.Fatal("there are no stories")
+	}
+	var plays all
+	defer plays.Wait()
+	for _, story := range stories {
+		plays.run(t, filepath.Base(story), func(t *testing.T) {
+			user := client{s, t, placeOf(c, story)}
+			before(user)
+			play(t, story, user, user)
+		})
+	}
+}
+
+func placeOf(c *cluster.Cluster, story string) object {
+	return with(newPlace(c), "namespace", filepath.Base(story))
+}
+
+func TestStoriesOnSmallNodesLeaveNothingHeld(t *testing.T) {
+	t.Parallel()
+	stories, _ := filepath.Glob("testdata/stories/*")
+	eachSDK(t, func(t *testing.T, sdk string) {
+		c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 3, MemoryMB: smallMemoryMB})
+		s := startSubject(t, sdk)
+		playAll(t, c, s, stories, func(client) {})
+		for _, story := range stories {
+			client{s, t, placeOf(c, story)}.begin("close").value()
+		}
+		awaitNothingHeld(t, c)
+	})
+}
+
+// Each story's client and worker also have requests, steps, a message and a child that wait for the dead partition.
+func TestStoriesBesideADeadPartitionLeaveNothingHeld(t *testing.T) {
+	t.Parallel()
+	stories, _ := filepath.Glob("testdata/stories/*")
+	stories = slices.DeleteFunc(stories, func(file string) bool { return needsEveryPartition.MatchString(readStory(t, file)) })
+	stuck := []string{
+		`{"op": "add", "name": "stuck", "key": "DEAD", "by": 1}`,
+		`{"op": "commit", "name": "stuck", "steps": [{"op": "swap", "key": "DEAD"}]}`,
+		`{"op": "commit", "name": "stuck", "branches": [[{"op": "add", "key": "DEAD", "by": 1}]]}`,
+		`{"op": "child", "name": "stuck", "run": "DEAD", "steps": [{"op": "add", "name": "stuck", "key": "DEAD", "by": 1}]}`,
+	}
+	eachSDK(t, func(t *testing.T, sdk string) {
+		c, dead := startBesideADeadPartition(t)
+		s := startSubject(t, sdk)
+		playAll(t, c, s, stories, func(user client) {
+			user.begin(`add {"key": %q, "by": 1}`, deadName(user))
+			user.begin(`transact {"steps": [{"op": "swap", "key": %q}]}`, deadName(user))
+			for i, step := range stuck {
+				user.begin(`start {"run": "stuck%d", "steps": [%s]}`, i, strings.ReplaceAll(step, "DEAD", deadName(user))).value()
+			}
+		})
+		check(t, dead.Start(t.Context()))
+		var ends all
+		for _, story := range stories {
+			ends.run(t, filepath.Base(story)+", afterwards", func(t *testing.T) {
+				user := client{s, t, placeOf(c, story)}
+				worker := user.begin(`work {"edition": 100}`) // No story's worker is newer.
+				for i := range stuck {
+					user.begin(`result {"run": "stuck%d"}`, i).value()
+				}
+				worker.stop()
+				playText(t, fmt.Sprintf(`get {"key": %q} ~> "%d"`, deadName(user), 2+len(stuck)), user, user)
+				user.begin("close").value()
+			})
+		}
+		ends.Wait()
+		awaitNothingHeld(t, c)
+	})
+}
+
+func deadName(user client) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint("dead", i); api.NameSlot(user.options["namespace"].(string), name) == deadSlot {
+			return name
+		}
+	}
+}
+
+func startBesideADeadPartition(t *testing.T) (c *cluster.Cluster, dead *cluster.Node) {
+	c = clustertest.Start(t, cluster.Options{Partitions: 1, Replicas: 1, MemoryMB: smallMemoryMB})
+	_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: deadSlot})
+	check(t, err)
+	eventually(t, "the new partition to get a node of its own", func() bool {
+		if len(c.NewestLayout(t.Context()).DataPartitions()) < 2 {
+			return false
+		}
+		dead = c.Hosts(2)[0]
+		return !slices.Contains(c.Hosts(1), dead) && !slices.Equal(c.Hosts(0), []*cluster.Node{dead})
+	})
+	check(t, c.AwaitAtRest(t.Context()))
+	dead = c.Hosts(2)[0]
+	check(t, dead.Kill())
+	t.Log("ready", time.Now())
+	return c, dead
+}
+
+var sharedThing = regexp.MustCompile(`(?m)^keelson_(client_connections|client_memory_bytes|client_memory_waits|backlog_requests|parked_requests|relay_messages)\b.* (\S+)$`)
+
+// awaitNothingHeld is for when every client has been closed, while its process lives on.
+func awaitNothingHeld(t *testing.T, c *cluster.Cluster) {
+	for began := time.Now(); !t.Failed(); time.Sleep(100 * time.Millisecond) {
+		var held []string
+		kinds := map[string]bool{}
+		for _, n := range c.Nodes {
+			response, err := http.Get("http://" + n.Addr + "/metrics")
+			check(t, err)
+			page, err := io.ReadAll(response.Body)
+			check(t, err)
+			check(t, response.Body.Close())
+			for _, series := range sharedThing.FindAllStringSubmatch(string(page), -1) {
+				if kinds[series[1]] = true; series[2] != "0" && !isTheNodesOwn(series[0], len(c.Nodes)-1) {
+					held = append(held, n.Name+": "+series[0])
+				}
+			}
+		}
+		if len(held) == 0 && len(kinds) == 6 {
+			return
+		}
+		if time.Since(began) > giveUp/12 {
+			t.Fatalf("of %v, the nodes still have:\n%s", kinds, strings.Join(held, "\n"))
+		}
+	}
+}
+
+// isTheNodesOwn is true of what nodes hold for each other: their connections, and their waits for the directory's next layout.
+func isTheNodesOwn(series string, peers int) bool {
+	var connections int
+	if _, err := fmt.Sscanf(series, "keelson_client_connections %d", &connections); err == nil {
+		return connections <= peers
+	}
+	return strings.HasPrefix(series, `keelson_parked_requests{partition="0"}`) || peers > 0 && strings.HasPrefix(series, "keelson_client_memory_bytes")
+}
