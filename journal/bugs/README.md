@@ -611,3 +611,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OX4-a-restore-onto-old-nodes-promised-too-much](OX4-a-restore-onto-old-nodes-promised-too-much.md) | A restore onto nodes of format 9 said that tokens were refused |
 | [KN64-a-client-left-a-sound-link](KN64-a-client-left-a-sound-link.md) | About one Go client in sixty left a sound link |
 | [an-idle-partition-deleted-slowly](an-idle-partition-deleted-slowly.md) | An idle partition took hours to delete what a retention had dropped |
+| [OX1-a-drained-node-returned-before-its-zone](OX1-a-drained-node-returned-before-its-zone.md) | A drain doubled a zone if the drained node returned before its neighbour |
+| [OX2-a-paused-lone-voter-looked-well](OX2-a-paused-lone-voter-looked-well.md) | A paused lone voter looked well in the metrics |
+| [UP7-a-restore-forgot-a-removed-seed](UP7-a-restore-forgot-a-removed-seed.md) | After a restore, a wiped node whose --join named a removed node never returned |
