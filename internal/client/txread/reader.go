@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -29,6 +30,8 @@ type Reader struct {
 	Driver    *driver.Driver
 	Namespace string
 	Ctx       context.Context
+	// MaxKeptBytes, if set, bounds the values that are kept. A larger one is read again if it is asked for again.
+	MaxKeptBytes int
 
 	inStep bool
 	// stepSlot is where a step's command will be sent.
@@ -53,6 +56,8 @@ type Reader struct {
 	readLargeValue bool
 	// readAt is when a rerun got its first key.
 	readAt time.Time
+	// forgotten has the keys whose values have not been kept.
+	forgotten map[string]bool
 
 	rerunState
 }
@@ -274,7 +279,7 @@ func (r *Reader) NeedVersion(key string) {
 // Key gives a key as it is stored.
 func (r *Reader) Key(key string) (kv *api.KeyValue, err error) {
 	kv = r.keys.get(key)
-	if kv != nil && (kv.Version != api.Uncommitted || !r.needsVersion(key)) {
+	if kv != nil && !r.Forgot(key) && (kv.Version != api.Uncommitted || !r.needsVersion(key)) {
 		return kv, nil
 	}
 	if kv, err = r.fetch(key); err != nil {
@@ -284,10 +289,29 @@ func (r *Reader) Key(key string) (kv *api.KeyValue, err error) {
 		r.readAt = time.Now()
 	}
 	r.keys.put(kv)
+	kept := r.partToKeep(kv)
+	r.keys.put(kept)
 	r.readLargeValue = r.readLargeValue || len(kv.Value) > api.MaxPrefetchedBytes
-	r.reads.Add(kv.Unchanged())
+	r.reads.Add(kept.Unchanged())
 	return kv, nil
 }
+
+// partToKeep leaves out a large value, unless its condition needs that.
+func (r *Reader) partToKeep(kv *api.KeyValue) *api.KeyValue {
+	if r.MaxKeptBytes == 0 || len(kv.Value) <= r.MaxKeptBytes || kv.Version == api.Uncommitted || slices.Contains(r.inTurn, kv) {
+		delete(r.forgotten, kv.Key)
+		return kv
+	}
+	if r.forgotten == nil {
+		r.forgotten = map[string]bool{}
+	}
+	bare := &api.KeyValue{Key: strings.Clone(kv.Key), Version: kv.Version} // The name may lie in the value's frame.
+	r.forgotten[bare.Key] = true
+	return bare
+}
+
+// Forgot tells whether a key's value was too large to be kept.
+func (r *Reader) Forgot(key string) bool { return r.forgotten[key] }
 
 // End gives a stream's end as it is stored.
 func (r *Reader) End(stream string) (uint64, error) {
