@@ -590,6 +590,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-fork-dropped-its-jobs-room](a-fork-dropped-its-jobs-room.md) | A fork dropped its job's room under a queue's limit |
 | [a-rivals-folder-was-deleted-by-a-move](a-rivals-folder-was-deleted-by-a-move.md) | A move deleted the folder of a rival history of the same era |
 | [a second damaged log](a-second-damaged-log-deleted-the-first.md) | A second damage to a node's log lost what a closed replica needed of the first. |
+| [EV2-refused-writes-kept-out-reads](EV2-refused-writes-kept-out-reads.md) | On nearly full disks, refused puts kept out the reads and deletes of their node's other callers |
 | [DK3-a-full-disk-never-followed-the-deletions](DK3-a-full-disk-never-followed-the-deletions.md) | One full disk of three stayed full after all data was deleted |
 | [EV1-OX3-full-disks-refused-what-makes-room](EV1-OX3-full-disks-refused-what-makes-room.md) | Nearly full disks refused a limit's permits, so the backlog that filled them could never be worked off |
 | [failed-cuts-used-up-the-copies](failed-cuts-used-up-the-copies.md) | After 16 failed cuts within 30 s, a good cut left no copy, and its backup failed |
@@ -611,6 +612,13 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-session-outgrew-its-header](a-session-outgrew-its-header.md) | A session over many partitions outgrew its header |
 | [a-transfer-to-a-full-account](a-transfer-to-a-full-account.md) | The transfer example accepted a payee whose balance no deposit fits |
 | [LF3-a-keyed-delete-after-a-codec](LF3-a-keyed-delete-after-a-codec.md) | After a codec was turned on, the repeat of a keyed delete was refused |
+| [KN2-a-fork-dropped-another-payload](KN2-a-fork-dropped-another-payload.md) | KN2 in a fork: a signal with a copied key and another payload was dropped as a duplicate |
+| [LF4-a-respelled-update-was-refused](LF4-a-respelled-update-was-refused.md) | The repeat of an update was refused if its fields had another order |
+| [LF6-LF8-CX1-jobs-after-a-join](LF6-LF8-CX1-jobs-after-a-join.md) | A join kept too many popped jobs, and checked too few |
+| [LF7-EV3-more-signals-that-were-lost-unlisted](LF7-EV3-more-signals-that-were-lost-unlisted.md) | A second loser, an earlier round or a cancel, hid a signal that nobody had acted on |
+| [PR3-GB10-a-parent-could-not-stop-its-child](PR3-GB10-a-parent-could-not-stop-its-child.md) | Under a full limit, a parent could not stop the child that had its room |
+| [an-idle-partition-deleted-slowly](an-idle-partition-deleted-slowly.md) | An idle partition took hours to delete what a retention had dropped |
+| [leads-in-workflows](leads-in-workflows.md) | Four leads in workflows that turned out to be bugs |
 | [KN37-a-second-consume-hung](KN37-a-second-consume-hung.md) | A second `stream consume --limit` could hang for an hour |
 | [OX4-a-restore-onto-old-nodes-promised-too-much](OX4-a-restore-onto-old-nodes-promised-too-much.md) | A restore onto nodes of format 9 said that tokens were refused |
 | [KN64-a-client-left-a-sound-link](KN64-a-client-left-a-sound-link.md) | About one Go client in sixty left a sound link |

@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -368,4 +369,94 @@ func TestASignalThatCameTooEarlyIsTakenFromAnotherSenderWithASlowClock(t *testin
 	c.do(&api.Start{RunId: id, Workflow: flow})
 	c.refused(c.try(own), api.Code_CODE_RUN_ENDED)
 	c.ok(c.try(others))
+}
+
+func TestAnotherLosersWaitDoesNotMakeASignalAHeartbeat(t *testing.T) {
+	c, _, h := story(t)
+	c.pay(h.id(), "")
+	h.step("0.0/0", signalOr("pay", minute))
+	h.step("0.0/1", signalOr("approve", minute))
+	h.step("0.1/0", signalOr("pay", minute))
+	c.pass(second)
+	for _, at := range []string{"0.2/0", "0.0/2", "0.1/1"} {
+		h.step(at, win())
+	}
+	h.step("0", join())
+	want(t, "letters", c.letters(), "in_doubt:100")
+}
+
+func TestACancelListsTheSignalThatItKeptTheRunFromActingOn(t *testing.T) {
+	for _, tc := range []struct {
+		next      *api.Command
+		completes bool
+		letters   string
+	}{
+		{commit("book"), false, "in_doubt:100"}, {canceledCall(), false, "in_doubt:100"}, {child(in(site, "kid")), false, "in_doubt:100"},
+		{commit("book"), true, ""}, {call("book", ""), false, ""}, {signalOr("pay", minute), false, ""}, {refund(), false, ""},
+	} {
+		c, _, h := anotherStory(t)
+		c.signal(h.id(), "pay", "earlier")
+		h.step("0", signalOr("pay", minute))
+		h.step("1", signalOr("pay", minute))
+		c.pay(h.id(), "k")
+		c.control(h.id(), cancel)
+		h.step("2", tc.next)
+		if h.step("3", compensating(sleep(0))); tc.completes {
+			h.finish("100")
+		} else {
+			h.fail()
+		}
+		want(t, "letters after "+tc.next.Step.Name, c.letters(), tc.letters)
+	}
+}
+
+func TestARepeatOfAnUpdateOrABulkSignalMayOrderItsFieldsOtherwise(t *testing.T) {
+	c, _, h := story(t)
+	for _, send := range []func([]byte) *api.Reply{
+		func(p []byte) *api.Reply {
+			return c.tryEffect(&api.Signal{RunId: h.id(), Name: "s", UpdateId: "u", Payload: p})
+		},
+		func(p []byte) *api.Reply {
+			return c.tryEffect(&api.Bulk{Id: "b", Action: api.Bulk_ACTION_SIGNAL, Filter: &api.ListRuns{Workflow: flow}, Signal: "s", Payload: p})
+		},
+	} {
+		c.ok(send([]byte(`{"b":1,"a":2}`)))
+		c.ok(send([]byte(`{"a": 2, "b": 1}`)))
+		want(t, "another value is refused", send([]byte(`{"a":1,"b":2}`)).Error != nil, true)
+	}
+}
+
+func TestABulkSignalThatARunRefusesIsListed(t *testing.T) {
+	c, _, h := story(t)
+	for c.tryEffect(&api.Signal{RunId: h.id(), Name: "s"}).Error == nil {
+	}
+	c.do(&api.Bulk{Id: "b", Action: api.Bulk_ACTION_SIGNAL, Filter: &api.ListRuns{Workflow: flow}, Signal: "s", Payload: []byte("news"), Rate: api.MaxRate})
+	c.turns(10)
+	want(t, "the action", c.bulk("b"), "completed 0+1")
+	want(t, "letters", c.letters(), "failed:news")
+}
+
+func TestALosingLoopListsTheSignalThatItHasYetToActOn(t *testing.T) {
+	c, _, h := story(t)
+	c.signal(h.id(), "pay", "used")
+	c.pay(h.id(), "")
+	for i, cmd := range []*api.Command{signalOr("pay", minute), sleep(0), commit("ship"), signalOr("pay", minute), sleep(minute)} {
+		h.step(fmt.Sprint("0.0/", i), cmd)
+		c.pass(second)
+	}
+	h.step("0.1/0", win())
+	h.step("0.0/5", win())
+	h.step("0", join())
+	want(t, "letters", c.letters(), "in_doubt:100")
+}
+
+func TestAForkRefusesACopiedKeyWithAnotherPayload(t *testing.T) {
+	c, _, h := story(t)
+	fork := in(home, "fork")
+	c.pay(h.id(), "k")
+	h.step("0", signalOr("pay", minute))
+	h.finish("")
+	c.do(&api.Fork{RunId: h.id(), NewRunId: fork, FromStep: 1})
+	want(t, "a repeat is accepted", c.pay(fork, "k"), false)
+	c.refused(c.tryEffect(&api.Signal{RunId: fork, Name: "pay", Key: "k", Payload: []byte("250")}), api.Code_CODE_IDEMPOTENCY_MISMATCH)
 }
