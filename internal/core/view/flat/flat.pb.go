@@ -2854,38 +2854,42 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			}
 			choice := d.pools.workflowpb_Notice_Aftermath.Take(d.round)
 			choice.Aftermath, m.Kind = inner, choice
-		case 14<<3 | 2:
+		case 83<<3 | 0:
 			d.formats |= fieldFormats[319]
+			choice := d.pools.workflowpb_Notice_HasRemnants.Take(d.round)
+			choice.HasRemnants, m.Kind = v != 0, choice
+		case 14<<3 | 2:
+			d.formats |= fieldFormats[320]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[320]
+			d.formats |= fieldFormats[321]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[321]
+			d.formats |= fieldFormats[322]
 			inner := d.viewpbPermit(body)
 			if inner == nil {
 				return nil
 			}
 			m.Permits = d.pools.to_viewpb_Permit.Append(d.round, m.Permits, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[322]
+			d.formats |= fieldFormats[323]
 			m.Queue = body
 		case 130<<3 | 2:
-			d.formats |= fieldFormats[323]
+			d.formats |= fieldFormats[324]
 			inner := d.viewpbOrderPlace(body)
 			if inner == nil || m.OrderPlace != nil {
 				return nil
 			}
 			m.OrderPlace = inner
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[324]
+			d.formats |= fieldFormats[325]
 			m.Predecessors = d.pools.bytes.Append(d.round, m.Predecessors, raw(body))
 		case 70<<3 | 2:
-			d.formats |= fieldFormats[325]
+			d.formats |= fieldFormats[326]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
@@ -2918,30 +2922,30 @@ func (d *Decoder) workflowpbProbe(s string) *workflowpb.Probe {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[326]
+			d.formats |= fieldFormats[327]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[327]
+			d.formats |= fieldFormats[328]
 			m.Number = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[328]
+			d.formats |= fieldFormats[329]
 			m.Site = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[329]
+			d.formats |= fieldFormats[330]
 			m.Returning = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[330]
+			d.formats |= fieldFormats[331]
 			inner := d.workflowpbVisit(body)
 			if inner == nil || m.Ended != nil {
 				return nil
 			}
 			m.Ended = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[331]
+			d.formats |= fieldFormats[332]
 			inner := d.viewpbVouch(body)
 			if inner == nil || m.Vouch != nil {
 				return nil
@@ -2966,13 +2970,13 @@ func (d *Decoder) viewpbOrderPlace(s string) *viewpb.OrderPlace {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[332]
+			d.formats |= fieldFormats[333]
 			m.Job = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[333]
+			d.formats |= fieldFormats[334]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[334]
+			d.formats |= fieldFormats[335]
 			m.Failures = uint32(v)
 		default:
 			return nil
@@ -3001,23 +3005,23 @@ func (d *Decoder) workflowpbBulkOrder(s string) *workflowpb.BulkOrder {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[335]
+			d.formats |= fieldFormats[336]
 			inner := d.apiBulk(body)
 			if inner == nil || m.Bulk != nil {
 				return nil
 			}
 			m.Bulk = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[336]
+			d.formats |= fieldFormats[337]
 			m.CreatedAtMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[337]
+			d.formats |= fieldFormats[338]
 			m.Stopped = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[338]
+			d.formats |= fieldFormats[339]
 			m.OverBelow = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[339]
+			d.formats |= fieldFormats[340]
 			m.Again = v != 0
 		default:
 			return nil
@@ -3046,20 +3050,20 @@ func (d *Decoder) viewpbRepetition(s string) *viewpb.Repetition {
 		}
 		switch tag {
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[340]
+			d.formats |= fieldFormats[341]
 			inner := d.viewpbLoss(body)
 			if inner == nil {
 				return nil
 			}
 			m.Losses = d.pools.to_viewpb_Loss.Append(d.round, m.Losses, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[341]
+			d.formats |= fieldFormats[342]
 			m.MayDiffer = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[342]
+			d.formats |= fieldFormats[343]
 			m.MayHaveMoved = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[343]
+			d.formats |= fieldFormats[344]
 			m.StartsSinceRelease = uint32(v)
 		default:
 			return nil
@@ -3088,21 +3092,21 @@ func (d *Decoder) apiKeyCondition(s string) *api.KeyCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[344]
+			d.formats |= fieldFormats[345]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[345]
+			d.formats |= fieldFormats[346]
 			m.Version = d.pools.uint64.Take(d.round)
 			*m.Version = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[346]
+			d.formats |= fieldFormats[347]
 			m.Value = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[347]
+			d.formats |= fieldFormats[348]
 			m.AtLeast = d.pools.int64.Take(d.round)
 			*m.AtLeast = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[348]
+			d.formats |= fieldFormats[349]
 			m.AtMost = d.pools.int64.Take(d.round)
 			*m.AtMost = int64(v)
 		default:
@@ -3132,10 +3136,10 @@ func (d *Decoder) apiStreamCondition(s string) *api.StreamCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[349]
+			d.formats |= fieldFormats[350]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[350]
+			d.formats |= fieldFormats[351]
 			m.End = v
 		default:
 			return nil
@@ -3164,7 +3168,7 @@ func (d *Decoder) apiLeaseCondition(s string) *api.LeaseCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[351]
+			d.formats |= fieldFormats[352]
 			m.Lease = body
 		default:
 			return nil
@@ -3193,20 +3197,20 @@ func (d *Decoder) apiPut(s string) *api.Put {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[352]
+			d.formats |= fieldFormats[353]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[353]
+			d.formats |= fieldFormats[354]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[354]
+			d.formats |= fieldFormats[355]
 			m.TtlMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[355]
+			d.formats |= fieldFormats[356]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[356]
+			d.formats |= fieldFormats[357]
 			m.IfValue = raw(body)
 		default:
 			return nil
@@ -3235,10 +3239,10 @@ func (d *Decoder) apiDelete(s string) *api.Delete {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[357]
+			d.formats |= fieldFormats[358]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[358]
+			d.formats |= fieldFormats[359]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		default:
@@ -3268,21 +3272,21 @@ func (d *Decoder) apiAdd(s string) *api.Add {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[359]
+			d.formats |= fieldFormats[360]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[360]
+			d.formats |= fieldFormats[361]
 			m.Delta = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[361]
+			d.formats |= fieldFormats[362]
 			m.Min = d.pools.int64.Take(d.round)
 			*m.Min = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[362]
+			d.formats |= fieldFormats[363]
 			m.Max = d.pools.int64.Take(d.round)
 			*m.Max = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[363]
+			d.formats |= fieldFormats[364]
 			m.TtlMs = int64(v)
 		default:
 			return nil
@@ -3311,13 +3315,13 @@ func (d *Decoder) apiAppend(s string) *api.Append {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[364]
+			d.formats |= fieldFormats[365]
 			m.Stream = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[365]
+			d.formats |= fieldFormats[366]
 			m.Records = d.pools.bytes.Append(d.round, m.Records, raw(body))
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[366]
+			d.formats |= fieldFormats[367]
 			m.IfEnd = d.pools.uint64.Take(d.round)
 			*m.IfEnd = v
 		default:
@@ -3347,34 +3351,34 @@ func (d *Decoder) apiPush(s string) *api.Push {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[367]
+			d.formats |= fieldFormats[368]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[368]
+			d.formats |= fieldFormats[369]
 			m.Payload = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[369]
+			d.formats |= fieldFormats[370]
 			m.Route = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[370]
+			d.formats |= fieldFormats[371]
 			m.DelayMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[371]
+			d.formats |= fieldFormats[372]
 			m.Priority = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[372]
+			d.formats |= fieldFormats[373]
 			m.OrderKey = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[373]
+			d.formats |= fieldFormats[374]
 			m.FairnessKey = body
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[374]
+			d.formats |= fieldFormats[375]
 			m.MaxAttempts = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[375]
+			d.formats |= fieldFormats[376]
 			m.RunId = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[376]
+			d.formats |= fieldFormats[377]
 			m.InputDigest = raw(body)
 		default:
 			return nil
@@ -3403,16 +3407,16 @@ func (d *Decoder) apiPop(s string) *api.Pop {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[377]
+			d.formats |= fieldFormats[378]
 			m.Queue = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[378]
+			d.formats |= fieldFormats[379]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[379]
+			d.formats |= fieldFormats[380]
 			m.LeaseMs = int64(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[380]
+			d.formats |= fieldFormats[381]
 			m.Route = body
 		default:
 			return nil
@@ -3441,7 +3445,7 @@ func (d *Decoder) apiAck(s string) *api.Ack {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[381]
+			d.formats |= fieldFormats[382]
 			m.Lease = body
 		default:
 			return nil
@@ -3470,13 +3474,13 @@ func (d *Decoder) apiExtend(s string) *api.Extend {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[382]
+			d.formats |= fieldFormats[383]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[383]
+			d.formats |= fieldFormats[384]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[384]
+			d.formats |= fieldFormats[385]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -3505,17 +3509,17 @@ func (d *Decoder) apiRelease(s string) *api.Release {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[385]
+			d.formats |= fieldFormats[386]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[386]
+			d.formats |= fieldFormats[387]
 			m.DelayMs = d.pools.int64.Take(d.round)
 			*m.DelayMs = int64(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[387]
+			d.formats |= fieldFormats[388]
 			m.Error = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[388]
+			d.formats |= fieldFormats[389]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -3544,40 +3548,40 @@ func (d *Decoder) apiStart(s string) *api.Start {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[389]
+			d.formats |= fieldFormats[390]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[390]
+			d.formats |= fieldFormats[391]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[391]
+			d.formats |= fieldFormats[392]
 			m.Input = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[392]
+			d.formats |= fieldFormats[393]
 			m.DelayMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[393]
+			d.formats |= fieldFormats[394]
 			m.FairnessKey = body
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[394]
+			d.formats |= fieldFormats[395]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfRunning = api.IdPolicy(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[395]
+			d.formats |= fieldFormats[396]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfEnded = api.IdPolicy(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[396]
+			d.formats |= fieldFormats[397]
 			m.InputDigest = raw(body)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[397]
+			d.formats |= fieldFormats[398]
 			m.Detached = v != 0
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[398]
+			d.formats |= fieldFormats[399]
 			inner := d.apiTag(body)
 			if inner == nil {
 				return nil
@@ -3610,35 +3614,35 @@ func (d *Decoder) apiSignal(s string) *api.Signal {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[399]
+			d.formats |= fieldFormats[400]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[400]
+			d.formats |= fieldFormats[401]
 			m.Name = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[401]
+			d.formats |= fieldFormats[402]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[402]
+			d.formats |= fieldFormats[403]
 			m.Key = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[403]
+			d.formats |= fieldFormats[404]
 			m.BeforeStart = v != 0
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[404]
+			d.formats |= fieldFormats[405]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[405]
+			d.formats |= fieldFormats[406]
 			inner := d.apiStart(body)
 			if inner == nil || m.Start != nil {
 				return nil
 			}
 			m.Start = inner
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[406]
+			d.formats |= fieldFormats[407]
 			m.UpdateId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[407]
+			d.formats |= fieldFormats[408]
 			m.PayloadDigest = raw(body)
 		default:
 			return nil
@@ -3667,10 +3671,10 @@ func (d *Decoder) apiTag(s string) *api.Tag {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[408]
+			d.formats |= fieldFormats[409]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[409]
+			d.formats |= fieldFormats[410]
 			m.Value = body
 		default:
 			return nil
@@ -3699,16 +3703,16 @@ func (d *Decoder) apiAnswerUpdate(s string) *api.AnswerUpdate {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[410]
+			d.formats |= fieldFormats[411]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[411]
+			d.formats |= fieldFormats[412]
 			m.UpdateId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[412]
+			d.formats |= fieldFormats[413]
 			m.Result = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[413]
+			d.formats |= fieldFormats[414]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
@@ -3741,30 +3745,30 @@ func (d *Decoder) apiClaim(s string) *api.Claim {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[414]
+			d.formats |= fieldFormats[415]
 			m.Lease = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[415]
+			d.formats |= fieldFormats[416]
 			inner := d.apiClaim_Source(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sources = d.pools.to_api_Claim_Source.Append(d.round, m.Sources, inner)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[416]
+			d.formats |= fieldFormats[417]
 			m.Limit = uint32(v)
 		case 20<<3 | 0:
-			d.formats |= fieldFormats[417]
+			d.formats |= fieldFormats[418]
 			m.Busy = v != 0
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[418]
+			d.formats |= fieldFormats[419]
 			inner := d.apiPrefetch(body)
 			if inner == nil {
 				return nil
 			}
 			m.Prefetch = d.pools.to_api_Prefetch.Append(d.round, m.Prefetch, inner)
 		case 12<<3 | 0:
-			d.formats |= fieldFormats[419]
+			d.formats |= fieldFormats[420]
 			m.OpensCalls = v != 0
 		default:
 			return nil
@@ -3793,37 +3797,37 @@ func (d *Decoder) apiRenew(s string) *api.Renew {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[420]
+			d.formats |= fieldFormats[421]
 			m.Lease = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[421]
+			d.formats |= fieldFormats[422]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[422]
+			d.formats |= fieldFormats[423]
 			m.GiveUp = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[423]
+			d.formats |= fieldFormats[424]
 			m.Worker = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[424]
+			d.formats |= fieldFormats[425]
 			m.Workflows = d.pools.string.Append(d.round, m.Workflows, body)
 		case 6<<3 | 1:
-			d.formats |= fieldFormats[425]
+			d.formats |= fieldFormats[426]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Crew = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[426]
+			d.formats |= fieldFormats[427]
 			m.Spare = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[427]
+			d.formats |= fieldFormats[428]
 			m.DozeMs = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[428]
+			d.formats |= fieldFormats[429]
 			m.RouseMs = int64(v)
 		case 70<<3 | 1:
-			d.formats |= fieldFormats[429]
+			d.formats |= fieldFormats[430]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -3855,22 +3859,22 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[430]
+			d.formats |= fieldFormats[431]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[431]
+			d.formats |= fieldFormats[432]
 			choice := d.pools.api_Yield_Waiting.Take(d.round)
 			choice.Waiting, m.Reason = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[432]
+			d.formats |= fieldFormats[433]
 			choice := d.pools.api_Yield_HandBack.Take(d.round)
 			choice.HandBack, m.Reason = v != 0, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[433]
+			d.formats |= fieldFormats[434]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Reason != nil {
 				return nil
@@ -3878,7 +3882,7 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 			choice := d.pools.api_Yield_Blocked.Take(d.round)
 			choice.Blocked, m.Reason = inner, choice
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[434]
+			d.formats |= fieldFormats[435]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -3907,18 +3911,18 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[435]
+			d.formats |= fieldFormats[436]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[436]
+			d.formats |= fieldFormats[437]
 			choice := d.pools.api_Finish_Result.Take(d.round)
 			choice.Result, m.Outcome = raw(body), choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[437]
+			d.formats |= fieldFormats[438]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Outcome != nil {
 				return nil
@@ -3926,14 +3930,14 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 			choice := d.pools.api_Finish_Failure.Take(d.round)
 			choice.Failure, m.Outcome = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[438]
+			d.formats |= fieldFormats[439]
 			choice := d.pools.api_Finish_ContinueAsNew.Take(d.round)
 			choice.ContinueAsNew, m.Outcome = raw(body), choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[439]
+			d.formats |= fieldFormats[440]
 			m.HasCompensations = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[441]
 			m.PassesOnFields = v != 0
 		default:
 			return nil
@@ -3962,18 +3966,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[442]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[443]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[444]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -3981,11 +3985,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[445]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[446]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -4014,19 +4018,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[447]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[448]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[449]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[450]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[451]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -4055,36 +4059,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[452]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[453]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[454]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[455]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[456]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[457]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[458]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[459]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -4113,26 +4117,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[460]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[461]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[462]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[463]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[464]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[465]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -4161,13 +4165,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[466]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[467]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[468]
 			m.FencingToken = v
 		default:
 			return nil
@@ -4196,19 +4200,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[469]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[470]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[471]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[472]
 			m.Uid = body
 		default:
 			return nil
@@ -4237,10 +4241,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[473]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[474]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -4273,13 +4277,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[475]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[476]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[477]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -4308,16 +4312,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[478]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[479]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[480]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[481]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -4346,32 +4350,32 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[482]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[483]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[484]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[485]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[486]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[487]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[488]
 			m.KeepBurst = v != 0
 		default:
 			return nil
@@ -4400,35 +4404,35 @@ func (d *Decoder) apiBulk(s string) *api.Bulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[489]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[490]
 			inner := d.apiListRuns(body)
 			if inner == nil || m.Filter != nil {
 				return nil
 			}
 			m.Filter = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[491]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Action = api.Bulk_Action(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[492]
 			m.Reason = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[493]
 			m.Signal = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[494]
 			m.Payload = raw(body)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[495]
 			m.PayloadDigest = raw(body)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[496]
 			m.Rate = uint32(v)
 		default:
 			return nil
@@ -4457,7 +4461,7 @@ func (d *Decoder) apiStopBulk(s string) *api.StopBulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[497]
 			m.Id = body
 		default:
 			return nil
@@ -4486,10 +4490,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[498]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[499]
 			m.Epoch = v
 		default:
 			return nil
@@ -4518,10 +4522,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[500]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[501]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -4550,19 +4554,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[502]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[503]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[504]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[505]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -4595,24 +4599,24 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[506]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[507]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[508]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[509]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[510]
 			m.ChildUid = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[511]
 			inner := d.apiSource(body)
 			if inner == nil {
 				return nil
@@ -4645,16 +4649,16 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[512]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[513]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[514]
 			m.Postponed = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[515]
 			m.NotBegun = v != 0
 		default:
 			return nil
@@ -4683,16 +4687,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[516]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[517]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[518]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[519]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -4721,34 +4725,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[520]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[521]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[522]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[523]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[524]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[525]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[526]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[527]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[528]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[529]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -4777,13 +4781,13 @@ func (d *Decoder) viewpbRecount(s string) *viewpb.Recount {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[530]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[531]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[532]
 			m.From = raw(body)
 		default:
 			return nil
@@ -4812,10 +4816,10 @@ func (d *Decoder) viewpbDeduction(s string) *viewpb.Deduction {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[533]
 			m.Key = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[534]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -4849,84 +4853,84 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[535]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[536]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[537]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[538]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[539]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[540]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[541]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[542]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[543]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[544]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[545]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[546]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[547]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[548]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[549]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[550]
 			m.ResultApart = uint32(v)
 		case 55<<3 | 2:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[551]
 			inner := d.apiSource(body)
 			if inner == nil || m.Source != nil {
 				return nil
 			}
 			m.Source = inner
 		case 56<<3 | 2:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[552]
 			m.UpdateId = body
 		case 65<<3 | 0:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[553]
 			m.NoSource = v != 0
 		default:
 			return nil
@@ -4955,47 +4959,47 @@ func (d *Decoder) apiError(s string) *api.Error {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[554]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Code = api.Code(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[555]
 			m.Message = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[556]
 			m.OutcomeUnknown = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[557]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Current != nil {
 				return nil
 			}
 			m.Current = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[558]
 			m.Offset = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[559]
 			m.TimeMs = int64(v)
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[560]
 			m.Epoch = v
 		case 41<<3 | 0:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[561]
 			m.ValueOmitted = v != 0
 		case 50<<3 | 0:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[562]
 			m.ClocksDisagree = v != 0
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[563]
 			m.NeedsFormat = uint32(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[564]
 			m.ConditionsHeld = v != 0
 		case 81<<3 | 0:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[565]
 			m.LeaderCommits = v != 0
 		default:
 			return nil
@@ -5016,13 +5020,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[566]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[567]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[568]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -5054,34 +5058,34 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[569]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[570]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[571]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[572]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[573]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[574]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[575]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[576]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[577]
 			m.KnownUid = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[578]
 			m.SharedUid = body
 		default:
 			return nil
@@ -5110,42 +5114,42 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[579]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[580]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[581]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[582]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[583]
 			m.Key = body
 		case 51<<3 | 2:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[584]
 			m.UpdateId = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[585]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[586]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[587]
 			m.NearLogTime = v != 0
 		case 63<<3 | 2:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[588]
 			inner := d.workflowpbAftermath(body)
 			if inner == nil || m.Aftermath != nil {
 				return nil
@@ -5178,20 +5182,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[589]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[590]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[591]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[592]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -5224,26 +5228,26 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[593]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[593]
+			d.formats |= fieldFormats[594]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[595]
 			m.End = v
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[596]
 			inner := d.workflowpbWinner(body)
 			if inner == nil || m.Winner != nil {
 				return nil
 			}
 			m.Winner = inner
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[597]
 			m.Incarnation = raw(body)
 		default:
 			return nil
@@ -5272,14 +5276,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[598]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[599]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -5308,14 +5312,14 @@ func (d *Decoder) workflowpbAdoption(s string) *workflowpb.Adoption {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[600]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[601]
 			m.TooLate = v != 0
 		default:
 			return nil
@@ -5344,23 +5348,23 @@ func (d *Decoder) workflowpbHeld(s string) *workflowpb.Held {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[602]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Room != nil {
 				return nil
 			}
 			m.Room = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[603]
 			m.ForMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[604]
 			m.Hops = uint32(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[605]
 			m.RunId = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[606]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
@@ -5392,21 +5396,21 @@ func (d *Decoder) workflowpbJam(s string) *workflowpb.Jam {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[607]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Kept != nil {
 				return nil
 			}
 			m.Kept = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[608]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Awaited != nil {
 				return nil
 			}
 			m.Awaited = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[609]
 			m.ForMs = int64(v)
 		default:
 			return nil
@@ -5427,16 +5431,16 @@ func (d *Decoder) workflowpbAftermath(s string) *workflowpb.Aftermath {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[610]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[611]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[612]
 			m.FirstMessage = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[613]
 			m.LastMessage = v
 		default:
 			return nil
@@ -5457,16 +5461,16 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[614]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[615]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[616]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[617]
 			m.Awaited = v != 0
 		default:
 			return nil
@@ -5495,36 +5499,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[618]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[619]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[620]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[621]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[622]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[623]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[624]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[625]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -5550,10 +5554,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[626]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[627]
 			m.Number = v
 		default:
 			return nil
@@ -5582,13 +5586,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[628]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[629]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[630]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -5617,22 +5621,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[631]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[632]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[633]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[634]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[635]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[636]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -5661,10 +5665,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[637]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[638]
 			m.Last = v != 0
 		default:
 			return nil
@@ -5693,20 +5697,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[639]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[640]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[641]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[642]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[643]
 			m.Provenance = body
 		default:
 			return nil
@@ -5727,10 +5731,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[644]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[645]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -5751,10 +5755,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[646]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[647]
 			m.UpTo = v
 		default:
 			return nil
@@ -5783,10 +5787,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[648]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[649]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5815,13 +5819,13 @@ func (d *Decoder) apiSource(s string) *api.Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[650]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[651]
 			m.ChildRunId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[652]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5850,29 +5854,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[653]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[654]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[654]
+			d.formats |= fieldFormats[655]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[655]
+			d.formats |= fieldFormats[656]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[656]
+			d.formats |= fieldFormats[657]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[657]
+			d.formats |= fieldFormats[658]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[658]
+			d.formats |= fieldFormats[659]
 			m.Uid = body
 		default:
 			return nil
@@ -5901,16 +5905,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[659]
+			d.formats |= fieldFormats[660]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[660]
+			d.formats |= fieldFormats[661]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[661]
+			d.formats |= fieldFormats[662]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[662]
+			d.formats |= fieldFormats[663]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5939,10 +5943,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[663]
+			d.formats |= fieldFormats[664]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[664]
+			d.formats |= fieldFormats[665]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5975,13 +5979,13 @@ func (d *Decoder) workflowpbWinner(s string) *workflowpb.Winner {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[665]
+			d.formats |= fieldFormats[666]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[666]
+			d.formats |= fieldFormats[667]
 			m.Compensating = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[667]
+			d.formats |= fieldFormats[668]
 			m.StoppedWaiting = v != 0
 		default:
 			return nil
@@ -6010,10 +6014,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[668]
+			d.formats |= fieldFormats[669]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[669]
+			d.formats |= fieldFormats[670]
 			m.Key = body
 		default:
 			return nil
@@ -6042,43 +6046,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[670]
+			d.formats |= fieldFormats[671]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[671]
+			d.formats |= fieldFormats[672]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[672]
+			d.formats |= fieldFormats[673]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[673]
+			d.formats |= fieldFormats[674]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[674]
+			d.formats |= fieldFormats[675]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[675]
+			d.formats |= fieldFormats[676]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[676]
+			d.formats |= fieldFormats[677]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[677]
+			d.formats |= fieldFormats[678]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[678]
+			d.formats |= fieldFormats[679]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[679]
+			d.formats |= fieldFormats[680]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[680]
+			d.formats |= fieldFormats[681]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[681]
+			d.formats |= fieldFormats[682]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[682]
+			d.formats |= fieldFormats[683]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -6111,28 +6115,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[683]
+			d.formats |= fieldFormats[684]
 			if !d.knows(enumFormats[12], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[684]
+			d.formats |= fieldFormats[685]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[685]
+			d.formats |= fieldFormats[686]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[686]
+			d.formats |= fieldFormats[687]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[687]
+			d.formats |= fieldFormats[688]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[688]
+			d.formats |= fieldFormats[689]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[689]
+			d.formats |= fieldFormats[690]
 			m.Queue = body
 		default:
 			return nil
@@ -6145,249 +6149,250 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 }
 
 type pools struct {
-	api_Command                  Pool[api.Command]
-	to_api_Condition             Pool[*api.Condition]
-	to_api_Effect                Pool[*api.Effect]
-	api_Query                    Pool[api.Query]
-	api_Query_Get                Pool[api.Query_Get]
-	api_Query_Scan               Pool[api.Query_Scan]
-	api_Query_Changes            Pool[api.Query_Changes]
-	api_Query_Read               Pool[api.Query_Read]
-	api_Query_AwaitStep          Pool[api.Query_AwaitStep]
-	api_Query_DescribeRun        Pool[api.Query_DescribeRun]
-	api_Query_AwaitUpdate        Pool[api.Query_AwaitUpdate]
-	api_Query_DescribeQueue      Pool[api.Query_DescribeQueue]
-	api_Query_DescribeStream     Pool[api.Query_DescribeStream]
-	api_Query_DescribeGroup      Pool[api.Query_DescribeGroup]
-	api_Query_ListDead           Pool[api.Query_ListDead]
-	api_Query_ListLeased         Pool[api.Query_ListLeased]
-	api_Query_History            Pool[api.Query_History]
-	api_Query_ListRuns           Pool[api.Query_ListRuns]
-	api_Query_ListSchedules      Pool[api.Query_ListSchedules]
-	api_Query_ListQueues         Pool[api.Query_ListQueues]
-	api_Query_ListStreams        Pool[api.Query_ListStreams]
-	api_Query_ListGroups         Pool[api.Query_ListGroups]
-	api_Query_CountRuns          Pool[api.Query_CountRuns]
-	api_Query_ListLimits         Pool[api.Query_ListLimits]
-	api_Query_ListUsage          Pool[api.Query_ListUsage]
-	api_Query_ListBulks          Pool[api.Query_ListBulks]
-	viewpb_Entry                 Pool[viewpb.Entry]
-	bytes                        Pool[[]byte]
-	uint64                       Pool[uint64]
-	viewpb_RelayMessage          Pool[viewpb.RelayMessage]
-	viewpb_RelayBatch            Pool[viewpb.RelayBatch]
-	to_viewpb_RelayMessage       Pool[*viewpb.RelayMessage]
-	to_viewpb_SplitPoint         Pool[*viewpb.SplitPoint]
-	viewpb_LimitMessage          Pool[viewpb.LimitMessage]
-	viewpb_LimitMessage_Change   Pool[viewpb.LimitMessage_Change]
-	viewpb_LimitMessage_Ask_     Pool[viewpb.LimitMessage_Ask_]
-	viewpb_LimitMessage_Grant_   Pool[viewpb.LimitMessage_Grant_]
-	viewpb_LimitMessage_Used     Pool[viewpb.LimitMessage_Used]
-	viewpb_LimitMessage_Returned Pool[viewpb.LimitMessage_Returned]
-	viewpb_LimitMessage_Idle     Pool[viewpb.LimitMessage_Idle]
-	viewpb_LimitMessage_Recall   Pool[viewpb.LimitMessage_Recall]
-	viewpb_LimitMessage_Afresh   Pool[viewpb.LimitMessage_Afresh]
-	viewpb_LimitMessage_Kept     Pool[viewpb.LimitMessage_Kept]
-	workflowpb_Message           Pool[workflowpb.Message]
-	workflowpb_Message_Request   Pool[workflowpb.Message_Request]
-	workflowpb_Message_Outcome   Pool[workflowpb.Message_Outcome]
-	workflowpb_Message_Sent      Pool[workflowpb.Message_Sent]
-	workflowpb_Message_Notice    Pool[workflowpb.Message_Notice]
-	workflowpb_Message_Probe     Pool[workflowpb.Message_Probe]
-	workflowpb_Message_Vacated   Pool[workflowpb.Message_Vacated]
-	workflowpb_Message_Recheck   Pool[workflowpb.Message_Recheck]
-	workflowpb_Message_Bulk      Pool[workflowpb.Message_Bulk]
-	api_RequestId                Pool[api.RequestId]
-	api_Condition                Pool[api.Condition]
-	api_Condition_Key            Pool[api.Condition_Key]
-	api_Condition_Stream         Pool[api.Condition_Stream]
-	api_Condition_Lease          Pool[api.Condition_Lease]
-	api_Effect                   Pool[api.Effect]
-	api_Effect_Put               Pool[api.Effect_Put]
-	api_Effect_Delete            Pool[api.Effect_Delete]
-	api_Effect_Add               Pool[api.Effect_Add]
-	api_Effect_Append            Pool[api.Effect_Append]
-	api_Effect_Push              Pool[api.Effect_Push]
-	api_Effect_Pop               Pool[api.Effect_Pop]
-	api_Effect_Ack               Pool[api.Effect_Ack]
-	api_Effect_Extend            Pool[api.Effect_Extend]
-	api_Effect_Release           Pool[api.Effect_Release]
-	api_Effect_Start             Pool[api.Effect_Start]
-	api_Effect_Signal            Pool[api.Effect_Signal]
-	api_Effect_Tag               Pool[api.Effect_Tag]
-	api_Effect_AnswerUpdate      Pool[api.Effect_AnswerUpdate]
-	api_Effect_Claim             Pool[api.Effect_Claim]
-	api_Effect_Renew             Pool[api.Effect_Renew]
-	api_Effect_Yield             Pool[api.Effect_Yield]
-	api_Effect_Finish            Pool[api.Effect_Finish]
-	api_Effect_Probation         Pool[api.Effect_Probation]
-	api_Effect_Retain            Pool[api.Effect_Retain]
-	api_Effect_SyncGroup         Pool[api.Effect_SyncGroup]
-	api_Effect_Redrive           Pool[api.Effect_Redrive]
-	api_Effect_EndLease          Pool[api.Effect_EndLease]
-	api_Effect_Control           Pool[api.Effect_Control]
-	api_Effect_ReleaseRuns       Pool[api.Effect_ReleaseRuns]
-	api_Effect_Fork              Pool[api.Effect_Fork]
-	api_Effect_Schedule          Pool[api.Effect_Schedule]
-	api_Effect_SetLimit          Pool[api.Effect_SetLimit]
-	api_Effect_Bulk              Pool[api.Effect_Bulk]
-	api_Effect_StopBulk          Pool[api.Effect_StopBulk]
-	api_Step                     Pool[api.Step]
-	api_Trace                    Pool[api.Trace]
-	api_Get                      Pool[api.Get]
-	api_Scan                     Pool[api.Scan]
-	api_Changes                  Pool[api.Changes]
-	api_Read                     Pool[api.Read]
-	api_Read_Offset              Pool[api.Read_Offset]
-	api_Read_TimeMs              Pool[api.Read_TimeMs]
-	api_AwaitStep                Pool[api.AwaitStep]
-	api_DescribeRun              Pool[api.DescribeRun]
-	api_AwaitUpdate              Pool[api.AwaitUpdate]
-	api_DescribeQueue            Pool[api.DescribeQueue]
-	api_DescribeStream           Pool[api.DescribeStream]
-	api_DescribeGroup            Pool[api.DescribeGroup]
-	api_ListDead                 Pool[api.ListDead]
-	api_ListLeased               Pool[api.ListLeased]
-	api_History                  Pool[api.History]
-	api_ListRuns                 Pool[api.ListRuns]
-	to_api_Tag                   Pool[*api.Tag]
-	api_ListSchedules            Pool[api.ListSchedules]
-	api_ListQueues               Pool[api.ListQueues]
-	api_ListStreams              Pool[api.ListStreams]
-	api_ListGroups               Pool[api.ListGroups]
-	api_CountRuns                Pool[api.CountRuns]
-	api_ListLimits               Pool[api.ListLimits]
-	api_ListUsage                Pool[api.ListUsage]
-	api_ListBulks                Pool[api.ListBulks]
-	viewpb_Config                Pool[viewpb.Config]
-	viewpb_Split                 Pool[viewpb.Split]
-	viewpb_Deductions            Pool[viewpb.Deductions]
-	to_viewpb_Deduction          Pool[*viewpb.Deduction]
-	viewpb_SplitPoint            Pool[viewpb.SplitPoint]
-	viewpb_Rule                  Pool[viewpb.Rule]
-	viewpb_LimitMessage_Ask      Pool[viewpb.LimitMessage_Ask]
-	viewpb_LimitMessage_Grant    Pool[viewpb.LimitMessage_Grant]
-	viewpb_Permit                Pool[viewpb.Permit]
-	viewpb_Asker                 Pool[viewpb.Asker]
-	viewpb_LimitMessage_Count    Pool[viewpb.LimitMessage_Count]
-	workflowpb_Request           Pool[workflowpb.Request]
-	uint32                       Pool[uint32]
-	workflowpb_Outcome           Pool[workflowpb.Outcome]
-	workflowpb_Notice            Pool[workflowpb.Notice]
-	workflowpb_Notice_Start      Pool[workflowpb.Notice_Start]
-	workflowpb_Notice_Follow     Pool[workflowpb.Notice_Follow]
-	workflowpb_Notice_Cancel     Pool[workflowpb.Notice_Cancel]
-	workflowpb_Notice_Ended      Pool[workflowpb.Notice_Ended]
-	workflowpb_Notice_Search     Pool[workflowpb.Notice_Search]
-	workflowpb_Notice_Unfollow   Pool[workflowpb.Notice_Unfollow]
-	workflowpb_Notice_RollCall   Pool[workflowpb.Notice_RollCall]
-	workflowpb_Notice_Order      Pool[workflowpb.Notice_Order]
-	workflowpb_Notice_Left       Pool[workflowpb.Notice_Left]
-	workflowpb_Notice_MoreOrders Pool[workflowpb.Notice_MoreOrders]
-	workflowpb_Notice_Needs      Pool[workflowpb.Notice_Needs]
-	workflowpb_Notice_Lingers    Pool[workflowpb.Notice_Lingers]
-	workflowpb_Notice_Adopt      Pool[workflowpb.Notice_Adopt]
-	workflowpb_Notice_Adoption   Pool[workflowpb.Notice_Adoption]
-	workflowpb_Notice_Held       Pool[workflowpb.Notice_Held]
-	workflowpb_Notice_Jam        Pool[workflowpb.Notice_Jam]
-	workflowpb_Notice_Aftermath  Pool[workflowpb.Notice_Aftermath]
-	to_viewpb_Permit             Pool[*viewpb.Permit]
-	workflowpb_Probe             Pool[workflowpb.Probe]
-	viewpb_OrderPlace            Pool[viewpb.OrderPlace]
-	workflowpb_BulkOrder         Pool[workflowpb.BulkOrder]
-	viewpb_Repetition            Pool[viewpb.Repetition]
-	to_viewpb_Loss               Pool[*viewpb.Loss]
-	api_KeyCondition             Pool[api.KeyCondition]
-	int64                        Pool[int64]
-	api_StreamCondition          Pool[api.StreamCondition]
-	api_LeaseCondition           Pool[api.LeaseCondition]
-	api_Put                      Pool[api.Put]
-	api_Delete                   Pool[api.Delete]
-	api_Add                      Pool[api.Add]
-	api_Append                   Pool[api.Append]
-	api_Push                     Pool[api.Push]
-	api_Pop                      Pool[api.Pop]
-	api_Ack                      Pool[api.Ack]
-	api_Extend                   Pool[api.Extend]
-	api_Release                  Pool[api.Release]
-	api_Start                    Pool[api.Start]
-	api_Signal                   Pool[api.Signal]
-	api_Tag                      Pool[api.Tag]
-	api_AnswerUpdate             Pool[api.AnswerUpdate]
-	api_Claim                    Pool[api.Claim]
-	to_api_Claim_Source          Pool[*api.Claim_Source]
-	to_api_Prefetch              Pool[*api.Prefetch]
-	api_Renew                    Pool[api.Renew]
-	string                       Pool[string]
-	api_Yield                    Pool[api.Yield]
-	api_Yield_Waiting            Pool[api.Yield_Waiting]
-	api_Yield_HandBack           Pool[api.Yield_HandBack]
-	api_Yield_Blocked            Pool[api.Yield_Blocked]
-	api_Finish                   Pool[api.Finish]
-	api_Finish_Result            Pool[api.Finish_Result]
-	api_Finish_Failure           Pool[api.Finish_Failure]
-	api_Finish_ContinueAsNew     Pool[api.Finish_ContinueAsNew]
-	api_Probation                Pool[api.Probation]
-	api_Probation_Begin          Pool[api.Probation_Begin]
-	api_Probation_Attempt_       Pool[api.Probation_Attempt_]
-	api_Probation_Survived       Pool[api.Probation_Survived]
-	api_Retain                   Pool[api.Retain]
-	api_SyncGroup                Pool[api.SyncGroup]
-	to_api_Position              Pool[*api.Position]
-	api_Redrive                  Pool[api.Redrive]
-	api_EndLease                 Pool[api.EndLease]
-	api_Control                  Pool[api.Control]
-	api_ReleaseRuns              Pool[api.ReleaseRuns]
-	to_api_ReleaseRunsResult     Pool[*api.ReleaseRunsResult]
-	api_Fork                     Pool[api.Fork]
-	api_Schedule                 Pool[api.Schedule]
-	api_Limit                    Pool[api.Limit]
-	api_Bulk                     Pool[api.Bulk]
-	api_StopBulk                 Pool[api.StopBulk]
-	api_Hold                     Pool[api.Hold]
-	api_Place                    Pool[api.Place]
-	api_Failure                  Pool[api.Failure]
-	to_api_Cause                 Pool[*api.Cause]
-	api_Wait                     Pool[api.Wait]
-	to_api_Source                Pool[*api.Source]
-	api_Retry                    Pool[api.Retry]
-	api_LimitScope               Pool[api.LimitScope]
-	api_Settings                 Pool[api.Settings]
-	viewpb_Recount               Pool[viewpb.Recount]
-	viewpb_Deduction             Pool[viewpb.Deduction]
-	api_Event                    Pool[api.Event]
-	to_api_EffectRecord          Pool[*api.EffectRecord]
-	api_Error                    Pool[api.Error]
-	viewpb_Vouch                 Pool[viewpb.Vouch]
-	workflowpb_Follower          Pool[workflowpb.Follower]
-	workflowpb_Arrival           Pool[workflowpb.Arrival]
-	workflowpb_CycleSearch       Pool[workflowpb.CycleSearch]
-	workflowpb_MoreOrders        Pool[workflowpb.MoreOrders]
-	workflowpb_Rooms             Pool[workflowpb.Rooms]
-	to_workflowpb_Room           Pool[*workflowpb.Room]
-	workflowpb_Adoption          Pool[workflowpb.Adoption]
-	workflowpb_Held              Pool[workflowpb.Held]
-	workflowpb_Jam               Pool[workflowpb.Jam]
-	workflowpb_Aftermath         Pool[workflowpb.Aftermath]
-	workflowpb_Membership        Pool[workflowpb.Membership]
-	workflowpb_Visit             Pool[workflowpb.Visit]
-	viewpb_Loss                  Pool[viewpb.Loss]
-	api_Claim_Source             Pool[api.Claim_Source]
-	api_Prefetch                 Pool[api.Prefetch]
-	api_Probation_Attempt        Pool[api.Probation_Attempt]
-	api_Position                 Pool[api.Position]
-	api_RedriveCursor            Pool[api.RedriveCursor]
-	api_ReleaseRunsResult        Pool[api.ReleaseRunsResult]
-	api_Cause                    Pool[api.Cause]
-	api_Source                   Pool[api.Source]
-	api_EffectRecord             Pool[api.EffectRecord]
-	to_api_Job                   Pool[*api.Job]
-	api_KeyValue                 Pool[api.KeyValue]
-	workflowpb_Link              Pool[workflowpb.Link]
-	workflowpb_Winner            Pool[workflowpb.Winner]
-	workflowpb_Room              Pool[workflowpb.Room]
-	api_Job                      Pool[api.Job]
-	api_Undelivered              Pool[api.Undelivered]
+	api_Command                   Pool[api.Command]
+	to_api_Condition              Pool[*api.Condition]
+	to_api_Effect                 Pool[*api.Effect]
+	api_Query                     Pool[api.Query]
+	api_Query_Get                 Pool[api.Query_Get]
+	api_Query_Scan                Pool[api.Query_Scan]
+	api_Query_Changes             Pool[api.Query_Changes]
+	api_Query_Read                Pool[api.Query_Read]
+	api_Query_AwaitStep           Pool[api.Query_AwaitStep]
+	api_Query_DescribeRun         Pool[api.Query_DescribeRun]
+	api_Query_AwaitUpdate         Pool[api.Query_AwaitUpdate]
+	api_Query_DescribeQueue       Pool[api.Query_DescribeQueue]
+	api_Query_DescribeStream      Pool[api.Query_DescribeStream]
+	api_Query_DescribeGroup       Pool[api.Query_DescribeGroup]
+	api_Query_ListDead            Pool[api.Query_ListDead]
+	api_Query_ListLeased          Pool[api.Query_ListLeased]
+	api_Query_History             Pool[api.Query_History]
+	api_Query_ListRuns            Pool[api.Query_ListRuns]
+	api_Query_ListSchedules       Pool[api.Query_ListSchedules]
+	api_Query_ListQueues          Pool[api.Query_ListQueues]
+	api_Query_ListStreams         Pool[api.Query_ListStreams]
+	api_Query_ListGroups          Pool[api.Query_ListGroups]
+	api_Query_CountRuns           Pool[api.Query_CountRuns]
+	api_Query_ListLimits          Pool[api.Query_ListLimits]
+	api_Query_ListUsage           Pool[api.Query_ListUsage]
+	api_Query_ListBulks           Pool[api.Query_ListBulks]
+	viewpb_Entry                  Pool[viewpb.Entry]
+	bytes                         Pool[[]byte]
+	uint64                        Pool[uint64]
+	viewpb_RelayMessage           Pool[viewpb.RelayMessage]
+	viewpb_RelayBatch             Pool[viewpb.RelayBatch]
+	to_viewpb_RelayMessage        Pool[*viewpb.RelayMessage]
+	to_viewpb_SplitPoint          Pool[*viewpb.SplitPoint]
+	viewpb_LimitMessage           Pool[viewpb.LimitMessage]
+	viewpb_LimitMessage_Change    Pool[viewpb.LimitMessage_Change]
+	viewpb_LimitMessage_Ask_      Pool[viewpb.LimitMessage_Ask_]
+	viewpb_LimitMessage_Grant_    Pool[viewpb.LimitMessage_Grant_]
+	viewpb_LimitMessage_Used      Pool[viewpb.LimitMessage_Used]
+	viewpb_LimitMessage_Returned  Pool[viewpb.LimitMessage_Returned]
+	viewpb_LimitMessage_Idle      Pool[viewpb.LimitMessage_Idle]
+	viewpb_LimitMessage_Recall    Pool[viewpb.LimitMessage_Recall]
+	viewpb_LimitMessage_Afresh    Pool[viewpb.LimitMessage_Afresh]
+	viewpb_LimitMessage_Kept      Pool[viewpb.LimitMessage_Kept]
+	workflowpb_Message            Pool[workflowpb.Message]
+	workflowpb_Message_Request    Pool[workflowpb.Message_Request]
+	workflowpb_Message_Outcome    Pool[workflowpb.Message_Outcome]
+	workflowpb_Message_Sent       Pool[workflowpb.Message_Sent]
+	workflowpb_Message_Notice     Pool[workflowpb.Message_Notice]
+	workflowpb_Message_Probe      Pool[workflowpb.Message_Probe]
+	workflowpb_Message_Vacated    Pool[workflowpb.Message_Vacated]
+	workflowpb_Message_Recheck    Pool[workflowpb.Message_Recheck]
+	workflowpb_Message_Bulk       Pool[workflowpb.Message_Bulk]
+	api_RequestId                 Pool[api.RequestId]
+	api_Condition                 Pool[api.Condition]
+	api_Condition_Key             Pool[api.Condition_Key]
+	api_Condition_Stream          Pool[api.Condition_Stream]
+	api_Condition_Lease           Pool[api.Condition_Lease]
+	api_Effect                    Pool[api.Effect]
+	api_Effect_Put                Pool[api.Effect_Put]
+	api_Effect_Delete             Pool[api.Effect_Delete]
+	api_Effect_Add                Pool[api.Effect_Add]
+	api_Effect_Append             Pool[api.Effect_Append]
+	api_Effect_Push               Pool[api.Effect_Push]
+	api_Effect_Pop                Pool[api.Effect_Pop]
+	api_Effect_Ack                Pool[api.Effect_Ack]
+	api_Effect_Extend             Pool[api.Effect_Extend]
+	api_Effect_Release            Pool[api.Effect_Release]
+	api_Effect_Start              Pool[api.Effect_Start]
+	api_Effect_Signal             Pool[api.Effect_Signal]
+	api_Effect_Tag                Pool[api.Effect_Tag]
+	api_Effect_AnswerUpdate       Pool[api.Effect_AnswerUpdate]
+	api_Effect_Claim              Pool[api.Effect_Claim]
+	api_Effect_Renew              Pool[api.Effect_Renew]
+	api_Effect_Yield              Pool[api.Effect_Yield]
+	api_Effect_Finish             Pool[api.Effect_Finish]
+	api_Effect_Probation          Pool[api.Effect_Probation]
+	api_Effect_Retain             Pool[api.Effect_Retain]
+	api_Effect_SyncGroup          Pool[api.Effect_SyncGroup]
+	api_Effect_Redrive            Pool[api.Effect_Redrive]
+	api_Effect_EndLease           Pool[api.Effect_EndLease]
+	api_Effect_Control            Pool[api.Effect_Control]
+	api_Effect_ReleaseRuns        Pool[api.Effect_ReleaseRuns]
+	api_Effect_Fork               Pool[api.Effect_Fork]
+	api_Effect_Schedule           Pool[api.Effect_Schedule]
+	api_Effect_SetLimit           Pool[api.Effect_SetLimit]
+	api_Effect_Bulk               Pool[api.Effect_Bulk]
+	api_Effect_StopBulk           Pool[api.Effect_StopBulk]
+	api_Step                      Pool[api.Step]
+	api_Trace                     Pool[api.Trace]
+	api_Get                       Pool[api.Get]
+	api_Scan                      Pool[api.Scan]
+	api_Changes                   Pool[api.Changes]
+	api_Read                      Pool[api.Read]
+	api_Read_Offset               Pool[api.Read_Offset]
+	api_Read_TimeMs               Pool[api.Read_TimeMs]
+	api_AwaitStep                 Pool[api.AwaitStep]
+	api_DescribeRun               Pool[api.DescribeRun]
+	api_AwaitUpdate               Pool[api.AwaitUpdate]
+	api_DescribeQueue             Pool[api.DescribeQueue]
+	api_DescribeStream            Pool[api.DescribeStream]
+	api_DescribeGroup             Pool[api.DescribeGroup]
+	api_ListDead                  Pool[api.ListDead]
+	api_ListLeased                Pool[api.ListLeased]
+	api_History                   Pool[api.History]
+	api_ListRuns                  Pool[api.ListRuns]
+	to_api_Tag                    Pool[*api.Tag]
+	api_ListSchedules             Pool[api.ListSchedules]
+	api_ListQueues                Pool[api.ListQueues]
+	api_ListStreams               Pool[api.ListStreams]
+	api_ListGroups                Pool[api.ListGroups]
+	api_CountRuns                 Pool[api.CountRuns]
+	api_ListLimits                Pool[api.ListLimits]
+	api_ListUsage                 Pool[api.ListUsage]
+	api_ListBulks                 Pool[api.ListBulks]
+	viewpb_Config                 Pool[viewpb.Config]
+	viewpb_Split                  Pool[viewpb.Split]
+	viewpb_Deductions             Pool[viewpb.Deductions]
+	to_viewpb_Deduction           Pool[*viewpb.Deduction]
+	viewpb_SplitPoint             Pool[viewpb.SplitPoint]
+	viewpb_Rule                   Pool[viewpb.Rule]
+	viewpb_LimitMessage_Ask       Pool[viewpb.LimitMessage_Ask]
+	viewpb_LimitMessage_Grant     Pool[viewpb.LimitMessage_Grant]
+	viewpb_Permit                 Pool[viewpb.Permit]
+	viewpb_Asker                  Pool[viewpb.Asker]
+	viewpb_LimitMessage_Count     Pool[viewpb.LimitMessage_Count]
+	workflowpb_Request            Pool[workflowpb.Request]
+	uint32                        Pool[uint32]
+	workflowpb_Outcome            Pool[workflowpb.Outcome]
+	workflowpb_Notice             Pool[workflowpb.Notice]
+	workflowpb_Notice_Start       Pool[workflowpb.Notice_Start]
+	workflowpb_Notice_Follow      Pool[workflowpb.Notice_Follow]
+	workflowpb_Notice_Cancel      Pool[workflowpb.Notice_Cancel]
+	workflowpb_Notice_Ended       Pool[workflowpb.Notice_Ended]
+	workflowpb_Notice_Search      Pool[workflowpb.Notice_Search]
+	workflowpb_Notice_Unfollow    Pool[workflowpb.Notice_Unfollow]
+	workflowpb_Notice_RollCall    Pool[workflowpb.Notice_RollCall]
+	workflowpb_Notice_Order       Pool[workflowpb.Notice_Order]
+	workflowpb_Notice_Left        Pool[workflowpb.Notice_Left]
+	workflowpb_Notice_MoreOrders  Pool[workflowpb.Notice_MoreOrders]
+	workflowpb_Notice_Needs       Pool[workflowpb.Notice_Needs]
+	workflowpb_Notice_Lingers     Pool[workflowpb.Notice_Lingers]
+	workflowpb_Notice_Adopt       Pool[workflowpb.Notice_Adopt]
+	workflowpb_Notice_Adoption    Pool[workflowpb.Notice_Adoption]
+	workflowpb_Notice_Held        Pool[workflowpb.Notice_Held]
+	workflowpb_Notice_Jam         Pool[workflowpb.Notice_Jam]
+	workflowpb_Notice_Aftermath   Pool[workflowpb.Notice_Aftermath]
+	workflowpb_Notice_HasRemnants Pool[workflowpb.Notice_HasRemnants]
+	to_viewpb_Permit              Pool[*viewpb.Permit]
+	workflowpb_Probe              Pool[workflowpb.Probe]
+	viewpb_OrderPlace             Pool[viewpb.OrderPlace]
+	workflowpb_BulkOrder          Pool[workflowpb.BulkOrder]
+	viewpb_Repetition             Pool[viewpb.Repetition]
+	to_viewpb_Loss                Pool[*viewpb.Loss]
+	api_KeyCondition              Pool[api.KeyCondition]
+	int64                         Pool[int64]
+	api_StreamCondition           Pool[api.StreamCondition]
+	api_LeaseCondition            Pool[api.LeaseCondition]
+	api_Put                       Pool[api.Put]
+	api_Delete                    Pool[api.Delete]
+	api_Add                       Pool[api.Add]
+	api_Append                    Pool[api.Append]
+	api_Push                      Pool[api.Push]
+	api_Pop                       Pool[api.Pop]
+	api_Ack                       Pool[api.Ack]
+	api_Extend                    Pool[api.Extend]
+	api_Release                   Pool[api.Release]
+	api_Start                     Pool[api.Start]
+	api_Signal                    Pool[api.Signal]
+	api_Tag                       Pool[api.Tag]
+	api_AnswerUpdate              Pool[api.AnswerUpdate]
+	api_Claim                     Pool[api.Claim]
+	to_api_Claim_Source           Pool[*api.Claim_Source]
+	to_api_Prefetch               Pool[*api.Prefetch]
+	api_Renew                     Pool[api.Renew]
+	string                        Pool[string]
+	api_Yield                     Pool[api.Yield]
+	api_Yield_Waiting             Pool[api.Yield_Waiting]
+	api_Yield_HandBack            Pool[api.Yield_HandBack]
+	api_Yield_Blocked             Pool[api.Yield_Blocked]
+	api_Finish                    Pool[api.Finish]
+	api_Finish_Result             Pool[api.Finish_Result]
+	api_Finish_Failure            Pool[api.Finish_Failure]
+	api_Finish_ContinueAsNew      Pool[api.Finish_ContinueAsNew]
+	api_Probation                 Pool[api.Probation]
+	api_Probation_Begin           Pool[api.Probation_Begin]
+	api_Probation_Attempt_        Pool[api.Probation_Attempt_]
+	api_Probation_Survived        Pool[api.Probation_Survived]
+	api_Retain                    Pool[api.Retain]
+	api_SyncGroup                 Pool[api.SyncGroup]
+	to_api_Position               Pool[*api.Position]
+	api_Redrive                   Pool[api.Redrive]
+	api_EndLease                  Pool[api.EndLease]
+	api_Control                   Pool[api.Control]
+	api_ReleaseRuns               Pool[api.ReleaseRuns]
+	to_api_ReleaseRunsResult      Pool[*api.ReleaseRunsResult]
+	api_Fork                      Pool[api.Fork]
+	api_Schedule                  Pool[api.Schedule]
+	api_Limit                     Pool[api.Limit]
+	api_Bulk                      Pool[api.Bulk]
+	api_StopBulk                  Pool[api.StopBulk]
+	api_Hold                      Pool[api.Hold]
+	api_Place                     Pool[api.Place]
+	api_Failure                   Pool[api.Failure]
+	to_api_Cause                  Pool[*api.Cause]
+	api_Wait                      Pool[api.Wait]
+	to_api_Source                 Pool[*api.Source]
+	api_Retry                     Pool[api.Retry]
+	api_LimitScope                Pool[api.LimitScope]
+	api_Settings                  Pool[api.Settings]
+	viewpb_Recount                Pool[viewpb.Recount]
+	viewpb_Deduction              Pool[viewpb.Deduction]
+	api_Event                     Pool[api.Event]
+	to_api_EffectRecord           Pool[*api.EffectRecord]
+	api_Error                     Pool[api.Error]
+	viewpb_Vouch                  Pool[viewpb.Vouch]
+	workflowpb_Follower           Pool[workflowpb.Follower]
+	workflowpb_Arrival            Pool[workflowpb.Arrival]
+	workflowpb_CycleSearch        Pool[workflowpb.CycleSearch]
+	workflowpb_MoreOrders         Pool[workflowpb.MoreOrders]
+	workflowpb_Rooms              Pool[workflowpb.Rooms]
+	to_workflowpb_Room            Pool[*workflowpb.Room]
+	workflowpb_Adoption           Pool[workflowpb.Adoption]
+	workflowpb_Held               Pool[workflowpb.Held]
+	workflowpb_Jam                Pool[workflowpb.Jam]
+	workflowpb_Aftermath          Pool[workflowpb.Aftermath]
+	workflowpb_Membership         Pool[workflowpb.Membership]
+	workflowpb_Visit              Pool[workflowpb.Visit]
+	viewpb_Loss                   Pool[viewpb.Loss]
+	api_Claim_Source              Pool[api.Claim_Source]
+	api_Prefetch                  Pool[api.Prefetch]
+	api_Probation_Attempt         Pool[api.Probation_Attempt]
+	api_Position                  Pool[api.Position]
+	api_RedriveCursor             Pool[api.RedriveCursor]
+	api_ReleaseRunsResult         Pool[api.ReleaseRunsResult]
+	api_Cause                     Pool[api.Cause]
+	api_Source                    Pool[api.Source]
+	api_EffectRecord              Pool[api.EffectRecord]
+	to_api_Job                    Pool[*api.Job]
+	api_KeyValue                  Pool[api.KeyValue]
+	workflowpb_Link               Pool[workflowpb.Link]
+	workflowpb_Winner             Pool[workflowpb.Winner]
+	workflowpb_Room               Pool[workflowpb.Room]
+	api_Job                       Pool[api.Job]
+	api_Undelivered               Pool[api.Undelivered]
 }
 
 var fieldNames = [...]string{
@@ -6710,6 +6715,7 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Notice.held",
 	"keelson.view.workflow.Notice.jam",
 	"keelson.view.workflow.Notice.aftermath",
+	"keelson.view.workflow.Notice.has_remnants",
 	"keelson.view.workflow.Notice.membership",
 	"keelson.view.workflow.Notice.uid",
 	"keelson.view.workflow.Notice.permits",
