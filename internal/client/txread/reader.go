@@ -288,7 +288,6 @@ func (r *Reader) Key(key string) (kv *api.KeyValue, err error) {
 	if r.losses > 0 && r.readAt.IsZero() {
 		r.readAt = time.Now()
 	}
-	r.keys.put(kv)
 	kept := r.partToKeep(kv)
 	r.keys.put(kept)
 	r.readLargeValue = r.readLargeValue || len(kv.Value) > api.MaxPrefetchedBytes
