@@ -83,7 +83,7 @@ const deadLetterActions = {
 const jobColumns = [
   ["Pushed", (job) => ago(job.pushedAtMs)],
   ["Attempts", (job) => count(job.attempt), "number"],
-  ["Last error", (job) => clip(job.lastError ?? "Its lease ran out.", 400), "wide"],
+  ["Last error", (job) => clip(job.lastError ?? "None was given, or its lease ran out.", 400), "wide"],
 ];
 
 const undeliveredColumns = [

@@ -76,7 +76,7 @@ function step(event, run) {
 }
 
 function describe({ kind, name, sent, position, number, jobs = [] }) {
-  if (kind === "answer_update") return h("code", name);
+  if (kind === "answer_update" || kind === "tag") return h("code", name);
   const ids = jobs.map((job) => job.id).join(", ");
   const [subject, outcome] = {
     put: [link("key", name), `version ${position}`],
