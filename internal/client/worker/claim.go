@@ -90,6 +90,7 @@ func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, cl
 func (l *lease) letGo(r *run) {
 	r.dropFirstReads()
 	l.release(r)
+	l.showLife(r)
 	r.endProbation()
 	l.credit.add(1)
 	l.runs.add(-1)

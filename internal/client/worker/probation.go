@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 )
 
@@ -179,6 +181,27 @@ func (r *run) tellOfProbation(news *api.Probation) {
 	if result.GetProbation().GetCancelRequested() {
 		r.canceled.Store(true)
 	}
+}
+
+// showLife is for a suspect whose code has returned. If its lease has expired meanwhile, home counts that as a crash, unless
+// the run is handed back all the same. The worker may be cut off, so it keeps trying until it stops.
+func (l *lease) showLife(r *run) {
+	if r.probation == nil || r.Probation.Isolation != api.ProbationTerms_ISOLATION_ALONE || l.Remote != nil {
+		return
+	}
+	ctx, end := context.WithCancel(context.Background())
+	handBack := proto.CloneOf(r.handBack())
+	go func() {
+		defer end()
+		_, _ = l.do(ctx, l.slot, handBack, 0) // It is refused if no crash was counted.
+	}()
+	go func() {
+		defer end()
+		select {
+		case <-l.stopping:
+		case <-ctx.Done():
+		}
+	}()
 }
 
 // announce tells home which step a run that is alone is about to try. If the worker then dies, home can name the

@@ -8,7 +8,7 @@ import { codeOf, isRetryable, KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind } from "../gen/api/runs_pb.js";
-import type { Renew, RenewResult } from "../gen/api/workers_pb.js";
+import { ProbationTerms_Isolation, type Renew, type RenewResult } from "../gen/api/workers_pb.js";
 import { YoungMap } from "../young.js";
 import {
   BUSY_RUNS,
@@ -397,7 +397,7 @@ export class Lease {
   #execute({ activation, keys }: Claimed): void {
     const { version } = this.config.sources.find((source) => source.workflow === activation.workflow)!;
     const run: Execution = new Execution(activation, version, this, (exit) => {
-      void this.#release(run, exit).then(() => (run.probation?.end(), this.#runs.delete(run), this.#free(1)));
+      void this.#release(run, exit).then(() => (this.#showLife(run), run.probation?.end(), this.#runs.delete(run), this.#free(1)));
     });
     if (activation.probation) run.probation = new Probation(run, activation.probation);
     run.firstReads = new FirstReads(this.config.prefetcher, activation, keys);
@@ -432,5 +432,11 @@ export class Lease {
         else exit = recordable ? { finish: { case: "failure", value: refused(refusal) } } : HAND_BACK;
       }
     }
+  }
+
+  /** If a suspect's lease has expired meanwhile, home counts that as a crash, unless the run is handed back all the same. */
+  #showLife({ activation: { hold, probation } }: Execution): void {
+    if (probation?.isolation !== ProbationTerms_Isolation.ALONE || this.config.stopping.aborted) return;
+    this.config.driver.applyOne({ case: "yield", value: { hold, reason: { case: "handBack", value: true } } }).catch(ignore);
   }
 }
