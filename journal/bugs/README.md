@@ -626,3 +626,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OX1-a-drained-node-returned-before-its-zone](OX1-a-drained-node-returned-before-its-zone.md) | A drain doubled a zone if the drained node returned before its neighbour |
 | [OX2-a-paused-lone-voter-looked-well](OX2-a-paused-lone-voter-looked-well.md) | A paused lone voter looked well in the metrics |
 | [UP7-a-restore-forgot-a-removed-seed](UP7-a-restore-forgot-a-removed-seed.md) | After a restore, a wiped node whose --join named a removed node never returned |
+| [CX7-the-console-mislabeled-tags-and-releases](CX7-the-console-mislabeled-tags-and-releases.md) | The console showed a tag as a job, and a release as a lapsed lease |
+| [KN34-a-cut-counted-as-a-crash](KN34-a-cut-counted-as-a-crash.md) | A sound run was paused because its workers were cut off |
