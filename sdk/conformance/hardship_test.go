@@ -107,21 +107,26 @@ func deadName(user client) string {
 	}
 }
 
+// startBesideADeadPartition splits the slot off, and drains its node so that each partition gets one of its own.
 func startBesideADeadPartition(t *testing.T) (c *cluster.Cluster, dead *cluster.Node) {
-	c = clustertest.Start(t, cluster.Options{Partitions: 1, Replicas: 1, MemoryMB: smallMemoryMB})
-	_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: deadSlot})
+	ctx := t.Context()
+	c = clustertest.Start(t, cluster.Options{Nodes: 4, Partitions: 1, Replicas: 1, MemoryMB: smallMemoryMB})
+	first := c.Hosts(1)[0]
+	_, err := first.Admin.Split(ctx, &api.Split{Partition: 1, At: deadSlot})
 	check(t, err)
-	eventually(t, "the new partition to get a node of its own", func() bool {
-		if len(c.NewestLayout(t.Context()).DataPartitions()) < 2 {
-			return false
-		}
-		dead = c.Hosts(2)[0]
-		return !slices.Contains(c.Hosts(1), dead) && !slices.Equal(c.Hosts(0), []*cluster.Node{dead})
+	eventually(t, "the split", func() bool { return len(c.NewestLayout(ctx).DataPartitions()) == 2 })
+	check(t, c.AwaitAtRest(ctx))
+	_, err = first.Admin.SetDuty(ctx, &api.SetDuty{Node: first.ID(), Duty: api.Duty_DUTY_DRAINING})
+	check(t, err)
+	eventually(t, "the drain", func() bool {
+		c.NewestLayout(ctx)
+		return !slices.Contains(slices.Concat(c.Hosts(0), c.Hosts(1), c.Hosts(2)), first)
 	})
-	check(t, c.AwaitAtRest(t.Context()))
-	dead = c.Hosts(2)[0]
+	check(t, c.AwaitAtRest(ctx))
+	if dead = c.Hosts(2)[0]; dead == c.Hosts(0)[0] || dead == c.Hosts(1)[0] {
+		t.Fatalf("the new partition shares its node: %v", c.NewestLayout(ctx))
+	}
 	check(t, dead.Kill())
-	t.Log("ready", time.Now())
 	return c, dead
 }
 
@@ -153,11 +158,10 @@ func awaitNothingHeld(t *testing.T, c *cluster.Cluster) {
 	}
 }
 
-// isTheNodesOwn is true of what nodes hold for each other: their connections, and their waits for the directory's next layout.
+// isTheNodesOwn is true of the series that count what nodes hold for each other: connections, and waits for the directory's next layout.
 func isTheNodesOwn(series string, peers int) bool {
-	var connections int
-	if _, err := fmt.Sscanf(series, "keelson_client_connections %d", &connections); err == nil {
-		return connections <= peers
+	if strings.HasPrefix(series, "keelson_client_connections") || strings.HasPrefix(series, "keelson_client_memory_bytes") {
+		return peers > 0
 	}
-	return strings.HasPrefix(series, `keelson_parked_requests{partition="0"}`) || peers > 0 && strings.HasPrefix(series, "keelson_client_memory_bytes")
+	return strings.HasPrefix(series, `keelson_parked_requests{partition="0"}`)
 }

@@ -2,11 +2,13 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { runWorker, workflow } from "keelson";
-import { open, until } from "./fixture.js";
+import { open, serve, until } from "./fixture.js";
+import { unlessStalled } from "./stalls.js";
 
 const same = (data: Uint8Array) => data;
 
@@ -48,3 +50,40 @@ test("promises that can never settle do not put their step's name off for good",
     setInterval(gc, 250).unref();
     await Promise.all(Array.from({ length: 256 }, (_, i) => report.execute(client, "r" + i, undefined)));
     if ((await report.execute(client, "mended", undefined)) !== "done") process.exit(1);`));
+
+test("a worker holds a run through its back-off while the abandoned code runs, and no longer", async (t) => {
+  let fail!: () => void;
+  const render = () => new Promise((_, reject) => (fail = reject));
+  const report = workflow("report", (run) => run.call("render", render, { timeoutMs: 20, firstDelayMs: 3_600_000 }));
+  await unlessStalled(t, async () => {
+    const client = await serve(t, [report]);
+    await report.start(client, "r", undefined);
+    const { worker } = await until(client, "r", (run) => run.openSteps[0]?.attempts);
+    fail();
+    await until(client, "r", (run) => !run.worker);
+    return () => assert.ok(worker, "the run was let go with its retry");
+  });
+});
+
+test("a late success in a branch is recorded once the call beside it has ended", { timeout: 180_000 }, async (t) => {
+  const answers = { slow: new AbortController(), beside: new AbortController() };
+  const [slow, beside] = [once(answers.slow.signal, "abort"), once(answers.beside.signal, "abort")];
+  const hour = { firstDelayMs: 3_600_000, maxDelayMs: 3_600_000 };
+  const both = workflow("both", (run) =>
+    run.parallel("both", [
+      (arm) => arm.call("slow", () => slow.then(() => "late"), { timeoutMs: 20, ...hour }),
+      (arm) => arm.call("beside", () => beside.then(() => "in time")),
+    ]),
+  );
+  const client = await serve(t, [both]);
+  const apply = client.driver.apply.bind(client.driver);
+  client.driver.apply = (command, ...rest) => apply(command, ...rest).finally(() => command.step?.lateFor && answers.beside.abort());
+  await both.start(client, "r", undefined);
+  await until(
+    client,
+    "r",
+    ({ openSteps: open }) => open.some((s) => s.name === "beside") && open.some((s) => s.name === "slow" && s.attempts),
+  );
+  answers.slow.abort();
+  assert.deepEqual(await both.result(client, "r"), ["late", "in time"]);
+});

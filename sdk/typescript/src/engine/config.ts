@@ -53,6 +53,8 @@ export const SLOW_ATTEMPT_MS = 500;
 export const SEAT_PATIENCE_MS = 5000;
 /** How often a run asks, during an outside call, whether it is still held. */
 export const HOLD_CHECK_MS = 1000;
+/** Bounds how long a run is kept through a back-off because its abandoned code goes on. */
+export const STAY_BESIDE_CODE_MS = 300_000;
 /** How old the last word from a run's home may be when a call begins. Otherwise the worker asks first. */
 export const NEWS_LIFE_MS = 100;
 /** Bounds how often that is made longer for a slow link. */

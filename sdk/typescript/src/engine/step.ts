@@ -28,6 +28,7 @@ import {
   REMOTE_PATIENCE_MS,
   SEAT_PATIENCE_MS,
   SHORT_WAIT_MS,
+  STAY_BESIDE_CODE_MS,
   SLOW_ATTEMPT_MS,
   VISIT_PATIENCE_MS,
   VISIT_TRUST_MS,
@@ -96,6 +97,8 @@ export class Step {
   /** The reads of the attempt whose command is on its way. */
   #reads?: Condition[];
   #checkingHold = false;
+  /** Is that of the attempt whose retry is being recorded. */
+  #leftRunning: Product["leftRunning"];
   /** Set once the step's code has started in this activation. */
   #begun = false;
   #opened = false;
@@ -438,6 +441,7 @@ export class Step {
     // The loss may be what has failed it.
     if (this.branch.racing?.lost && !product.permanent) return this.#command({ failure: this.#cancellation });
     if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
+    this.#leftRunning = product.leftRunning;
     const retry = () => this.#ifConfirmed(product, () => this.#retry(policy, product.leftRunning?.() ?? failure.message));
     // Code that heeds its signal settles before the event loop has turned.
     return product.leftRunning ? new Promise((turned) => setImmediate(turned)).then(retry) : retry();
@@ -583,16 +587,33 @@ export class Step {
     if (atSite) return atSite;
     const step = command.step!;
     const patienceMs = this.#patienceFor(step);
-    step.yield = patienceMs === 0 && this.#run.alone;
+    const staysBesideCode = patienceMs === 0 && !!step.retry && !!this.#leftRunning?.();
+    step.yield = patienceMs === 0 && this.#run.alone && !staysBesideCode;
     const sentMs = leaseClock(); // The answer may be a stored one, and as old as this.
     let outcome = await this.#apply(command);
     if (!outcome.refusal) this.#hear(sentMs);
     if (!outcome.refusal && !this.branch.path && !step.retry?.postponed) this.#run.probation?.end();
     if (step.wait && !outcome.refusal) this.observe("waiting");
     if (outcome.yielded) return this.#run.leave();
+    if (staysBesideCode) outcome = await this.#stayBesideCode(outcome);
+    this.#leftRunning = undefined; // It would keep a promise that can never settle from being collected.
     if (!this.#isDecided(outcome)) outcome = await this.#await(outcome.news, patienceMs);
     if (outcome.openAtSite) [this.#site, this.#visitUnused] = [step.openAt || siteOf(command), !!step.openAt];
     return outcome;
+  }
+
+  /** Keeps the run through a back-off. Its abandoned code may yet kill the worker, and home suspects only the runs that a dead worker held. */
+  async #stayBesideCode(outcome: StepOutcome): Promise<StepOutcome> {
+    const [run, lease, untilMs] = [this.#run, this.#lease, performance.now() + STAY_BESIDE_CODE_MS];
+    const mayStay = () => !run.stopped && !run.mustStandDown && !lease.claiming.aborted && performance.now() < untilMs;
+    lease.lendCredit(run);
+    while (!this.#isDecided(outcome) && this.#leftRunning?.() && mayStay()) {
+      const next = await this.#ask(HOLD_CHECK_MS, false).catch(ignore);
+      if (!next) run.stop(HAND_BACK);
+      else if (this.#isDecided(next) || next.news > outcome.news) outcome = next;
+    }
+    lease.reclaimCredit(run);
+    return run.stopped ? never() : outcome;
   }
 
   /**
