@@ -7,4 +7,4 @@ that had succeeded after its time-out was made again.
 
 **Fix.** Both send it to the run's home, as Go does. TypeScript also cuts short the next attempt, if it is making that.
 
-**Test.** `TestALateSuccessIsRecordedAfterItsRunHasLeftTheWorker`.
+**Test.** `TestALateSuccessIsRecordedDuringALongBackOff`.

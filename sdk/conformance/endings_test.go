@@ -1,61 +1,143 @@
 package conformance
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 )
+
+// ending is one way in which code can end. Its step stands between the calls "first" and "charge".
+type ending struct {
+	step string
+	// calls says that the step is a call which tells of itself.
+	calls, fails, blocks, cancels bool
+	// stops says that the step hangs until its worker is stopped.
+	stops bool
+}
+
+var endings = map[string]ending{
+	"a call's success":      {step: `{"op": "echo", "name": "it", "value": "done"}`},
+	"a commit's success":    {step: `{"op": "add", "name": "it", "key": "n", "by": 1}`},
+	"a success at last":     {step: `{"op": "call", "name": "it", "fails": 1}`, calls: true},
+	"a call's failure":      {step: `{"op": "decline", "name": "it"}`, fails: true},
+	"a commit's failure":    {step: `{"op": "commit", "name": "it", "steps": [{"op": "fail"}]}`, fails: true},
+	"a last failure":        {step: `{"op": "call", "name": "it", "fails": 1000, "maxAttempts": 2}`, calls: true, fails: true},
+	"a time-out":            {step: `{"op": "call", "name": "it", "hang": true, "timeoutMs": 50, "maxAttempts": 1}`, calls: true, fails: true},
+	"an ignored time-out":   {step: `{"op": "call", "name": "it", "deaf": true, "timeoutMs": 50, "maxAttempts": 1}`, calls: true, fails: true},
+	"a refusal":             {step: `{"op": "add", "name": "it", "key": "n", "by": -1, "min": 0}`, fails: true},
+	"the code's failure":    {step: `{"op": "fail"}`, fails: true},
+	"a cancel":              {step: `{"op": "quit", "name": "it"}`, cancels: true},
+	"a stop":                {step: `{"op": "call", "name": "it", "value": "it", "maxAttempts": 1}`, calls: true, stops: true},
+	"a bug":                 {step: `{"op": "bug"}`, blocks: true},
+	"a bug in a call":       {step: `{"op": "flawed", "name": "it", "value": "call"}`, blocks: true},
+	"a bug in a commit":     {step: `{"op": "flawed", "name": "it", "value": "commit"}`, blocks: true},
+	"a result without JSON": {step: `{"op": "flawed", "name": "it", "value": "result"}`, blocks: true},
+	"a misuse in a step":    {step: `{"op": "stray", "name": "it", "key": "n"}`, blocks: true},
+	"a misuse in the code":  {step: `{"op": "between", "name": "it", "key": "n"}`, blocks: true},
+}
+
+func inCompensation(steps string) string {
+	return list(`{"op": "compensate", "steps": [`+steps+`]}`, `{"op": "fail"}`)
+}
+
+var placesOfEndings = map[string]func(steps string) string{
+	"the main line":              func(steps string) string { return steps },
+	"a branch":                   func(steps string) string { return inParallel(steps) },
+	"a race":                     func(steps string) string { return strings.Replace(inParallel(steps), `"parallel"`, `"race"`, 1) },
+	"a compensation":             inCompensation,
+	"a branch of a compensation": func(steps string) string { return inCompensation(inParallel(steps)) },
+}
+
+// play checks what comes of the ending in one place. It calls started once the run's first call has begun.
+func (e ending) play(user client, where string, started func()) {
+	hanging := map[bool]string{true: "it"}[e.stops]
+	workers := []call{user.begin(`work {"value": %q}`, hanging)}
+	user.begin(`start {"run": "r", "steps": [%s]}`, placesOfEndings[where](list(first, e.step, charge))).value()
+	workers[0].awaitEvent("called first")
+	started()
+	if e.blocks {
+		awaitBlocked(user, "r", "panic")
+	} else if e.stops {
+		workers[0].awaitEvent("called it")
+	}
+	if e.blocks || e.stops {
+		workers[0].stop()
+		workers = append(workers, user.begin(`work {"edition": 1}`))
+	}
+	compensates := strings.HasSuffix(where, "compensation")
+	calls, status := "first charge", "completed"
+	if e.fails {
+		calls, status = "first", "failed"
+	} else if compensates {
+		status = "failed"
+	} else if e.cancels {
+		calls, status = "first", "canceled"
+	}
+	if e.calls {
+		calls += " it"
+	}
+	checkCalls(user, calls, workers...)
+	user.begin(`describe {"run": "r"}`).want(`{"status": "` + status + `"}`)
+}
 
 // Only what the user's code has decided is recorded. A mistake in that code blocks its run, and mended code goes on from there.
 func TestEachKindOfEndingMeansTheSameInEveryPlace(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
-	endings := map[string]struct {
-		step          string
-		fails, blocks bool
-	}{
-		"a success":            {step: `{"op": "echo", "name": "it", "value": "done"}`},
-		"a step's failure":     {step: `{"op": "decline", "name": "it"}`, fails: true},
-		"the code's failure":   {step: `{"op": "fail"}`, fails: true},
-		"a bug":                {step: `{"op": "bug"}`, blocks: true},
-		"a misuse in a step":   {step: `{"op": "stray", "name": "it", "key": "n"}`, blocks: true},
-		"a misuse in the code": {step: `{"op": "between", "name": "it", "key": "n"}`, blocks: true},
-	}
-	places := map[string]func(steps string) string{
-		"the main line":  func(steps string) string { return steps },
-		"a branch":       func(steps string) string { return inParallel(steps) },
-		"a race":         func(steps string) string { return strings.Replace(inParallel(steps), `"parallel"`, `"race"`, 1) },
-		"a compensation": func(steps string) string { return list(`{"op": "compensate", "steps": [`+steps+`]}`, `{"op": "fail"}`) },
-	}
 	eachSDK(t, func(t *testing.T, sdk string) {
 		s := startSubject(t, sdk)
-		for where, place := range places {
+		for where := range placesOfEndings {
 			var plays all
 			for what, ending := range endings {
-				plays.run(t, where+"/"+what, func(t *testing.T) {
-					user := client{s, t, newPlace(c)}
-					workers := []call{user.begin("work")}
-					user.begin(`start {"run": "r", "steps": [%s]}`, place(list(first, ending.step, charge))).value()
-					if ending.blocks {
-						awaitBlocked(user, "r", "panic")
-						workers[0].stop()
-						workers = append(workers, user.begin(`work {"edition": 1}`))
-					}
-					calls, status := "first charge", "completed"
-					if ending.fails {
-						calls = "first"
-					}
-					if ending.fails || where == "a compensation" {
-						status = "failed"
-					}
-					checkCalls(user, calls, workers...)
-					user.begin(`describe {"run": "r"}`).want(`{"status": "` + status + `"}`)
+				plays.run(t, where+"/"+what, func(t *testing.T) { ending.play(client{s, t, newPlace(c)}, where, func() {}) })
+			}
+			plays.Wait()
+		}
+	})
+}
+
+// Trouble that is not the code's only costs time. A freeze comes as the first run gets under way, and outlasts a lease.
+func TestEachKindOfEndingMeansTheSameWhoeverIsHeldUp(t *testing.T) {
+	t.Parallel()
+	eachSDK(t, func(t *testing.T, sdk string) {
+		c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+		s, node := startSubject(t, sdk), c.Nodes[0]
+		freeze := func(stop, wake func() error) func() error {
+			return sync.OnceValue(func() error {
+				stopped := stop()
+				time.Sleep(3500 * time.Millisecond)
+				return errors.Join(stopped, wake())
+			})
+		}
+		slow := startProxy(t, node.Addr, func(*api.Command) (lose bool) {
+			time.Sleep(50 * time.Millisecond)
+			return false
+		})
+		for who, trouble := range map[string]struct {
+			addr  string
+			begin func() error
+		}{
+			"a frozen worker": {node.Addr, freeze(func() error { return s.Signal(syscall.SIGSTOP) }, func() error { return s.Signal(syscall.SIGCONT) })},
+			"a frozen node":   {node.Addr, freeze(node.Pause, node.Resume)},
+			"slow answers":    {slow.addr, func() error { return nil }},
+		} {
+			var plays all
+			for what, ending := range endings {
+				plays.run(t, who+"/"+what, func(t *testing.T) {
+					user := client{s, t, with(newPlace(c), "addr", trouble.addr)}
+					defer closeAll(user)
+					ending.play(user, "the main line", func() { check(t, trouble.begin()) })
 				})
 			}
 			plays.Wait()
@@ -63,8 +145,25 @@ func TestEachKindOfEndingMeansTheSameInEveryPlace(t *testing.T) {
 	})
 }
 
-// The call's next attempt is hours away, so its run has left the worker when the first succeeds.
-func TestALateSuccessIsRecordedAfterItsRunHasLeftTheWorker(t *testing.T) {
+// A job must become a dead letter in the end, so a bug only fails its attempt. A record is never passed over. A stop is in stop_test.go.
+func TestEachKindOfEndingMeansTheSameInEveryHandler(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		s := startSubject(t, sdk)
+		for _, how := range []string{"flaky", "buggy"} {
+			user := client{s, t, newPlace(c)}
+			user.begin(`push {"value": %q}`, how).value()
+			user.begin(`consume {"count": 1, "ms": 3600000}`).want(`["~boom"]`)
+			user.begin(`append {"name": "s", "values": [%q]}`, how).value()
+			user.begin(`group {"name": "g", "values": ["s"], "count": 1, "fails": 1}`).want(`error {"message": "~boom"}`)
+			user.begin(`group {"name": "g", "values": ["s"], "count": 1}`).want(`["s ` + how + `"]`)
+		}
+	})
+}
+
+// The call's next attempt is hours away, so only its run's home can take the success of the first.
+func TestALateSuccessIsRecordedDuringALongBackOff(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
 	eachSDK(t, func(t *testing.T, sdk string) {
@@ -74,7 +173,7 @@ func TestALateSuccessIsRecordedAfterItsRunHasLeftTheWorker(t *testing.T) {
 		slow := fmt.Sprintf(`{"op": "call", "name": "slow", "deaf": true, "key": %q, "timeoutMs": 50, "ms": 36000000}`, answered)
 		user.begin(`start {"run": "r", "steps": [%s]}`, list(slow, charge)).value()
 		awaitRun(t, c, user, "the time-out", func(run *keelson.RunInfo) bool {
-			return len(run.OpenSteps) > 0 && run.OpenSteps[0].Attempts > 0 && run.Worker == ""
+			return len(run.OpenSteps) > 0 && run.OpenSteps[0].Attempts > 0
 		})
 		check(t, os.WriteFile(answered, nil, 0o600))
 		user.begin(`result {"run": "r"}`).want(`"ok ok"`)

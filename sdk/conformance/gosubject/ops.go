@@ -45,6 +45,9 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return gather(ctx, r.Count, func(ctx context.Context, found func(any)) error {
 			opts := keelson.GroupOptions{Streams: r.Values, Lease: r.Ms.duration()}
 			return streams.Consume(ctx, c, r.Name, opts, func(_ context.Context, record keelson.Record[string]) error {
+				if err := failAt(record.Value, r.Fails > 0); err != nil {
+					return err
+				}
 				found(record.Stream + " " + record.Value)
 				return nil
 			})
@@ -56,8 +59,8 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return gather(ctx, r.Count, func(ctx context.Context, found func(any)) error {
 			opts := keelson.ConsumeOptions{Lease: r.Ms.duration(), Logger: slog.New(slog.DiscardHandler)}
 			return jobs.Consume(ctx, c, opts, func(_ context.Context, job keelson.Job[string]) error {
-				if job.Payload == "flaky" && job.Attempt == 1 {
-					return errBoom
+				if err := failAt(job.Payload, job.Attempt == 1); err != nil {
+					return err
 				}
 				found(job.Payload + job.LastError)
 				return nil
@@ -424,4 +427,14 @@ func expiring[Handle interface{ WithTTL(time.Duration) Handle }](handle Handle, 
 		return handle
 	}
 	return handle.WithTTL(ttl.duration())
+}
+
+func failAt(payload string, now bool) error {
+	switch {
+	case now && payload == "flaky":
+		return errBoom
+	case now && payload == "buggy":
+		panic(errBoom)
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"os/signal"
 	"strings"
@@ -171,6 +172,8 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return w.take(run, step)
 	case "meddle":
 		return "", w.meddle(run, step)
+	case "flawed":
+		return "", w.flawed(run, step)
 	case "large":
 		return strings.Repeat("x", step.Count), nil
 	case "bug":
@@ -180,6 +183,25 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return "mended", nil
 	}
 	return "", fmt.Errorf("it went %w", errBoom)
+}
+
+// flawed is a "call" or a "commit" whose code has a bug in edition 0, or a call whose "result" cannot be stored in that.
+func (w *worker) flawed(run *keelson.Run, step request) (err error) {
+	code := func() (float64, error) {
+		switch {
+		case w.Edition > 0:
+			return 1, nil
+		case step.Value == "result":
+			return math.NaN(), nil
+		}
+		panic("a bug")
+	}
+	if step.Value == "commit" {
+		_, err = keelson.Commit(run, step.Name, func(*keelson.Tx) (float64, error) { return code() }, keelson.StepOptions{MaxAttempts: 1})
+	} else {
+		_, err = keelson.Call(run, step.Name, func(context.Context, string) (float64, error) { return code() }, keelson.StepOptions{MaxAttempts: 1})
+	}
+	return err
 }
 
 // change has the steps Old before the edition Count, and Steps from then on. The edition Target no longer asks which to take.

@@ -78,6 +78,11 @@ async def transact(client, r):
     return await client.transact_once(r["once"], code) if r["once"] else [settled(answer) for answer in await client.transact(code)]
 
 
+def fail_at(payload):
+    if kind := {"flaky": Boom, "buggy": TypeError}.get(payload):
+        raise kind("boom")
+
+
 async def consume(client, r):
     async def slowly(_):
         say(event="called slow", worker=r["id"])
@@ -92,11 +97,13 @@ async def consume(client, r):
 
     def start(find):
         async def job_handler(job):
-            if job.payload == "flaky" and job.attempt == 1:
-                raise Boom("boom")
+            if job.attempt == 1:
+                fail_at(job.payload)
             find(job.payload + job.last_error)
 
         async def record_handler(record):
+            if r["fails"]:
+                fail_at(record.value)
             find(f"{record.stream} {record.value}")
 
         is_slow = r["op"].startswith("slow")

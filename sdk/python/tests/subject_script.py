@@ -135,6 +135,8 @@ class Scripts:
                 await self.stray(None, step)
             case "stray" | "between":
                 await run.commit(name, self.stray, step)
+            case "flawed":
+                await (run.commit if step["value"] == "commit" else run.call)(name, self.flawed, step, max_attempts=1)
             case "meddle":
                 await run.commit(name, self.meddle, step["key"], run.id, [])
             case _:
@@ -198,6 +200,9 @@ class Scripts:
         if self.edition >= step["count"] and (0 < (step["target"] or 0) <= self.edition or await run.version_at_least(step["count"])):
             return f"new({await self.play(run, step['steps'])})"
         return f"old({await self.play(run, step['old'])})"
+
+    async def flawed(self, _, step) -> float:
+        return 1 if self.edition else float("nan") if step["value"] == "result" else step.count
 
     async def stray(self, tx, step):
         with contextlib.suppress(keelson.KeelsonError):

@@ -94,14 +94,18 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
       return records.retain(client, r.name, { maxAgeMs: r.ms });
     case "group":
       return gather(r.count, (found, signal) =>
-        records.consume(client, r.name, ({ stream, value }) => found(`${stream} ${value}`), { streams: r.values, leaseMs: r.ms, signal }),
+        records.consume(client, r.name, ({ stream, value }) => (r.fails && failAt(value), found(`${stream} ${value}`)), {
+          streams: r.values,
+          leaseMs: r.ms,
+          signal,
+        }),
       );
     case "pop":
       return jobs.pop(client, { leaseMs: r.ms, route: r.route, signal });
     case "consume":
       return gather(r.count, (found, signal) => {
         const handle = ({ payload, attempt, lastError }: Job<string>) => {
-          if (payload === "flaky" && attempt === 1) throw new Error("boom");
+          if (attempt === 1) failAt(payload);
           found(payload + lastError);
         };
         return jobs.consume(client, handle, { leaseMs: r.ms, signal, logger });
@@ -448,6 +452,12 @@ class Worker {
           await anotherClient();
         });
       }
+      case "flawed": {
+        const code = () => (this.request.edition ? 1 : step.value === "result" ? NaN : step.steps![0]!.count);
+        return void (await (step.value === "commit"
+          ? run.commit(name, code, { maxAttempts: 1 })
+          : run.call(name, code, { maxAttempts: 1 })));
+      }
       case "large":
         return "x".repeat(step.count);
       case "bug":
@@ -533,6 +543,11 @@ async function gather(count: number, consume: (found: (item: string) => void, si
   const [all, stop] = [[] as string[], new AbortController()];
   await consume((item) => all.push(item) === count && stop.abort(), stop.signal);
   return all;
+}
+
+function failAt(payload: string): void {
+  if (payload === "flaky") throw new Error("boom");
+  if (payload === "buggy") throw new TypeError("boom");
 }
 
 function showRecord({ offset, value }: StreamRecord<string>): string {
