@@ -267,6 +267,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [an-sdk-that-is-too-old](an-sdk-that-is-too-old.md) | An SDK that is too old, or too new, spoils runs |
 | [bounds-that-drop-each-other](bounds-that-drop-each-other.md) | A bound of 0 removed a limit, and setting one bound dropped the others |
 | [bugs](bugs.md) | Bugs, and how they were found |
+| [a-booking-with-three-legs](a-booking-with-three-legs.md) | The bookings in Python and TypeScript charged for orders that they could not carry |
 | [leads](leads.md) | Leads |
 | [fork-of-a-child-escapes-its-parent](fork-of-a-child-escapes-its-parent.md) | The fork of a child escaped its parent |
 | [an-heir-drops-a-committed-entry](an-heir-drops-a-committed-entry.md) | `--drop-unconfirmed` dropped what another survivor knew to be committed |
@@ -293,6 +294,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [no-run-stayed-in-a-small-worker](no-run-stayed-in-a-small-worker.md) | No run stayed in a worker with a small `MaxRuns` |
 | [a-leader-whose-fetch-hangs-leads-on](a-leader-whose-fetch-hangs-leads-on.md) | A leader whose fetch hung kept the lead for ever |
 | [several-turns-before-the-raise](several-turns-before-the-raise.md) | Turns on several keys failed transactions before the raise |
+| [KN76-two-tests-excused-a-blocked-loop](KN76-two-tests-excused-a-blocked-loop.md) | two tests of the conformance suite would have excused an SDK that blocks its own loop |
 | [a-backup-that-cannot-link](a-backup-that-cannot-link.md) | A backup failed if it could not link a file, and blamed a sound node |
 | [slow-checks-break-a-transfer](slow-checks-break-a-transfer.md) | A transfer broke off while its sender was checking files |
 | [a-raise-waits-for-a-move](a-raise-waits-for-a-move.md) | A raise waited for every snapshot of a move |

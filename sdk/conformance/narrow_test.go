@@ -177,6 +177,15 @@ func readOverALinkThatStalls(t *testing.T, rules frontRules, patience time.Durat
 		writer := client{startSubject(t, sdk), t, newPlace(c)}
 		write := writer.begin(`append {"name": "s", "values": [%q]}`, strings.Repeat("x", size))
 		write.value()
+		idle := client{startSubject(t, sdk), t, writer.options}
+		get := idle.begin(`get {"key": "k"}`)
+		get.value()
+		var ownLateness, idleLateness time.Duration
+		defer func() { // A process that only waits is starved too, so this does not excuse an SDK that blocks itself.
+			if ownLateness > 4*idleLateness+patience/2 {
+				t.Errorf("the reader's process was %v late, and an idle one only %v", ownLateness, idleLateness)
+			}
+		}()
 		reading := client{writer.subject, t, with(writer.options, "addr", f.first)}.begin(`read {"name": "s"}`)
 		// An SDK counts silence in beats, so as not to blame a link for the time that its own process was kept from running.
 		// That time is measured once a beat, by a request that does nothing, and is not held against it here either.
@@ -191,10 +200,14 @@ func readOverALinkThatStalls(t *testing.T, rules frontRules, patience time.Durat
 				return
 			case <-time.After(time.Until(due)):
 			}
+			asked := time.Now()
 			writer.begin(`abort {"target": %d}`, write.id).value()
 			if late := time.Since(due); late > beat/20 {
-				deadline = deadline.Add(late)
+				deadline, ownLateness = deadline.Add(late), ownLateness+time.Since(asked)
 			}
+			asked = time.Now()
+			idle.begin(`abort {"target": %d}`, get.id).value()
+			idleLateness += time.Since(asked)
 		}
 		t.Error("the answer has not arrived")
 	})

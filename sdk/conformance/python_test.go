@@ -45,11 +45,23 @@ func TestPythonWorksThroughTheOneNewNodeOfAnOlderCluster(t *testing.T) {
 	user.begin(`consume {"count": 1, "ms": 3600000}`).want(`["job"]`)
 }
 
+// guideWithBusyCallbacks tells of each callback that has kept the event loop busy, by a clock that a crowded machine does not advance.
+const guideWithBusyCallbacks = `
+import asyncio, runpy, time
+def timed(handle, run=asyncio.Handle._run):
+    began = time.thread_time()
+    run(handle)
+    if time.thread_time() - began > 0.25:
+        print("busy:", handle)
+asyncio.Handle._run = timed
+runpy.run_path("examples/shop.py", run_name="__main__")
+`
+
 func TestThePythonGuidesProgram(t *testing.T) {
 	t.Parallel()
 	python, err := process.Python()
 	check(t, err)
-	said := node{t, "../python", clustertest.Start(t, cluster.Options{Nodes: 1}).Nodes[0].Addr}.run(python, "-X", "dev", "examples/shop.py")
+	said := node{t, "../python", clustertest.Start(t, cluster.Options{Nodes: 1}).Nodes[0].Addr}.run(python, "-X", "dev", "-c", guideWithBusyCallbacks)
 	// In that mode asyncio tells of each callback that has taken 100 ms, as any may on a crowded machine.
 	said = regexp.MustCompile(`Executing <.*> took [\d.]+ seconds\n`).ReplaceAllString(said, "")
 	if want := "{anvil} is down to 7\n0 Sale(item='anvil', count=3)\nshipping 3 anvil\n"; said != want {

@@ -30,3 +30,21 @@ def test_a_canceled_charge_whose_answer_was_lost_is_refunded(keelson_node: str) 
             working.cancel()
 
     asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(("trucks", "pallets"), [(["t", "t", "t"], 1), ([], 1), (["t"], -1)])
+def test_an_order_that_cannot_be_carried_is_not_charged(keelson_node: str, trucks: list[str], pallets: int) -> None:
+    async def scenario() -> None:
+        async def pay(key: str, order_id: str) -> None:
+            pass
+
+        async with keelson.connect() as client:
+            worker = keelson.Worker(client)
+            worker.handle(booking, Service(pay, pay, lambda order: [order.manifest]).book)
+            working = asyncio.create_task(worker.run())
+            await capacity.put(client, "{t}", 5)
+            with pytest.raises(keelson.Failure, match="needs one or two trucks"):
+                await booking.execute(client, "r", Order("o1", "acme", trucks, pallets, datetime.now(UTC), b"anvils"))
+            working.cancel()
+
+    asyncio.run(scenario())

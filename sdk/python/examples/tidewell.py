@@ -56,6 +56,8 @@ class Service:
         await events.append_all(tx, order.shipper, self.notices(order))
 
     async def book(self, run: keelson.Run, order: Order) -> Receipt:
+        if not 0 < len(order.trucks) <= len(LEGS) or order.pallets < 1:
+            raise keelson.PermanentError(f"order {order.id} needs one or two trucks and a load")
         receipt = Receipt()
         held: list[tuple[str, str]] = []
 

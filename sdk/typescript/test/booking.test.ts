@@ -29,3 +29,24 @@ test("the example's booking keeps money and pallets only if it is paid, wherever
     assert.deepEqual([charged && !refunded, await capacity.get(client, "{t}")], [paid, paid ? 2 : 5], `at moment ${moment}`);
   }
 });
+
+test("the example's booking refuses an order that cannot be carried", async (t) => {
+  const [client, pay] = [await open(t), async () => {}];
+  void runWorker(client, [book({ charge: pay, refund: pay, notices: () => [Buffer.from("booked")], guardedAdd: false })]);
+  await capacity.put(client, "{t}", 5);
+  for (const [legs, pallets] of [
+    [1, -1],
+    [0, 1],
+    [3, 1],
+  ] as const) {
+    const order = {
+      id: "o1",
+      shipper: "acme",
+      trucks: Array<string>(legs).fill("t"),
+      pallets,
+      deadline: new Date(1).toISOString(),
+      manifest: "",
+    };
+    await assert.rejects(booking.execute(client, `r${legs}`, order), /needs one or two trucks/);
+  }
+});

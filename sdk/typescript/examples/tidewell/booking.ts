@@ -49,6 +49,8 @@ export function book({ charge, refund, notices, inspect, guardedAdd }: Service) 
 
   return booking.implement(async (run, order) => {
     inspect?.(order);
+    if (order.trucks.length === 0 || order.trucks.length > LEGS.length || !(order.pallets >= 1))
+      throw new PermanentError(`order ${order.id} needs one or two trucks and a load`);
     let [reserved, returned] = [0, 0];
     let carrier: string | undefined;
     const giveBack = async (run: Run) => {
