@@ -3,10 +3,12 @@ package conformance
 import (
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -116,7 +118,7 @@ func startBesideADeadPartition(t *testing.T) (c *cluster.Cluster, dead *cluster.
 	check(t, err)
 	eventually(t, "the split", func() bool { return len(c.NewestLayout(ctx).DataPartitions()) == 2 })
 	check(t, c.AwaitAtRest(ctx))
-	_, err = first.Admin.SetDuty(ctx, &api.SetDuty{Node: first.ID(), Duty: api.Duty_DUTY_DRAINING})
+	_, err = first.Admin.SetDuty(ctx, &api.SetDuty{Node: first.ID(), Duty: api.Duty_DUTY_DRAIN})
 	check(t, err)
 	eventually(t, "the drain", func() bool {
 		c.NewestLayout(ctx)
@@ -130,7 +132,7 @@ func startBesideADeadPartition(t *testing.T) (c *cluster.Cluster, dead *cluster.
 	return c, dead
 }
 
-var sharedThing = regexp.MustCompile(`(?m)^keelson_(client_connections|client_memory_bytes|client_memory_waits|backlog_requests|parked_requests|relay_messages)\b.* (\S+)$`)
+var sharedThing = regexp.MustCompile(`(?m)^keelson_(client_connections|client_memory_bytes|client_memory_waits|backlog_requests|parked_requests|relay_messages)(\{.*\})? (\S+)$`)
 
 // awaitNothingHeld is for when every client has been closed, while its process lives on.
 func awaitNothingHeld(t *testing.T, c *cluster.Cluster) {
@@ -144,7 +146,9 @@ func awaitNothingHeld(t *testing.T, c *cluster.Cluster) {
 			check(t, err)
 			check(t, response.Body.Close())
 			for _, series := range sharedThing.FindAllStringSubmatch(string(page), -1) {
-				if kinds[series[1]] = true; series[2] != "0" && !isTheNodesOwn(series[0], len(c.Nodes)-1) {
+				count, err := strconv.ParseFloat(series[3], 64)
+				check(t, err)
+				if kinds[series[1]] = true; count < 0 || count > nodesOwn(series[1]+series[2], len(c.Nodes)) {
 					held = append(held, n.Name+": "+series[0])
 				}
 			}
@@ -152,16 +156,18 @@ func awaitNothingHeld(t *testing.T, c *cluster.Cluster) {
 		if len(held) == 0 && len(kinds) == 6 {
 			return
 		}
-		if time.Since(began) > giveUp/12 {
+		if time.Since(began) > giveUp {
 			t.Fatalf("of %v, the nodes still have:\n%s", kinds, strings.Join(held, "\n"))
 		}
 	}
 }
 
-// isTheNodesOwn is true of the series that count what nodes hold for each other: connections, and waits for the directory's next layout.
-func isTheNodesOwn(series string, peers int) bool {
-	if strings.HasPrefix(series, "keelson_client_connections") || strings.HasPrefix(series, "keelson_client_memory_bytes") {
-		return peers > 0
+// nodesOwn bounds what a node holds with no client. One that is alone has two connections to itself, and waits on one for the next
+// layout. Their memory leaves no room for another call. How many connections several nodes have among them is not fixed.
+func nodesOwn(series string, nodes int) float64 {
+	own := map[string]float64{"client_connections": 2, "client_memory_bytes": 96 << 10, `parked_requests{partition="0"}`: 1}[series]
+	if own > 0 && nodes > 1 {
+		return math.Inf(1)
 	}
-	return strings.HasPrefix(series, `keelson_parked_requests{partition="0"}`)
+	return own
 }

@@ -115,7 +115,8 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 			deadline = max(deadline, step.WakeAt.UnixMilli())
 		}
 		return object{"deadline": deadline, "status": info.Status, "open": open, "generation": info.Generation, "lostLeases": info.LostLeases,
-			"served": info.Served, "uid": info.UID, "previous": info.PreviousUID, "undelivered": info.UndeliveredSignals, "repeats": info.RepeatedStarts,
+			"retrying": slices.ContainsFunc(info.OpenSteps, func(step keelson.OpenStep) bool { return step.Attempts > 0 }),
+			"served":   info.Served, "uid": info.UID, "previous": info.PreviousUID, "undelivered": info.UndeliveredSignals, "repeats": info.RepeatedStarts,
 			"children": append([]string{}, info.UnfinishedChildIDs...), "awaitsChildren": info.AwaitsChildren,
 			"unanswered": info.UnansweredUpdates, "unread": len(info.UnreadSignals), "selects": strings.Join(selects, " "),
 			"is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err

@@ -197,6 +197,7 @@ async def operate(client, r):
             return {
                 "deadline": max((round(step.wake_at.timestamp() * 1000) for step in i.open_steps if step.wake_at), default=0),
                 "status": i.status, "open": list(map(show_step, i.open_steps)), "generation": i.generation, "lostLeases": i.lost_leases,
+                "retrying": any(step.attempts for step in i.open_steps),
                 "served": i.served, "uid": i.uid, "previous": i.previous_uid, "undelivered": i.undelivered_signals,
                 "repeats": i.repeated_starts, "children": i.unfinished_child_ids, "awaitsChildren": i.awaits_children,
                 "unanswered": i.unanswered_updates, "unread": len(i.unread_signals),

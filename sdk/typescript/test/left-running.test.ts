@@ -77,7 +77,8 @@ test("a late success in a branch is recorded once the call beside it has ended",
   );
   const client = await serve(t, [both]);
   const apply = client.driver.apply.bind(client.driver);
-  client.driver.apply = (command, ...rest) => apply(command, ...rest).finally(() => command.step?.lateFor && answers.beside.abort());
+  client.driver.apply = (command, ...rest) =>
+    apply(command, ...rest).finally(() => command.step?.lateFor?.length && answers.beside.abort());
   await both.start(client, "r", undefined);
   await until(
     client,

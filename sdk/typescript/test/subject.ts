@@ -177,6 +177,7 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
         deadline,
         status,
         open: openSteps.map(showStep),
+        retrying: openSteps.some((step) => step.attempts > 0),
         children: run.unfinishedChildIds,
         awaitsChildren: run.awaitsChildren,
         unanswered: run.unansweredUpdates,
