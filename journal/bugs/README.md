@@ -396,6 +396,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OP5-a-move-deletes-what-was-set-aside](OP5-a-move-deletes-what-was-set-aside.md) | A move deleted what had been set aside |
 | [OP6-ready-while-a-leaving-voter-is-needed](OP6-ready-while-a-leaving-voter-is-needed.md) | /readyz let a rolling restart stop a partition |
 | [OP9-no-detour-with-one-replica](OP9-no-detour-with-one-replica.md) | With one replica, no detour was tried |
+| [CX2-CX8-a-canceled-read-blocked-a-commit](CX2-CX8-a-canceled-read-blocked-a-commit.md) | a read that was canceled blocked a Python commit's run |
+| [CX4-CX5-cleanups-in-python](CX4-CX5-cleanups-in-python.md) | Python blocked a cleanup that fails through a helper, and 3.14 took any step at an exit |
 | [OT5-backups-under-a-fast-clock](OT5-backups-under-a-fast-clock.md) | One backup under a fast clock deleted all others, and one bad sector could spoil them all |
 | [PT11-PT21-LD1-US2-bugs-that-did-not-block](PT11-PT21-LD1-US2-bugs-that-did-not-block.md) | Python's lists of exceptions had gaps |
 | [PT15-a-step-on-a-bugs-way-out](PT15-a-step-on-a-bugs-way-out.md) | A `finally` recorded its step while a typo was on its way out |
@@ -429,6 +431,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [WF4-a-small-result-in-a-full-history](WF4-a-small-result-in-a-full-history.md) | A child's small result became an error in a full history |
 | [WF5-WF6-LD12-an-end-that-waited-for-a-step](WF5-WF6-LD12-an-end-that-waited-for-a-step.md) | Readers disagreed about a run whose end waited for a step |
 | [typescript-endings-had-no-one-place](typescript-endings-had-no-one-place.md) | TypeScript judged the end of the user's code in seven places |
+| [CX3-a-slow-codec-in-python](CX3-a-slow-codec-in-python.md) | in Python, a slow codec failed a commit, and let a popped job's lease run out |
 | [WF7-WF11-WF12-KN26-rivals-were-predicted-once](WF7-WF11-WF12-KN26-rivals-were-predicted-once.md) | Limits deadlocked parents with their children |
 | [WF8-one-follower-counted-as-many](WF8-one-follower-counted-as-many.md) | One run that used a shared child 64 times counted as 64 runs |
 | [WF9-a-bulk-action-began-everywhere-at-once](WF9-a-bulk-action-began-everywhere-at-once.md) | A bulk action treated one run in every partition at once |

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import signal
 import sys
@@ -129,6 +130,15 @@ async def bug_that_is_raised_by_name(run):
         raise error
 
 
+async def typo_before_a_long_cleanup(run):
+    try:
+        run.uper()
+    finally:
+        await run.now()
+        run.logger.info(" ".join([str(len(run.id))]))
+        await run.call("release", fail_with)
+
+
 async def pages(run):
     try:
         yield 1
@@ -146,6 +156,7 @@ async def pages(run):
         (bug_that_is_raised_again, "missing"),
         (bug_that_is_raised_by_name, "uper"),
         (typo_under_with, "uper"),
+        (typo_before_a_long_cleanup, "uper"),
         (typo_within(holding), "uper"),
         (typo_within(Released), "uper"),
         (typo_within(holding, Released), "uper"),
@@ -156,6 +167,14 @@ async def test_a_bug_leaves_nothing_in_the_history(client, code, why):
     async with working(client, code, stop_timeout=1):
         await await_block(client, why)
     assert await execute(client, lambda run: run.call("c", lambda _: "mended")) == "mended"
+
+
+@pytest.mark.xfail(reason="PT15: only running the exit would tell whether it ends the exception", strict=True)
+async def test_no_step_is_taken_by_an_exit_that_only_might_end_a_bug(client):
+    await flow.start(client, "r", None)
+    async with working(client, typo_within(Held), stop_timeout=1):
+        await await_block(client, "uper")
+    assert (await client.runs.describe("r")).steps == 0
 
 
 async def test_code_that_catches_an_exception_may_take_steps_meanwhile(client):
@@ -207,6 +226,44 @@ async def test_an_exit_may_take_a_step_and_then_fail_the_run_through_a_helper(cl
     async with working(client, typo_within(holding, Rejected)):
         with pytest.raises(keelson.Failure, match="rejected"):
             await flow.execute(client, "r", None)
+
+
+class Unconfirmed(Held):
+    confirmed = False
+
+    async def __aexit__(self, *_):
+        if not self.confirmed:
+            await self.run.now()
+            self.reject()
+
+    def reject(self):
+        fail_with("rejected")
+
+
+async def rejects_in_finally(run):
+    try:
+        run.uper()
+    finally:
+        await run.now()
+        fail_with("rejected")
+
+
+async def rejects_further_out(run):
+    try:
+        await typo_under_finally(run)
+    finally:
+        fail_with("rejected")
+
+
+@pytest.mark.parametrize("code", [typo_within(Unconfirmed), typo_within(Unconfirmed, holding), rejects_in_finally, rejects_further_out])
+async def test_a_cleanup_may_take_a_step_and_then_fail_the_run_through_a_helper(client, code):
+    async def has_failure():
+        return (await client.runs.describe("r")).failure is not None
+
+    await flow.start(client, "r", None)
+    async with working(client, code):
+        await eventually(has_failure, True)
+    assert (await client.runs.describe("r")).status == "failed"
 
 
 async def translates(run):
@@ -474,3 +531,73 @@ async def test_code_that_never_gives_the_loop_back_is_interrupted(client, monkey
     monkeypatch.setattr(keelson._worker_link, "_OVERSTAY_PINGS", {"evict": 1, "abort": 1}, raising=False)
     assert await execute(client, code) == "done"
     assert ended[0] is asyncio.CancelledError
+
+
+async def reads_without_end(tx):
+    for number in itertools.count():
+        await keelson.Counters("{shop}/").get(tx, str(number))
+        time.sleep(0.02)  # noqa: ASYNC251
+
+
+async def swallows_its_time_out(tx):
+    with contextlib.suppress(asyncio.CancelledError):
+        await reads_without_end(tx)
+
+
+async def fails_in_a_group(tx):
+    async def check(item):
+        await keelson.Counters("{shop}/").get(tx, item)
+        raise keelson.PermanentError("sold out", code="sold_out")
+
+    async with asyncio.TaskGroup() as checks:
+        for item in "anvil", "rope":
+            checks.create_task(check(item))
+
+
+@pytest.mark.parametrize("code", [reads_without_end, swallows_its_time_out, fails_in_a_group])
+async def test_a_canceled_read_does_not_hide_why_its_commit_has_failed(client, code):
+    async def has_failure():
+        return (await client.runs.describe("r")).failure is not None
+
+    timeout, why = (600, "sold_out") if code is fails_in_a_group else (0.2, "keelson.deadline_exceeded")
+    await flow.start(client, "r", None)
+    async with working(client, lambda run: run.commit("c", code, timeout=timeout, max_attempts=1)):
+        await eventually(has_failure, True)
+    assert (await client.runs.describe("r")).failure.has(why)
+
+
+class SlowCodec:
+    encode = digest = bytes
+
+    def decode(self, data):
+        time.sleep(3 * (data == b"cold"))
+        return data
+
+
+async def test_a_slow_codec_does_not_use_up_the_time_of_a_commit(keelson_node):
+    notes = keelson.Keys("", str)
+    async with keelson.connect(codec=SlowCodec()) as client:
+        await notes.put(client, "n", "cold")
+        assert await execute(client, lambda run: run.commit("c", measure, notes, timeout=2, max_attempts=1)) == "4"
+
+
+async def measure(tx, notes) -> str:
+    length = len(await notes.get(tx, "n"))
+    await asyncio.sleep(0.01)
+    return str(length)
+
+
+@pytest.mark.parametrize("route", [None, "r"])
+async def test_a_pop_keeps_its_lease_through_a_slow_codec(keelson_node, client, route):
+    async with keelson.connect(codec=SlowCodec()) as slow:
+        await jobs.push(slow, "cold", route="r", max_attempts=1)
+        for _ in range(3):  # A stall of the machine can cost any lease.
+            with contextlib.suppress(keelson.KeelsonError):
+                return await jobs.ack(client, await (jobs.pop_from(slow, route, lease=2) if route else jobs.pop(slow, lease=2)))
+            await eventually(lambda: is_ready_again(client), True)
+    pytest.fail("the lease was lost every time")
+
+
+async def is_ready_again(client):
+    await jobs.redrive(client, all=True)
+    return (await jobs.describe(client)).ready == 1

@@ -76,6 +76,9 @@ class _StepTx(Tx):
         super().__init__(branch.dispatcher.client._connection, branch.sealer, _Contention())
         self._attempt, self._step = attempt, name
 
+    def _cut_short(self) -> BaseException:
+        return asyncio.CancelledError() if self._attempt._aborted else super()._cut_short()
+
     async def _fetch(self, key: str) -> Message:
         stored = self._keys[key] = (await self._attempt.read(key=key, versioned=key in self._contention.versioned)).key
         return stored

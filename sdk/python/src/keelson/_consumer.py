@@ -48,17 +48,31 @@ async def pop_at(connection: Connection, pop: dict[str, Any], slot: int, wait_ms
         if not jobs and not request.in_doubt:
             return [], since
     # A node that has lost this client gives the jobs back, unless they are extended first.
-    trusted_for = 0 if request.in_doubt else pop["lease_ms"] / 2000
+    return await confirm(connection, jobs, pop["lease_ms"], since, is_doubtful=request.in_doubt)
+
+
+async def confirm(
+    connection: Connection, jobs: list[Message], lease_ms: int, since: float, *, is_doubtful: bool = False
+) -> tuple[list[Message], float] | None:
+    """Extends leases that began no earlier than `since`, unless they are fresh. It gives back the jobs whose leases are lost."""
+    trusted_for = 0 if is_doubtful else lease_ms / 2000
     try:
         while jobs and lease_clock() - since >= trusted_for:
-            since, trusted_for = lease_clock(), pop["lease_ms"] / 1000
-            kept = await asyncio.gather(*(_extend(connection, job, pop["lease_ms"]) for job in jobs))
+            since, trusted_for = lease_clock(), lease_ms / 1000
+            kept = await asyncio.gather(*(_extend(connection, job, lease_ms) for job in jobs))
             give_back(connection, [job for job, is_kept in zip(jobs, kept, strict=True) if not is_kept])
             jobs = [job for job, is_kept in zip(jobs, kept, strict=True) if is_kept]
     except BaseException:
         give_back(connection, jobs)
         raise
     return (jobs, since) if jobs else None
+
+
+async def keep_extending(job: Message, lease_ms: int, connection: Connection) -> None:
+    """It is for a lease of which at least half is left."""
+    with suppress(KeelsonError):
+        while await asyncio.sleep(lease_ms / 6000, True) and await _extend(connection, job, lease_ms):
+            pass
 
 
 async def await_jobs(connection: Connection, pop: dict[str, Any]) -> tuple[list[Message], float]:

@@ -11,9 +11,9 @@ import inspect
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, TypeVar, cast
 
@@ -227,6 +227,18 @@ class Services:
         self._connection = Connection(self._main.addrs, self._main.credentials, copy.deepcopy(self._main.layout))
         self._thread = threading.Thread(target=run, name="keelson-consumers", daemon=True)
         self._thread.start()
+
+    @contextmanager
+    def meanwhile(self, work: Callable[[Connection], Coroutine[Any, Any, None]]) -> Iterator[None]:
+        """Has the consumers' thread do some work, for as long as the caller blocks its own loop."""
+        if not self.begun and not self._closing:
+            self._begin()
+        working = None if self._closing else asyncio.run_coroutine_threadsafe(work(self._connection), self._loop)
+        try:
+            yield
+        finally:
+            if working:
+                working.cancel()
 
     async def serve(
         self,

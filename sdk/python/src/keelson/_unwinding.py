@@ -11,8 +11,10 @@ import inspect
 import itertools
 import sys
 import traceback
-from types import BuiltinMethodType, CodeType, FrameType, MethodType
+from types import BuiltinMethodType, CodeType, FrameType, FunctionType, MethodDescriptorType, MethodType
 from typing import Any
+
+from ._helpers import call_may_fail, may_fail
 
 _ALWAYS_JUMPS = ("JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT")
 _RETURNS = ("RETURN_VALUE", "RETURN_CONST")
@@ -32,12 +34,19 @@ def exits_within(code: object) -> Exits:
     while code is not None:
         held = gc.get_referents(code)
         if frame := _part(code, "cr_frame", "gi_frame", "ag_frame"):
-            methods = (each for each in held if type(each) in (MethodType, BuiltinMethodType))
+            bound = (_bound(each, after) for each, after in itertools.pairwise([*held, None]))
+            methods = (each for each in bound if type(each) in (MethodType, BuiltinMethodType))
             exits[frame] = [each for each in methods if getattr(each, "__name__", "") in ("__exit__", "__aexit__")]
             code = _part(code, "cr_await", "gi_yieldfrom", "ag_await")
         else:  # The interpreter has wrapped it.
             code = next((each for each in held if inspect.iscoroutine(each) or inspect.isasyncgen(each)), None)
     return exits
+
+
+def _bound(held: Any, after: object) -> object:
+    """From Python 3.14 on, an exit lies on the stack as a function, followed by its object."""
+    is_pair = type(held) in (FunctionType, MethodDescriptorType) and inspect.getattr_static(type(after), held.__name__, None) is held
+    return held.__get__(after) if is_pair else held
 
 
 def is_escaping(error: BaseException, driver: CodeType, exits: Exits) -> bool:
@@ -70,7 +79,7 @@ def _ways_on(code: CodeType, start: int, ends: tuple[str, ...]) -> list[dis.Inst
 
 
 def _may_raise_another(steps: list[dis.Instruction]) -> bool:
-    """What an `except` calls before its `raise` may decide otherwise. A `finally` is taken only to clean up."""
+    """What an `except` calls before its `raise` may decide otherwise. A `finally` is left to `may_fail`."""
     return any(step.opname == "RAISE_VARARGS" for step in steps) and any(step.opname.startswith("CALL") for step in steps)
 
 
@@ -98,9 +107,15 @@ def _raises_again(frame: FrameType, helpers: list[FrameType], error: BaseExcepti
     first = [step for helper in helpers for step in _ways_on(helper.f_code, helper.f_lasti, ())]
     if _may_raise_another(first + steps * (not _is_at_exit(frame))) or any(step.opname == "RAISE_VARARGS" and step.arg for step in first):
         return False
+    if may_fail(steps, _names_of(frame)) or any(may_fail(_ways_on(each.f_code, each.f_lasti, ()), _names_of(each)) for each in helpers):
+        return False
     names = {name for name, value in frame.f_locals.items() if value is error}
     names -= {name for step in steps if step.opname.startswith("STORE_") for name in _names_in(step)}
     return _is_at_exit(frame) or not _may_end_it(steps, names)
+
+
+def _names_of(frame: FrameType) -> dict[str, Any]:
+    return {**frame.f_builtins, **frame.f_globals, **frame.f_locals}
 
 
 def _names_in(step: dis.Instruction) -> tuple[str, ...]:
@@ -114,7 +129,11 @@ def _may_catch(frame: FrameType, error: BaseException, exits: Exits) -> bool:
     while (at := next((entry.target for entry in table if entry.start <= at < entry.end), -1)) >= 0 and at not in seen:
         seen.add(at)
         steps = [step for step in _ways_on(frame.f_code, at, ("POP_EXCEPT",)) if step.offset >= at]
-        if steps[0].opname != "PUSH_EXC_INFO" or not _may_end_it(steps, set()):
+        if steps[0].opname != "PUSH_EXC_INFO":
+            continue
+        if not _may_end_it(steps, set()):
+            if may_fail(steps, _names_of(frame)):
+                return True
             continue
         if steps[1].opname == "WITH_EXCEPT_START":
             withs += 1
@@ -132,6 +151,8 @@ def _lets_pass(method: Any, error: BaseException) -> bool:
     if not (code := getattr(method, "__code__", None)):
         return type(manager).__module__ in ("_thread", "_io", "decimal")
     arguments = inspect.getargs(code)
+    if call_may_fail(method):
+        return False
     given = {*arguments.args[1:], arguments.varargs}
     calls = any(step.opname.startswith("CALL") for step in dis.get_instructions(code))
     for before, step in itertools.pairwise(dis.get_instructions(code)):
@@ -147,7 +168,7 @@ def _lets_pass(method: Any, error: BaseException) -> bool:
 
 def _names_only_others(frame: FrameType, handler: list[dis.Instruction], error: BaseException) -> bool:
     """Follows a handler from one `except` to the next, and tells whether the exception surely passes them all."""
-    names, skip_to = {**frame.f_builtins, **frame.f_globals, **frame.f_locals}, 0
+    names, skip_to = _names_of(frame), 0
     kinds: list[object] = []
     for step in handler[1:]:
         if step.offset < skip_to or step.opname in ("BUILD_TUPLE", "EXTENDED_ARG"):

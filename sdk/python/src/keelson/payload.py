@@ -4,6 +4,7 @@ import base64
 import hashlib
 from typing import Protocol
 
+from ._connection import stopwatch
 from ._wire import Message
 from .errors import CodecError, invalid
 
@@ -32,10 +33,15 @@ class Sealer:
     def _use(self, method: str, data: bytes) -> bytes:
         if self.codec is None:
             raise CodecError("the data was stored with a payload codec, and this client has none")
+        if count_wait := stopwatch.get():  # The codec's time is not that of a step's code.
+            count_wait(True)
         try:
             return bytes(memoryview(getattr(self.codec, method)(data)))
         except Exception as error:
             raise CodecError(f"the payload codec has failed: {error!r}") from error
+        finally:
+            if count_wait:
+                count_wait(False)
 
     def seal(self, plain: bytes) -> bytes:
         return plain if self.codec is None else _MARK + self._use("encode", plain)

@@ -2,12 +2,14 @@
 
 import hashlib
 from collections.abc import AsyncIterator, Callable
+from contextlib import nullcontext
 from dataclasses import dataclass
 from datetime import datetime
+from functools import partial
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._connection import Connection
-from ._consumer import Consumer, await_jobs, give_back, pop_at, text_of
+from ._consumer import Consumer, await_jobs, confirm, give_back, keep_extending, pop_at, text_of
 from ._services import STOP_TIMEOUT, Service
 from ._values import Values
 from ._wire import Duration, Message, Request, build, millis, named, named_if_given, time_of, word
@@ -123,26 +125,36 @@ class Queue(Generic[T]):
     def _decode(self, client: Client, job: Message) -> Job[T]:
         return _job(client, job, self._values.decode(client._sealer.open(job.payload)))
 
-    async def _hand_out(self, client: Client, job: Message) -> Job[T]:
+    async def _hand_out(self, client: Client, job: Message, lease_ms: int, since: float) -> Job[T] | None:
+        """Keeps the job's lease for as long as the payload codec takes. It gives None if that was lost all the same."""
+        keeping = partial(keep_extending, type(job)(lease=job.lease), lease_ms)  # Two threads must not share a message.
         try:
-            return self._decode(client, job)
+            with nullcontext() if client._sealer.codec is None else client._services.meanwhile(keeping):
+                decoded = self._decode(client, job)
         except CodecError:
             give_back(client._connection, [job])
             raise
         except DecodeError as error:
             await self.release(client, job.lease, error=error)
             raise
+        return decoded if await confirm(client._connection, [job], lease_ms, since) else None
 
     async def pop(self, client: Client, *, lease: Duration = _LEASE, route: str | None = None) -> Job[T]:
         """Waits for a job and leases it. The caller must ack, extend or release it in time. A pop that is canceled costs no attempt."""
-        jobs, _ = await await_jobs(client._for_write(), self._pop(lease, route))
-        return await self._hand_out(client, jobs[0])
+        while True:
+            jobs, since = await await_jobs(client._for_write(), pop := self._pop(lease, route))
+            if job := await self._hand_out(client, jobs[0], pop["lease_ms"], since):
+                return job
 
     async def pop_from(self, client: Client, route: str, *, lease: Duration = _LEASE) -> Job[T] | None:
         """Leases a job that was pushed with this route, or gives None if none is ready."""
         for _ in range(_MAX_LATE_POPS):
-            if popped := await pop_at(client._for_write(), self._pop(lease, named("route", route)), 0, 0):
-                return await self._hand_out(client, popped[0][0]) if popped[0] else None
+            if popped := await pop_at(client._for_write(), pop := self._pop(lease, named("route", route)), 0, 0):
+                jobs, since = popped
+                if not jobs:
+                    return None
+                if job := await self._hand_out(client, jobs[0], pop["lease_ms"], since):
+                    return job
         raise KeelsonError("lease_lost", f'the queue "{self.name}" may have jobs, but their leases were lost on their way here', True)
 
     async def ack(self, scope: Scope, job: Job[Any] | str) -> None:

@@ -64,7 +64,7 @@ class Tx(Scope):
         self._in_order = asyncio.Lock()
         self._under_way = 0
         self._failed: Exception | None = None
-        self._over = False
+        self._over = self._was_cut_short = False
 
     @property
     def outbox(self) -> "Outbox":
@@ -90,8 +90,11 @@ class Tx(Scope):
         try:
             async with self._in_order:
                 return await operation()
-        except BaseException as error:
-            self._fail(error if isinstance(error, Exception) else invalid("an operation of the transaction was canceled"))
+        except Exception as error:
+            self._fail(error)
+            raise
+        except BaseException:  # Whatever has caused that is the outcome, unless the function goes on as if nothing had happened.
+            self._was_cut_short = True
             raise
         finally:
             self._under_way -= 1
@@ -99,6 +102,9 @@ class Tx(Scope):
     def _fail(self, error: Exception) -> Exception:
         self._failed = self._failed or error
         return error
+
+    def _cut_short(self) -> BaseException:
+        return invalid("an operation of the transaction was canceled")
 
     def _used_late(self) -> Exception:
         return self._fail(invalid("a Tx was used after its function had returned: await each operation"))
@@ -221,6 +227,8 @@ class Tx(Scope):
         await asyncio.sleep(0)  # A task that the function has made, and not awaited, shows itself now.
         if self._failed:
             raise self._failed
+        if self._was_cut_short:
+            raise self._cut_short()
         for effect in self._effects if self._unchecked else ():
             key = effect.put.key or effect.delete.key
             if key and key not in self._keys and any(covers(key) for covers in self._unchecked):

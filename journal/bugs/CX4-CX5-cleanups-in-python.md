@@ -1,0 +1,13 @@
+# CX4, CX5: Python blocked a cleanup that fails through a helper, and 3.14 took any step at an exit
+
+An independent test of the SDKs found both. They are what [the fix of PT15](PT15-a-step-on-a-bugs-way-out.md) broke or left out.
+
+**Cause.** A `finally`, or an exit that ignored its arguments, was taken only to clean up, whatever it called. And Python 3.14 keeps
+an exit on the stack as a function and its object, where only bound methods were looked for.
+
+**Fix.** `_helpers.py` follows the names in the cleanup. The step is taken if they lead to a failure, or to a `raise` in the same package.
+To count every call as a doubt would have undone PT15's fix for any cleanup with two steps or a line of logging. Both forms of an exit are found.
+
+**Left.** A sound cleanup is still blocked if only running a helper would show what that calls, as when it looks a function up in a dict.
+
+**Test.** `test_a_cleanup_may_take_a_step_and_then_fail_the_run_through_a_helper`, and `test_a_bug_leaves_nothing_in_the_history` on Python 3.14.
