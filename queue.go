@@ -8,6 +8,8 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 )
 
@@ -75,7 +77,12 @@ func (q Queue[T]) Push(ctx context.Context, c *Client, payload T, options ...Pus
 	if err != nil {
 		return "", err
 	}
-	result, err := c.write(ctx, q.push(payload, opts), WriteOptions{IdempotencyKey: opts.IdempotencyKey})
+	w := q.push(payload, opts)
+	if _, isText := any(&payload).(*string); isText && opts.RunID != "" { // Earlier releases did not quote it, and may repeat this push.
+		w.digested = proto.CloneOf(w.effect)
+		w.digested.GetPush().Payload, _ = encode(payload) // w has any error.
+	}
+	result, err := c.write(ctx, w, WriteOptions{IdempotencyKey: opts.IdempotencyKey})
 	return result.GetPush().GetJobId(), err
 }
 

@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"cmp"
 	"context"
 
 	"keelson.dev/keelson/api"
@@ -51,6 +52,8 @@ type write struct {
 	err    error
 	// plain keeps the effect from the codec, since the cluster must be able to read it.
 	plain bool
+	// digested, if set, stands for the effect in a request's digest.
+	digested *api.Effect
 }
 
 // write applies one effect as a command of its own.
@@ -64,7 +67,7 @@ func (c *Client) write(ctx context.Context, w write, options ...WriteOptions) (*
 	}
 	cmd := &api.Command{IdempotencyKey: opts.IdempotencyKey, Effects: []*api.Effect{w.effect}}
 	if c.sealer.codec != nil && cmd.IdempotencyKey != "" && !w.plain {
-		cmd.RequestDigest = c.sealer.digest(append([]byte(cmd.IdempotencyKey+"\x00"), api.Encode(w.effect)...))
+		cmd.RequestDigest = c.sealer.digest(append([]byte(cmd.IdempotencyKey+"\x00"), api.Encode(cmp.Or(w.digested, w.effect))...))
 	}
 	if err := c.sealer.sealWrite(w); err != nil {
 		return nil, err

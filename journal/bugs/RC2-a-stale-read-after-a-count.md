@@ -7,3 +7,5 @@ Found by an independent record of clients' requests.
 **Fix.** Every list and count of runs is such news, and so is a start or a signal that may replace a run. The cost is one read from each leader after those.
 
 **Test.** `TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps` and `TestAStaleReadAsksTheLeaderAfterAStartThatMayHaveReplacedARun`.
+
+The end of a bulk terminate is such news too, in Go and in TypeScript.

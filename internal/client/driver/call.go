@@ -322,7 +322,7 @@ func (c *call) withdraw(lane *lane) {
 
 // tellsOfSteps is true of a reply from which the caller may conclude that a step's effects have applied: the step's
 // own outcome, its run's history, or the news that the run has ended. That news can come in a description, a count,
-// what a list has or lacks, a refusal, or the end of a wait for a child.
+// what a list has or lacks, the end of a bulk action, a refusal, or the end of a wait for a child.
 func tellsOfSteps(reply *api.Reply) bool {
 	if results := reply.GetResults(); len(results) > 0 {
 		return slices.ContainsFunc(results[0].GetClaim().GetRuns(), func(run *api.Activation) bool { return len(run.History) > 0 })
@@ -334,7 +334,7 @@ func tellsOfSteps(reply *api.Reply) bool {
 	event := reply.GetStep().GetEvent()
 	endsWait := event.GetKind() == api.StepKind_STEP_KIND_WAIT || reply.GetStep().GetWaitEvent() != nil
 	return len(event.GetEffects()) > 0 || endsWait || reply.GetHistory() != nil || reply.GetUpdate() != nil ||
-		reply.GetRun().GetStatus().Ended() || reply.GetListRuns() != nil || reply.GetCountRuns() != nil
+		reply.GetRun().GetStatus().Ended() || reply.GetListRuns() != nil || reply.GetCountRuns() != nil || reply.GetListBulks() != nil
 }
 
 // MayReplaceRun is true of a command whose success may tell that an earlier run with some id has ended.

@@ -441,6 +441,7 @@ func TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps(t *testing.T) {
 		{Kind: &api.Reply_History{History: &api.HistoryResult{}}},
 		{Kind: &api.Reply_ListRuns{ListRuns: &api.ListRunsResult{Count: 1}}},
 		{Kind: &api.Reply_ListRuns{ListRuns: &api.ListRunsResult{}}},
+		{Kind: &api.Reply_ListBulks{ListBulks: &api.ListBulksResult{}}},
 		{Kind: &api.Reply_CountRuns{CountRuns: &api.CountRunsResult{}}},
 		{Results: []*api.Result{{Kind: &api.Result_Claim{Claim: claim}}}},
 	}

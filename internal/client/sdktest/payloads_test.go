@@ -242,3 +242,12 @@ func TestAStartIsKnownAsARepeatByAClientWithANewCodec(t *testing.T) {
 	f.fails(errorOf(courier.Start(f.ctx, withKey, "r", "plums")), keelson.ErrAlreadyExists)
 	f.fails(errorOf(courier.Start(f.ctx, withKey, "r", "pears", keelson.StartOptions{IfRunning: keelson.IDFail})), keelson.ErrAlreadyExists)
 }
+
+func TestUnderACodecAKeyedPushRepeatsOneThatDidNotQuoteItsText(t *testing.T) {
+	f := newFixture(t, nodetest.Options{}).encoding(keyring(1))
+	opts := keelson.PushOptions{RunID: "r", IdempotencyKey: "k"}
+	first, err := keelson.NewQueue[[]byte]("q").Push(f.ctx, f.client, []byte("42"), opts)
+	f.ok(err)
+	f.gives(first)(keelson.NewQueue[string]("q").Push(f.ctx, f.client, "42", opts))
+	f.fails(errorOf(keelson.NewQueue[string]("q").Push(f.ctx, f.client, "43", opts)), keelson.ErrIdempotencyMismatch)
+}

@@ -148,7 +148,8 @@ func TestConsumeExtendsLeasesAndTellsAHandlerThatHasLostOne(t *testing.T) {
 	clock := keelson.NewQueue[int]("clock")
 	f.ok(errorOf(clock.Push(f.ctx, f.client, 0, keelson.PushOptions{Delay: lease})))
 	f.ok(errorOf(clock.Pop(f.ctx, f.client, keelson.PopOptions{})))
-	f.ok(job.Ack(f.ctx, f.client))
+	other, _ := f.slowClient() // An ack through its own client would be the handler's.
+	f.ok(job.Ack(f.ctx, other))
 	f.fails(received(f, lost), keelson.ErrLeaseLost)
 }
 

@@ -53,3 +53,17 @@ describe("an outcome that rests on a stale read does not count", { concurrency: 
     });
   }
 });
+
+test("reads beyond what one command can judge are confirmed too", async (t) => {
+  const [client, names] = [await open(t), Array.from({ length: 36 }, (_, i) => `{k}/${i}`)];
+  for (const name of names) await labels.put(client, name, "x".repeat(1_000_000));
+  const code = await misled(client, mishaps["an error"]!);
+  let attempts = 0;
+  const afterLargeReads = async (tx: Tx) => {
+    attempts++;
+    for (const name of names) await labels.get(tx, name);
+    return code(tx);
+  };
+  await assert.rejects(client.transact(afterLargeReads), { code: "too_large" });
+  assert.equal(attempts, 2);
+});

@@ -99,6 +99,15 @@ describe("a connection", () => {
     assert.equal(attempts.mock.calls[0]?.arguments[0].kind, "query");
   });
 
+  test("makes one stale read linearizable after news of bulk actions", async (t) => {
+    const [names, client] = [keys<number>(""), await open(t)];
+    await names.put(client, "k", 1);
+    await client.driver.ask({ slot: 0, slotEnd: 1, kind: { case: "listBulks", value: {} } });
+    const attempts = t.mock.method(client.driver.connection, "attempt");
+    await names.get(client, "k", { stale: true });
+    assert.equal(attempts.mock.calls[0]?.arguments[0].kind, "query");
+  });
+
   test("outwaits a name server that does not answer", async (t) => {
     const { addr } = (await open(t)).driver.connection.layout.nodes[0]!;
     const lookup = dns.lookup as (...args: unknown[]) => void;

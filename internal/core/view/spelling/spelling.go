@@ -20,15 +20,18 @@ const spaces = " \t\r\n"
 var escape = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // Canonical ignores spaces, escapes, the order of fields and the form of numbers within an object or a list.
-// It leaves anything else as it is, since that may be a text such as "1.10".
+// No payload is an empty object, as Go writes it. It leaves anything else as it is, since that may be a text such as "1.10".
 func Canonical(payload []byte) []byte { return canonical(payload, onHeap) }
 
-// CanonicalInput is Canonical for a run's input. There a text is the same with quotes and without, and no input is an empty object.
+// CanonicalInput is Canonical for a run's input. There a text is the same with quotes and without.
 func CanonicalInput(input []byte) []byte { return Canonical(bareInput(input)) }
 
 func onHeap(size int) []byte { return make([]byte, 0, size) }
 
 func canonical(payload []byte, room func(size int) []byte) []byte {
+	if len(payload) == 0 {
+		return append(room(2), "{}"...)
+	}
 	value := bytes.TrimLeft(payload, spaces)
 	if len(value) == 0 || value[0] != '{' && value[0] != '[' || !json.Valid(value) {
 		return payload
@@ -45,9 +48,6 @@ func bareInput(input []byte) []byte {
 		if text, exact := unquote(input); exact {
 			input = []byte(text)
 		}
-	}
-	if len(input) == 0 {
-		return []byte("{}")
 	}
 	return input
 }

@@ -21,3 +21,11 @@ func TestADeleteIsTheSameRequestWithACodecAndWithout(t *testing.T) {
 		c.refused(remove("other", digests[1]), api.Code_CODE_IDEMPOTENCY_MISMATCH)
 	}
 }
+
+func TestNoPayloadIsTheSameFromEverySDK(t *testing.T) {
+	c, _, h := story(t)
+	for _, nothing := range [][]byte{[]byte("{}"), nil} {
+		c.do(&api.Signal{RunId: h.id(), Name: "go", Key: "k", Payload: nothing})
+		c.ok(c.try(&api.Command{IdempotencyKey: "k", Effects: effects(&api.Put{Key: in(home, "seen"), Value: nothing})}))
+	}
+}

@@ -63,6 +63,8 @@ export async function confirm(driver: Driver, reads: Condition[], signal?: Abort
     } catch (error) {
       if (codeOf(error) === Code.CONFLICT) return (error as KeelsonError).refusal;
       if (!skipsConditions(codeOf(error))) throw error;
+      const half = conditions.length >> 1;
+      if (codeOf(error) === Code.TOO_LARGE && half > 0) parts.push(conditions.slice(0, half), conditions.slice(half));
     }
   }
   return undefined;

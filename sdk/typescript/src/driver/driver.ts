@@ -302,6 +302,7 @@ function tellsOfSteps({ kind, results, error }: Reply): boolean {
   if (code === Code.RUN_ENDED || code === Code.WRONG_STATUS || code === Code.ALREADY_EXISTS) return true;
   if (kind.case === "step") return !!kind.value.event?.effects.length || kind.value.event?.kind === StepKind.WAIT; // It may be for a child.
   if (kind.case === "listRuns" || kind.case === "update") return true; // A list tells by its count, and by what it lacks, too.
+  if (kind.case === "listBulks") return true; // A bulk action may have ended runs.
   return kind.case === "history" || kind.case === "countRuns" || (kind.case === "run" && kind.value.status >= RunStatus.COMPLETED);
 }
 
