@@ -5,8 +5,10 @@ Found by a review of the known issues. The recovery of any partition let a secon
 **Cause.** Returns of permits may have been lost, so each gate began again from zero.
 
 **Fix.** A gate keeps its old count as unheard. The recheck has each run report its permits, and what nobody reports for ten seconds is freed.
+After a vouch, a gap in a limit's messages can be found when the recheck is over, so that has the runs report again.
 
-**Left.** Popped jobs do not report. Nor do runs after a vouch, if the gap is found behind the recheck. A gate that has lost a grant
-may grant again before the report comes. Work from before a limit was set is still not counted.
+**Left.** Popped jobs do not report. A gate that has lost a grant
+may grant again before the report comes. Work from before a limit was set is still not counted,
+as the manual says. To count it would let thousands of sleeping runs shut a new limit for days.
 
-**Test.** `TestALimitStillCountsItsRunsAfterARecovery`.
+**Tests.** `TestALimitStillCountsItsRunsAfterAVouchHasLostMessages`, `TestALimitStillCountsItsRunsAfterARecovery`.

@@ -53,7 +53,7 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage, body *work
 	err := m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, Message: message}, func() *api.Error {
 		switch message.View {
 		case viewpb.RelayMessage_VIEW_LIMIT:
-			limit.Deliver(tx, message.Body, offer, queue.Recall)
+			limit.Deliver(tx, message.Body, offer, queue.Recall, workflow.HaveRunsReport)
 		case viewpb.RelayMessage_VIEW_QUEUE:
 			queue.Deliver(tx, message.Body)
 		default:

@@ -56,11 +56,13 @@ func nextNumber(tx *state.Tx, table state.Table, c *count) uint64 {
 	return 1
 }
 
-func countAfresh(tx *state.Tx, mark uint64) {
+func countAfresh(tx *state.Tx, mark uint64, recount func(*state.Tx)) {
 	if mark > lossMark(tx) {
 		tx.Put(gapKey(tx), binary.BigEndian.AppendUint64(nil, mark))
 		AskAgain(tx)
-		passMark(tx)
+		if passMark(tx); tx.Mended() {
+			recount(tx)
+		}
 	}
 }
 

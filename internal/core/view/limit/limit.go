@@ -56,8 +56,8 @@ const (
 type Grant = viewpb.LimitMessage_Grant
 
 // Deliver handles a message. offer passes a grant to its job or run, and tells whether that has accepted it.
-// recall asks a job to give back its permits, if they are still idle.
-func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, recall func(*state.Tx, *viewpb.Asker)) {
+// recall asks a job to give back its permits, if they are still idle. recount has all runs report theirs.
+func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, recall func(*state.Tx, *viewpb.Asker), recount func(*state.Tx)) {
 	message, err := tx.Decoder.LimitMessage(body)
 	if err != nil {
 		panic(err)
@@ -65,7 +65,7 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, reca
 	countReceived(tx, message.Count)
 	switch kind := message.Kind.(type) {
 	case *viewpb.LimitMessage_Afresh:
-		countAfresh(tx, kind.Afresh)
+		countAfresh(tx, kind.Afresh, recount)
 	case *viewpb.LimitMessage_Change:
 		applyChange(tx, kind.Change)
 	case *viewpb.LimitMessage_Ask_:

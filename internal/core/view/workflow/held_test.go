@@ -5,6 +5,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/view"
 )
 
 func (c *cluster) limitKey(key string, concurrency uint32) {
@@ -206,4 +207,37 @@ func TestAParentMakesRoomForAGrandchildThatIsOnlyPolled(t *testing.T) {
 	middle.step("1", wait("poll", &api.Wait{ChildRunId: leaf, ForMs: new(int64)}))
 	c.letHeldRunsTell()
 	c.wantStatus(leaf, ready)
+}
+
+func TestALimitStillCountsItsRunsAfterAVouchHasLostMessages(t *testing.T) {
+	for vouched := range partitionCount {
+		for holder := range partitionCount {
+			c, next := newCluster(t), in(site, "next")
+			c.limitKey("a", 1)
+			h := c.beginWithKey(in(holder, "first"), "a")
+			h.step("0", yielding(sleep(60*minute)))
+			oldDisk := c.copyOf(vouched)
+			for p := range partitionCount {
+				c.do(&api.Start{RunId: in(p, "gone"), Workflow: flow, FairnessKey: "a"})
+				c.control(in(p, "gone"), terminate)
+			}
+			c.settle()
+			part := c.partitions[vouched]
+			part.store, part.machine, part.skippedTerms = oldDisk, view.New(oldDisk), 1<<format.EraBits
+			for hop := range 4 * partitionCount * partitionCount { // Messages are slow, so each recheck is over before the next comes.
+				for range 10 {
+					c.pass(1)
+				}
+				c.carry(hop%partitionCount, hop/partitionCount%partitionCount)
+			}
+			c.do(&api.Start{RunId: next, Workflow: flow, FairnessKey: "a"})
+			c.letHeldRunsTell()
+			c.pass(minute)
+			c.letHeldRunsTell()
+			c.wantStatus(next, waiting)
+			c.control(h.id(), terminate)
+			c.settle()
+			c.wantStatus(next, ready)
+		}
+	}
 }

@@ -135,10 +135,19 @@ func RecheckAfterRaise(tx *state.Tx, before state.Time) {
 	if before.Mended() || !tx.Mended() || tx.Config().LayoutVersion == 0 || tx.Owns(api.DirectorySlot) {
 		return
 	}
-	if tx.Enter(""); !tx.Load(recheckKey, new(pb.Recheck)) { // One that is under way has yet to come to that part.
-		tx.Save(recheckKey, &pb.Recheck{From: state.Key{byte(Listed)}, ScheduledMs: tx.Now})
-		tx.Reschedule(state.Deadlines, recheckKey, 0, tx.Now)
+	tx.Enter("")
+	HaveRunsReport(tx)
+}
+
+// HaveRunsReport begins the last part of a recheck anew, unless one that is under way has yet to come to it.
+func HaveRunsReport(tx *state.Tx) {
+	recheck := new(pb.Recheck)
+	if tx.Load(recheckKey, recheck) && (len(recheck.From) == 0 || state.Key(recheck.From).Table() != Listed) {
+		return
 	}
+	tx.Reschedule(state.Deadlines, recheckKey, recheck.ScheduledMs, tx.Now)
+	recheck.From, recheck.ScheduledMs = state.Key{byte(Listed)}, tx.Now
+	tx.Save(recheckKey, recheck)
 }
 
 // reportIn has the run ask for its place in its parent's scope, report its permits, and, if it is held, tell those who wait for it.
