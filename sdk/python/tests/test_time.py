@@ -140,7 +140,7 @@ async def test_a_client_names_its_cluster_when_it_dials_again(proxy):
         assert f"Keelson-Cluster: {client._connection.layout.cluster_id}".encode() in b"".join(proxy.heads)
 
 
-@pytest.mark.xfail(reason="PT5: the thread of the pings must win the interpreter's lock against threads that a call has started")
+@pytest.mark.xfail(sys.version_info < (3, 12), reason="PT5: no hook reaches the threads that a call has started")
 async def test_pings_go_on_while_many_threads_compute(client, pings):
     def compute():
         go.wait()

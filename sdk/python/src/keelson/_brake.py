@@ -19,6 +19,7 @@ T = TypeVar("T")
 _HANDLERS_PER_LOOKOUT = 16
 _LOOK_SECONDS = _LATE_SECONDS = _BRAKE_SECONDS = 0.1
 _LOOKS = 10
+_COUNT_LIFE_SECONDS = 30
 # A handler counts as computing once it has had so much of a processor under the hook.
 _COMPUTING_SECONDS = 0.0005
 _SPACING_SECONDS = 0.005
@@ -38,7 +39,10 @@ class _Brake:
     def __init__(self) -> None:
         self._handlers: dict[int, _Handler] = {}
         self._lookouts: set[int] = set()
-        self._until = self._end_of_line = 0.0
+        self._until = self._end_of_line = self._counted_at = 0.0
+        # Where one hook reaches all threads, these are the number of those, and the ones that run no handler and have met it.
+        self._threads, self._others = 0, dict[int, _Handler]()
+        self._spared: set[int] = set()
 
     def run(self, code: Callable[[], T]) -> T:
         """Runs a handler on the calling thread."""
@@ -50,6 +54,14 @@ class _Brake:
         finally:
             del self._handlers[threading.get_ident()]
             handler.alive.acquire()
+
+    def cover_all_threads(self, *spared: int) -> None:
+        """Is called now and then, since the user's code may start threads of its own."""
+        if sys.version_info >= (3, 12):
+            self._spared.update(spared)
+            self._threads, self._counted_at = threading.active_count() - len(self._lookouts), time.monotonic()
+            for number in set(range(1, self._threads // _HANDLERS_PER_LOOKOUT + 1)) - self._lookouts:
+                self._start_lookout(number)
 
     def forget_threads(self) -> None:
         self._handlers = {ident: each for ident, each in self._handlers.items() if ident == threading.get_ident()}
@@ -63,20 +75,30 @@ class _Brake:
             self._lookouts.discard(number)
 
     def _look_out(self, number: int) -> None:
-        while number <= len(self._handlers) // _HANDLERS_PER_LOOKOUT:
+        self._spared.add(threading.get_ident())
+        while number <= max(len(self._handlers), self._threads) // _HANDLERS_PER_LOOKOUT:
+            if time.monotonic() > self._counted_at + _COUNT_LIFE_SECONDS:  # The worker has stopped.
+                self._threads = 0
             for _ in range(_LOOKS):
                 due = time.monotonic() + _LOOK_SECONDS
                 time.sleep(_LOOK_SECONDS)
                 if (now := time.monotonic()) > max(due + _LATE_SECONDS, self._until - _BRAKE_SECONDS / 2):
                     self._until = now + _BRAKE_SECONDS
                     _hook(list(self._handlers.values()))
+        self._others.clear()
+        self._spared.discard(threading.get_ident())
         self._lookouts.discard(number)
+
+    def _other(self, ident: int) -> _Handler | None:
+        if not self._threads or ident in self._spared:
+            return None
+        return self._others.get(ident) or self._others.setdefault(ident, _Handler())
 
     def hook(self, *_: object) -> int:
         now = time.monotonic()
         if now > self._until:
             _unhook()
-        elif handler := self._handlers.get(threading.get_ident()):
+        elif handler := self._handlers.get(ident := threading.get_ident()) or self._other(ident):
             handler.hooked_at = handler.hooked_at or time.thread_time()
             if time.thread_time() > handler.hooked_at + _COMPUTING_SECONDS:
                 place = max(self._end_of_line, now)

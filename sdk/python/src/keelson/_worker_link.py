@@ -8,7 +8,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, Protocol
 
-from ._brake import interrupt
+from ._brake import brake, interrupt
 from ._connection import Backoff, Connection
 from ._link import Link
 from ._services import GRACE_SECONDS, Service
@@ -117,6 +117,7 @@ class WorkerLink:
             self._given_up[tag] = pings - 1 or _OVERSTAY_PINGS["evict"]
             if pings == 1:
                 interrupt(self.service.user_thread, lambda: self._listener.running_now() == tag)
+        brake.cover_all_threads(threading.get_ident(), self.service.user_thread)
         self._unanswered_pings += 1
         self.service._to_user.post(partial(setattr, self, "_unanswered_pings", 0))
 
