@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import socket
+import sys
 import threading
 import time
 
