@@ -15,3 +15,5 @@ func isDrained(*os.File) bool { return true }
 func readingAncestor(*os.File) int { return 0 }
 
 func isReadBy(int, *os.File) bool { return false }
+
+func isLocalSocket(*os.File) bool { return false }
