@@ -186,7 +186,9 @@ const (
 	purposes
 )
 
-func (p purpose) waits() bool { return p != forAnswer && p != forIntake && p != forData && p != forHolder }
+func (p purpose) waits() bool {
+	return p != forAnswer && p != forIntake && p != forData && p != forHolder
+}
 
 // onlyTendsLeases tells whether a command does nothing but keep or end the leases of jobs or of a group's member.
 // In line behind the holder's own writes, it could come after they have run out.
