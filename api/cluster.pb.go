@@ -1366,7 +1366,9 @@ type NodeStatus struct {
 	// The version of the layout that it would have after a power cut.
 	SavedLayoutVersion uint64 `protobuf:"varint,7,opt,name=saved_layout_version,json=savedLayoutVersion,proto3" json:"saved_layout_version,omitempty"`
 	// Why it cannot write to its disk, unless that is merely full.
-	DiskFailure    string `protobuf:"bytes,70,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
+	DiskFailure string `protobuf:"bytes,70,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
+	// The free room on its disk, less what it keeps for itself. Below 0 the disk is nearly full. Not set if that is unknown.
+	DiskSpareBytes *int64 `protobuf:"zigzag64,71,opt,name=disk_spare_bytes,json=diskSpareBytes,proto3,oneof" json:"disk_spare_bytes,omitempty"`
 	Build          *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	LayoutTimeline uint64 `protobuf:"fixed64,80,opt,name=layout_timeline,json=layoutTimeline,proto3" json:"layout_timeline,omitempty"`
 	// If the cluster has two histories, what this node knows of that.
@@ -1463,6 +1465,13 @@ func (x *NodeStatus) GetDiskFailure() string {
 		return x.DiskFailure
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetDiskSpareBytes() int64 {
+	if x != nil && x.DiskSpareBytes != nil {
+		return *x.DiskSpareBytes
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetBuild() *Build {
@@ -2867,7 +2876,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\btotal_us\x18\x03 \x01(\x04R\atotalUs\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe8\x03\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xac\x04\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -2878,14 +2887,16 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
 	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x120\n" +
 	"\x14saved_layout_version\x18\a \x01(\x04R\x12savedLayoutVersion\x12!\n" +
-	"\fdisk_failure\x18F \x01(\tR\vdiskFailure\x12'\n" +
+	"\fdisk_failure\x18F \x01(\tR\vdiskFailure\x12-\n" +
+	"\x10disk_spare_bytes\x18G \x01(\x12H\x00R\x0ediskSpareBytes\x88\x01\x01\x12'\n" +
 	"\x05build\x18\x1e \x01(\v2\x11.keelson.v1.BuildR\x05build\x12'\n" +
 	"\x0flayout_timeline\x18P \x01(\x06R\x0elayoutTimeline\x12\x1e\n" +
 	"\n" +
 	"divergence\x18Q \x01(\tR\n" +
 	"divergence\x12,\n" +
 	"\adetours\x18d \x03(\v2\x12.keelson.v1.DetourR\adetours\x12\x10\n" +
-	"\x03key\x18e \x01(\tR\x03key\"*\n" +
+	"\x03key\x18e \x01(\tR\x03keyB\x13\n" +
+	"\x11_disk_spare_bytes\"*\n" +
 	"\x06Detour\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\rR\x02to\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\rR\x03via\"^\n" +
@@ -3148,6 +3159,7 @@ func file_api_cluster_proto_init() {
 	file_api_quarantine_proto_init()
 	file_api_recovery_proto_init()
 	file_api_cluster_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_cluster_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_cluster_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}

@@ -1288,6 +1288,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x81
 	}
+	if m.DiskSpareBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.DiskSpareBytes)<<1)^uint64((*m.DiskSpareBytes>>63))))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.DiskFailure) > 0 {
 		i -= len(m.DiskFailure)
 		copy(dAtA[i:], m.DiskFailure)
@@ -3010,6 +3017,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.DiskFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DiskSpareBytes != nil {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.DiskSpareBytes))
 	}
 	if m.LayoutTimeline != 0 {
 		n += 10
@@ -7084,6 +7094,28 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiskFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSpareBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.DiskSpareBytes = &v2
 		case 80:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LayoutTimeline", wireType)
@@ -13554,6 +13586,28 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DiskFailure = stringValue
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSpareBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.DiskSpareBytes = &v2
 		case 80:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LayoutTimeline", wireType)

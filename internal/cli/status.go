@@ -37,6 +37,9 @@ func (s *session) printStatus(status *api.ClusterStatus, all bool) error {
 	if status.Standstill != nil {
 		fmt.Fprintln(s.out, describeStandstill(status.Standstill))
 	}
+	if full := partitionsWithoutRoom(status); full > 0 {
+		fmt.Fprintf(s.out, "partitions that take no data, since their disks are nearly full: %d; delete data, grow the disks or add nodes\n", full)
+	}
 	if at := status.Layout.BackedUpMs; at != 0 {
 		fmt.Fprintln(s.out, "last backup:", stamp(at))
 	}
@@ -49,6 +52,23 @@ func (s *session) printStatus(status *api.ClusterStatus, all bool) error {
 		}
 	}
 	return nil
+}
+
+// partitionsWithoutRoom counts those that have a nearly full disk, and no majority that answers and has room.
+func partitionsWithoutRoom(status *api.ClusterStatus) (count int) {
+	nodes := map[uint32]*api.NodeStatus{}
+	for _, n := range status.Nodes {
+		nodes[n.Node.Id] = n
+	}
+	isFull := func(id uint32) bool { return nodes[id].GetDiskSpareBytes() < 0 }
+	for _, p := range status.Layout.DataPartitions() {
+		voters := slices.DeleteFunc(slices.Clone(p.Hosts()), func(id uint32) bool { return slices.Contains(p.Arriving, id) })
+		roomy := slices.DeleteFunc(slices.Clone(voters), func(id uint32) bool { return isFull(id) || nodes[id].GetError() != "" })
+		if slices.ContainsFunc(voters, isFull) && 2*len(roomy) <= len(voters) {
+			count++
+		}
+	}
+	return count
 }
 
 // leadersByZone counts the leaders of data partitions, as in "a 3 (preferred), b 1, c 0". It is empty for a cluster without zones.
@@ -121,7 +141,7 @@ func nodeListing(status *api.ClusterStatus) listing {
 			}
 		}
 		state := nodeState(n, replicas[n.Node.Id])
-		problem := cmp.Or(n.Error, n.DiskFailure, n.Divergence, cutLinks(n.Detours))
+		problem := cmp.Or(n.Error, n.DiskFailure, n.Divergence, choose(n.GetDiskSpareBytes() < 0, "its disk is nearly full", ""), cutLinks(n.Detours))
 		l.add(state != "up" || problem != "", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, buildName(n.Build), problem)
 	}
 	return l

@@ -65,6 +65,9 @@ func TestNearlyFullDisksTakeNoDataButDeleteAndDrain(t *testing.T) {
 	user.put("old", "value")
 	taken[1].Store(smallDiskBytes * 3 / 4)
 	c.Await("a refusal", user.isRefusedForRoom)
+	if status, err := apiconnect.NewClusterClient(c.Client.At(c.Addrs[2])).LocalStatus(t.Context(), &api.Empty{}); status.GetDiskSpareBytes() >= 0 {
+		t.Errorf("the status does not tell of the full disk: %v", err)
+	}
 
 	user.expect(linearizable, "key", "value")
 	for _, makesRoom := range []*api.Effect{

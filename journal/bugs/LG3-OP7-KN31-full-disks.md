@@ -8,9 +8,15 @@ Found by independent tests of full disks and of the runbooks. KN31 was known fro
 
 **Costs.** Up to 1 GiB of headroom and half as much ballast are lost to data. On a small disk, followers need snapshots sooner.
 
-**What is left.** Placement does not look at free room, so a move to a full node waits for `--replace-after`. A program that keeps filling the disk takes the ballast's room too. Schedules go on starting runs.
+**What is left.** A program that keeps filling the disk takes the ballast's room too. Schedules go on starting runs.
 
 **Wrong guess.** At first only the file system's own count was used. The flush that the drain asked for then filled the disk, so changes that wait for a flush now count as taken.
 A snapshot at first had to leave half of the headroom free. An independent test showed a follower that never caught up for that (DK2). It may now take all that is free, and the ballast too: `TestOnlyASnapshotThatCannotFitIsDeclined`.
 
 **Tests.** `TestNearlyFullDisksTakeNoDataButDeleteAndDrain`, `TestALoneReplicaLeavesADiskThatSomethingElseHasFilled` and `TestANodesLogsShareABudgetThatShrinksAsItsDiskFills`.
+
+**Later.** The status said nothing while writes were refused, and placement chose full disks like any other. A node now reports one that is nearly full. `/readyz` stays as it is, or a load balancer would keep the deletes out too.
+`TestTheStatusSaysWhenWritesAreRefusedForRoom` and `TestAReplicaGoesToANearlyFullDiskOnlyIfThereIsNoOther`.
+
+**OX5.** An independent test showed the repair of a lost node using up the headroom of all survivors, so that every write was refused. A repair now goes only where the replica fits besides the headroom.
+The cost is that a group stays with two replicas until there is room. `TestARepairFillsNoDiskAndGoesOnOnceThereIsRoom`.

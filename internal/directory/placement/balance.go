@@ -66,7 +66,7 @@ func (r *round) tryMove(g *group, from, to *node, why string) (begun bool) {
 
 // betterPlace is nil unless g's replica on from should go elsewhere. Zones count for more than load.
 func (s *survey) betterPlace(g *group, from *node) (to *node, why string) {
-	to = s.target(g, from, (*node).isFit)
+	to = s.target(g, from, func(n *node) bool { return n.isFit() && n.hasSpaceFor(g) })
 	if to == nil || !from.wanted() || !from.answers() {
 		return nil, ""
 	}

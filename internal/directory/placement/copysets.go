@@ -40,7 +40,7 @@ func (g *group) rejoining(copyset []*node, from, lightest *node) *node {
 		return nil
 	}
 	for _, n := range copyset {
-		if n.isOpen() && n.isFit() && !slices.Contains(g.members, n) && g.crowd(n.Zone, from) == g.crowd(lightest.Zone, from) &&
+		if n.isOpen() && n.isFit() && n.hasSpaceFor(g) && !slices.Contains(g.members, n) && g.crowd(n.Zone, from) == g.crowd(lightest.Zone, from) &&
 			n.load <= lightest.load+slack && pays(g.weight, from.load, from.replicas, n.load) {
 			return n
 		}

@@ -116,7 +116,12 @@ func (r *round) replace(g *group, from *node) {
 
 // freeTarget settles for a heavier node if the lightest is busy, but not for a worse zone.
 func (r *round) freeTarget(g *group, from *node) *node {
-	ideal := r.target(g, from, func(n *node) bool { return !n.shunned })
+	suits := func(n *node) bool { return !n.shunned && n.hasSpaceFor(g) }
+	// Full disks take no data, so a repair that nobody has asked for rather waits. The directory is small, and is never refused.
+	if unasked := from != nil && from.Lost && from.Duty == api.Duty_DUTY_HOST && g.Slot != api.DirectorySlot; !unasked && r.target(g, from, suits) == nil {
+		suits = func(n *node) bool { return !n.shunned }
+	}
+	ideal := r.target(g, from, suits)
 	if ideal == nil {
 		return r.lastResort(g)
 	}
@@ -124,7 +129,7 @@ func (r *round) freeTarget(g *group, from *node) *node {
 		return nil
 	}
 	for _, fit := range []func(*node) bool{(*node).ready, (*node).hasRoom} {
-		if to := r.target(g, from, func(n *node) bool { return !n.shunned && fit(n) }); to != nil && g.crowd(to.Zone, from) == g.crowd(ideal.Zone, from) {
+		if to := r.target(g, from, func(n *node) bool { return suits(n) && fit(n) }); to != nil && g.crowd(to.Zone, from) == g.crowd(ideal.Zone, from) {
 			return to
 		}
 	}

@@ -34,3 +34,49 @@ func TestANodeTakesMoreMovesAtOnceIfTheyAreSmallAndQuiet(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaGoesToANearlyFullDiskOnlyIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
+	for _, full := range []map[uint32]int64{{4: -1}, {4: -1, 5: -1}} {
+		w := newWorld(t, 12, 3, "", "", "")
+		w.spare = full
+		w.join("", "")
+		w.must(w.setDuty(1, api.Duty_DUTY_DRAIN))
+		w.run(patient)
+		w.requireDone()
+		if replicas, _ := w.counts(); replicas[1] > 0 || len(full) == 1 && replicas[4] > 0 {
+			t.Errorf("with nodes %v nearly full, the replicas are %v", full, replicas)
+		}
+	}
+}
+
+func (w *world) spareOf(node uint32) *int64 {
+	spare, known := w.spare[node]
+	if !known {
+		return nil
+	}
+	for id, g := range w.groups {
+		if id != 0 && slices.Contains(g.voters, node) {
+			spare -= int64(w.size(g.slot, g.slotEnd))
+		}
+	}
+	return &spare
+}
+
+func TestARepairFillsNoDiskAndGoesOnOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	const size = 100 << 20
+	w := newWorld(t, 8, 3, "", "", "", "")
+	w.size = func(_, _ uint32) uint64 { return size }
+	w.spare = map[uint32]int64{1: 7.5 * size, 2: 7.5 * size, 3: 7.5 * size}
+	w.down[4] = true
+	w.run(2 * patient)
+	for node := range w.spare {
+		if spare := *w.spareOf(node); spare != size/2 {
+			t.Errorf("the repair has left node %d with %d bytes", node, spare)
+		}
+	}
+	w.join("")
+	w.run(patient)
+	w.requireDone()
+}

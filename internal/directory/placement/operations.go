@@ -111,6 +111,9 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 		if n := s.awaitedBy(g); n != nil && n.status != nil {
 			return fmt.Sprintf("node %d, which is away and has the right zone", n.Id)
 		}
+		if s.target(g, nil, anyNode) != nil && s.target(g, nil, func(n *node) bool { return n.hasSpaceFor(g) }) == nil {
+			return fmt.Sprintf("room for %v: delete data, grow a disk or add a node", g)
+		}
 	}
 	return ownTurn
 }

@@ -43,6 +43,8 @@ type node struct {
 	ailing bool
 	// shunned is set if a replica has lately stalled on it.
 	shunned bool
+	// arrivingBytes is the size of the replicas that are on their way to it.
+	arrivingBytes int64
 }
 
 type group struct {
@@ -121,6 +123,7 @@ func (s *survey) countMove(g *group, n int) {
 	for _, id := range g.Arriving {
 		if id != g.leader.Id {
 			count(s.nodes[id])
+			s.nodes[id].arrivingBytes += int64(n) * int64(g.report.Bytes)
 		}
 	}
 }
@@ -170,6 +173,11 @@ func (n *node) isFit() bool   { return !n.ailing && !n.shunned }
 func (n *node) wanted() bool  { return n.Duty == api.Duty_DUTY_HOST && !n.Lost }
 func (n *node) answers() bool { return n.status != nil && n.status.Error == "" }
 func (n *node) silent() bool  { return n.status.GetError() != "" }
+
+// hasSpaceFor tells whether the node's disk would not be nearly full with a replica of g.
+func (n *node) hasSpaceFor(g *group) bool {
+	return n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= n.arrivingBytes+int64(g.report.GetBytes())
+}
 
 func (n *node) replica(partition uint32) *api.ReplicaStatus {
 	for _, r := range n.status.GetReplicas() {

@@ -36,7 +36,7 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	status.Detours = m.listDetours(ctx)
 	asking.Wait()
 	m.suspectDisk(layout, status)
-	status.DiskFailure = m.DiskFailure()
+	status.DiskFailure, status.DiskSpareBytes = m.DiskFailure(), m.Replicas.DiskSpare()
 	return status
 }
 

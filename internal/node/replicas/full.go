@@ -81,3 +81,11 @@ func (s *Set) rebuildIfShrunk(ctx context.Context, id uint32, hosted *hosting.Ho
 		return replica.Discard(s.closed(id), group)
 	})
 }
+
+// DiskSpare is the free room besides the headroom, or nil if the file system does not tell.
+func (s *Set) DiskSpare() *int64 {
+	if space := s.room.Space(); space.Total > 0 {
+		return new(space.Free - space.Headroom())
+	}
+	return nil
+}

@@ -490,3 +490,29 @@ func readAll(fs vfs.FS, want state) (err error) {
 	}
 	return nil
 }
+
+// A row that cannot be looked up must not pass for dead.
+func (sc script) failEveryRead(t *testing.T) {
+	t.Parallel()
+	states := sc.states(sc.rounds + 1)
+	for failAt := int32(1); ; failAt++ {
+		var reads atomic.Int32
+		mem := vfs.NewMem()
+		flushed, _ := sc.writeUntilError(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && reads.Add(1) == failAt {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		expectOneOf(t, mem, dir, states[flushed:flushed+2])
+		if reads.Load() < failAt {
+			return
+		}
+	}
+}
+
+func TestSegmentsSurviveAnErrorAtEveryRead(t *testing.T) { expiring.failEveryRead(t) }
+
+func TestAPurgeSurvivesAnErrorAtEveryRead(t *testing.T) { shedding.failEveryRead(t) }
+
+func TestAPurgeSurvivesAFullDiskAtEveryWrite(t *testing.T) { shedding.fillDiskAtEveryWrite(t) }
