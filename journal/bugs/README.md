@@ -267,6 +267,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [an-sdk-that-is-too-old](an-sdk-that-is-too-old.md) | An SDK that is too old, or too new, spoils runs |
 | [bounds-that-drop-each-other](bounds-that-drop-each-other.md) | A bound of 0 removed a limit, and setting one bound dropped the others |
 | [bugs](bugs.md) | Bugs, and how they were found |
+| [a-booking-with-three-legs](a-booking-with-three-legs.md) | The bookings in Python and TypeScript charged for orders that they could not carry |
 | [leads](leads.md) | Leads |
 | [fork-of-a-child-escapes-its-parent](fork-of-a-child-escapes-its-parent.md) | The fork of a child escaped its parent |
 | [an-heir-drops-a-committed-entry](an-heir-drops-a-committed-entry.md) | `--drop-unconfirmed` dropped what another survivor knew to be committed |
@@ -293,6 +294,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [no-run-stayed-in-a-small-worker](no-run-stayed-in-a-small-worker.md) | No run stayed in a worker with a small `MaxRuns` |
 | [a-leader-whose-fetch-hangs-leads-on](a-leader-whose-fetch-hangs-leads-on.md) | A leader whose fetch hung kept the lead for ever |
 | [several-turns-before-the-raise](several-turns-before-the-raise.md) | Turns on several keys failed transactions before the raise |
+| [KN76-two-tests-excused-a-blocked-loop](KN76-two-tests-excused-a-blocked-loop.md) | two tests of the conformance suite would have excused an SDK that blocks its own loop |
 | [a-backup-that-cannot-link](a-backup-that-cannot-link.md) | A backup failed if it could not link a file, and blamed a sound node |
 | [slow-checks-break-a-transfer](slow-checks-break-a-transfer.md) | A transfer broke off while its sender was checking files |
 | [a-raise-waits-for-a-move](a-raise-waits-for-a-move.md) | A raise waited for every snapshot of a move |
@@ -394,6 +396,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OP5-a-move-deletes-what-was-set-aside](OP5-a-move-deletes-what-was-set-aside.md) | A move deleted what had been set aside |
 | [OP6-ready-while-a-leaving-voter-is-needed](OP6-ready-while-a-leaving-voter-is-needed.md) | /readyz let a rolling restart stop a partition |
 | [OP9-no-detour-with-one-replica](OP9-no-detour-with-one-replica.md) | With one replica, no detour was tried |
+| [CX2-CX8-a-canceled-read-blocked-a-commit](CX2-CX8-a-canceled-read-blocked-a-commit.md) | a read that was canceled blocked a Python commit's run |
+| [CX4-CX5-cleanups-in-python](CX4-CX5-cleanups-in-python.md) | Python blocked a cleanup that fails through a helper, and 3.14 took any step at an exit |
 | [OT5-backups-under-a-fast-clock](OT5-backups-under-a-fast-clock.md) | One backup under a fast clock deleted all others, and one bad sector could spoil them all |
 | [PT11-PT21-LD1-US2-bugs-that-did-not-block](PT11-PT21-LD1-US2-bugs-that-did-not-block.md) | Python's lists of exceptions had gaps |
 | [PT15-a-step-on-a-bugs-way-out](PT15-a-step-on-a-bugs-way-out.md) | A `finally` recorded its step while a typo was on its way out |
@@ -427,6 +431,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [WF4-a-small-result-in-a-full-history](WF4-a-small-result-in-a-full-history.md) | A child's small result became an error in a full history |
 | [WF5-WF6-LD12-an-end-that-waited-for-a-step](WF5-WF6-LD12-an-end-that-waited-for-a-step.md) | Readers disagreed about a run whose end waited for a step |
 | [typescript-endings-had-no-one-place](typescript-endings-had-no-one-place.md) | TypeScript judged the end of the user's code in seven places |
+| [CX3-a-slow-codec-in-python](CX3-a-slow-codec-in-python.md) | in Python, a slow codec failed a commit, and let a popped job's lease run out |
 | [WF7-WF11-WF12-KN26-rivals-were-predicted-once](WF7-WF11-WF12-KN26-rivals-were-predicted-once.md) | Limits deadlocked parents with their children |
 | [WF8-one-follower-counted-as-many](WF8-one-follower-counted-as-many.md) | One run that used a shared child 64 times counted as 64 runs |
 | [WF9-a-bulk-action-began-everywhere-at-once](WF9-a-bulk-action-began-everywhere-at-once.md) | A bulk action treated one run in every partition at once |
@@ -623,3 +628,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OX4-a-restore-onto-old-nodes-promised-too-much](OX4-a-restore-onto-old-nodes-promised-too-much.md) | A restore onto nodes of format 9 said that tokens were refused |
 | [KN64-a-client-left-a-sound-link](KN64-a-client-left-a-sound-link.md) | About one Go client in sixty left a sound link |
 | [an-idle-partition-deleted-slowly](an-idle-partition-deleted-slowly.md) | An idle partition took hours to delete what a retention had dropped |
+| [OX1-a-drained-node-returned-before-its-zone](OX1-a-drained-node-returned-before-its-zone.md) | A drain doubled a zone if the drained node returned before its neighbour |
+| [OX2-a-paused-lone-voter-looked-well](OX2-a-paused-lone-voter-looked-well.md) | A paused lone voter looked well in the metrics |
+| [UP7-a-restore-forgot-a-removed-seed](UP7-a-restore-forgot-a-removed-seed.md) | After a restore, a wiped node whose --join named a removed node never returned |
+| [CX7-the-console-mislabeled-tags-and-releases](CX7-the-console-mislabeled-tags-and-releases.md) | The console showed a tag as a job, and a release as a lapsed lease |
+| [KN34-a-cut-counted-as-a-crash](KN34-a-cut-counted-as-a-crash.md) | A sound run was paused because its workers were cut off |
+| [GO26-KN9-in-typescript](GO26-KN9-in-typescript.md) | GO26 and KN9 in TypeScript |
