@@ -27,6 +27,33 @@ var (
 func Queues(_ context.Context, l *Load) (Finish, error) {
 	routes := routed("jobs", 6)
 	l.write(len(l.sessions), 60*time.Millisecond, func(a *actor) { a.push(a.pick(routes)) })
+	drain := l.startConsumers()
+	return func(ctx context.Context) error {
+		// A dead letter that nobody has seen comes back once its pop's client gives it back, which may be after the drain.
+		for ; ; drain = l.startConsumers() {
+			if err := drain(ctx); err != nil {
+				return err
+			}
+			var dead []string
+			for job, err := range tasks.DeadLetters(ctx, l.sessions[0]) {
+				if err != nil {
+					return err
+				}
+				dead = append(dead, job.Payload.Name)
+			}
+			if l.checkDrained(ctx) != nil {
+				continue
+			}
+			for _, name := range dead {
+				l.note(history.Op{Kind: history.Dead, Name: name})
+			}
+			return l.seal(ctx, routes)
+		}
+	}, nil
+}
+
+// startConsumers gives what ends them once the queue has drained.
+func (l *Load) startConsumers() Finish {
 	var drained atomic.Bool
 	var consumers []Finish
 	for range 48 {
@@ -38,28 +65,21 @@ func Queues(_ context.Context, l *Load) (Finish, error) {
 		}))
 	}
 	return func(ctx context.Context) error {
-		err := wait.Until(ctx, func() error {
-			left, err := tasks.Describe(ctx, l.sessions[0])
-			if err == nil && left.Ready+left.Waiting+left.Leased > 0 {
-				err = fmt.Errorf("the queue does not drain: %+v", left)
-			}
-			return err
-		})
+		err := wait.Until(ctx, func() error { return l.checkDrained(ctx) })
 		drained.Store(true)
 		if err != nil {
 			return err
 		}
-		if err := finishAll(ctx, consumers); err != nil {
-			return err
-		}
-		for job, err := range tasks.DeadLetters(ctx, l.sessions[0]) {
-			if err != nil {
-				return err
-			}
-			l.note(history.Op{Kind: history.Dead, Name: job.Payload.Name})
-		}
-		return l.seal(ctx, routes)
-	}, nil
+		return finishAll(ctx, consumers)
+	}
+}
+
+func (l *Load) checkDrained(ctx context.Context) error {
+	left, err := tasks.Describe(ctx, l.sessions[0])
+	if err == nil && left.Ready+left.Waiting+left.Leased > 0 {
+		err = fmt.Errorf("the queue does not drain: %+v", left)
+	}
+	return err
 }
 
 func (a *actor) push(route string) {
