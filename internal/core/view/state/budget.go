@@ -34,11 +34,21 @@ const (
 	MaxRowBytes = 8 << 20
 )
 
+// An entry also has a budget of numbers, so that four in flight give out fewer than leastTermLeap. Past manyNumbers each further
+// phase gets a few, and past mostNumbers no item begins. That leaves over half of an entry's quarter for its last item.
+const (
+	manyNumbers = 25_000
+	fewNumbers  = 700
+	mostNumbers = 30_000
+)
+
 // meter counts work. Only differences mean anything, since the queries that one replica answers count too.
 type meter struct {
 	total int
 	// These are the total when the present item, phase and entry began.
 	itemFrom, phaseFrom, entryFrom int
+	// numbers counts those that the entry has given out, and the others those of its present phase and item.
+	numbers, phaseNumbers, itemNumbers int
 	// costliest is the most work that one item of the entry has done.
 	costliest int
 	// abortAt is the total beyond which the present item is undone.
@@ -51,12 +61,12 @@ type meter struct {
 
 func (m *meter) beginEntry() {
 	m.beginItem()
-	m.entryFrom, m.costliest = m.total, 0
+	m.entryFrom, m.costliest, m.numbers = m.total, 0, 0
 }
 
 func (m *meter) beginItem() {
 	m.costliest = max(m.costliest, m.item())
-	m.itemFrom, m.abortAt, m.passed = m.total, m.total+MaxItemWork, 0
+	m.itemFrom, m.abortAt, m.passed, m.itemNumbers = m.total, m.total+MaxItemWork, 0, 0
 }
 
 func (m *meter) item() int { return m.total - m.itemFrom }
@@ -100,7 +110,7 @@ func (tx *Tx) ShouldYield() bool { return tx.meter.item() > YieldWork }
 
 // CheckBudget refuses a transaction that has done too much to begin another operation.
 func (tx *Tx) CheckBudget() *api.Error {
-	if tx.meter.item() <= api.MaxWorkBytes {
+	if tx.meter.item() <= api.MaxWorkBytes && (tx.meter.itemNumbers <= manyNumbers || !tx.Mended()) {
 		return nil
 	}
 	return api.Errorf(api.Code_CODE_TOO_LARGE, "the transaction or step reads and writes more than %d bytes of stored data: "+
@@ -108,10 +118,13 @@ func (tx *Tx) CheckBudget() *api.Error {
 }
 
 // BeginPhase gives the next phase of the entry a budget of its own, so that no phase can starve another.
-func (tx *Tx) BeginPhase() { tx.meter.phaseFrom = tx.meter.total }
+func (tx *Tx) BeginPhase() { tx.meter.phaseFrom, tx.meter.phaseNumbers = tx.meter.total, 0 }
 
 // PhaseSpent tells whether the present phase must leave its remaining items to a later entry.
-func (tx *Tx) PhaseSpent() bool { return tx.meter.total-tx.meter.phaseFrom > PhaseWork }
+func (tx *Tx) PhaseSpent() bool {
+	m := &tx.meter
+	return m.total-m.phaseFrom > PhaseWork || m.numbers > manyNumbers && (m.phaseNumbers > fewNumbers || m.numbers > mostNumbers) && tx.Mended()
+}
 
 // Batch calls do for the first keys of [from, to): for the first that it finds, and then until StepRows or ShouldYield says to
 // stop. do may write and scan. next is the key to go on from in a later entry, or nil if no rows are left.

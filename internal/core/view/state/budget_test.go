@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/state/statetest"
 )
@@ -33,5 +34,26 @@ func TestAnItemWithoutEndIsStopped(t *testing.T) {
 	}
 	if !panics(func() { _ = tx.Atomically(loop) }) {
 		t.Error("the item ran to its end")
+	}
+}
+
+func TestFourEntriesGiveOutFewerNumbersThanAnyTermAdds(t *testing.T) {
+	tx := statetest.New(t)
+	first := tx.Last()
+	for range 4 {
+		tx.End()
+		tx.Begin(state.Time{Now: statetest.Start.Now, Format: format.Newest}, 1)
+		for phase := range 7 {
+			before := tx.Last()
+			for tx.BeginPhase(); !tx.PhaseSpent(); tx.Next() {
+				tx.Spend(700) // as for a push
+			}
+			if tx.Last() == before {
+				t.Fatalf("phase %d is starved", phase)
+			}
+		}
+	}
+	if given := tx.Last() - first; given >= 250_000 {
+		t.Errorf("they have given out %d", given)
 	}
 }

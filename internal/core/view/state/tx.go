@@ -229,6 +229,9 @@ func (tx *Tx) NoteRefused() {
 
 // Next is a number above all earlier ones: a version, a job's number, a token or an epoch.
 func (tx *Tx) Next() uint64 {
+	tx.meter.numbers++
+	tx.meter.phaseNumbers++
+	tx.meter.itemNumbers++
 	tx.head.Counter++
 	return tx.head.Counter
 }
