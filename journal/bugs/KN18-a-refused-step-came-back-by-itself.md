@@ -5,7 +5,10 @@ the request that its successor had refused.
 
 **Cause.** Other partitions were asked about a later leader only if the best log had unconfirmed entries.
 
-**Fix.** That of OT4, which asks about every best log. The case that showed it now holds. It is left only while no replica of home
-that heard the refusal answers.
+**Fix.** That of OT4, which asks about every best log. The case that showed it now holds.
 
-**Test.** `TestALogThatIsAllConfirmedIsHeldToo`.
+**The rest.** A leader with nothing uncommitted passed for one at work, and could log the request after its followers had asked. Its
+report now counts only once a majority has confirmed it, or it has stepped down. Its log is then final, and an unconfirmed step in it
+waits for its home. The cost: a rebooted follower waits for one more round trip, and a leader whose majority has rebooted is elected anew.
+
+**Test.** `TestALogThatIsAllConfirmedIsHeldToo` and `TestARequestThatALeaderLogsAfterItWakesIsHeldToo`.

@@ -18,6 +18,8 @@ type leader struct {
 	reads     []readRound   // oldest first
 	readCount uint64
 	barriers  int // in unsent and reads
+	// confirmedFor has each node's last round of roll calls in which a majority has confirmed this leader.
+	confirmedFor map[NodeID]uint64
 
 	// A member is level if, at each call of tendMembers, it has all that was applied at the call before.
 	// It keeps up if it is level, or trails steadily (pursuit).
@@ -92,6 +94,7 @@ func (r *Replica) followLeadership() {
 	if !l.leading && r.clock.heard && r.applied == r.last() {
 		l.leading, l.proposed, l.caughtUp = true, r.applied.index, r.applied.index
 		l.format, l.lastTable, r.accepted = r.format, 0, true
+		l.confirmedFor = map[NodeID]uint64{}
 		r.clock.takeOver(r.host.Mono(), r.term)
 		r.logger.Info("leading", "term", r.term, "index", r.applied.index)
 		r.machine.Lead(true)

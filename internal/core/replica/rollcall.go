@@ -129,12 +129,26 @@ func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearOf(call.Members)
 	r.hearStandings(call.Roster...)
 	r.report(from, call)
+	if r.mayBeDeposed(from, call) {
+		r.Barrier(func(err error) {
+			if err == nil {
+				r.leader.confirmedFor[from] = call.Round
+				r.report(from, call)
+			}
+		})
+	}
 	if call.Ticket != 0 && r.leader.leading && call.Knows >= r.leader.format && !r.mayUnseat(from) {
 		r.admit(from, call.Ticket, call.Knows)
 	}
 	if call.ReturnTicket != 0 && r.leader.leading {
 		r.readmit(call)
 	}
+}
+
+// mayBeDeposed is true of a leader that no majority has confirmed since a caller in doubt began its round. Its log may yet grow
+// by requests that a later leader has answered, so its report does not count until it is confirmed or has stepped down (tail.go).
+func (r *Replica) mayBeDeposed(caller NodeID, call *replicapb.RollCall) bool {
+	return r.leader.leading && call.Round != 0 && call.Ticket == 0 && r.leader.confirmedFor[caller] != call.Round
 }
 
 // mayUnseat is true if a caller that joined might take the seat of the process that has replaced it.
@@ -156,6 +170,9 @@ func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
 		Members: r.newestTable, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
 		Roster: r.roster.saved, Refusals: r.cfg.Refusals.count(), Verdict: r.judgeCaller(call), Term: r.term,
 		Leads: r.leader.leading,
+	}
+	if r.mayBeDeposed(to, call) {
+		report.Applied = 0
 	}
 	if r.log != nil && !r.isFenced() { // A fenced log can never be elected, so it must be nobody's floor.
 		report.Commit, report.Last = r.commit, r.last().proto()

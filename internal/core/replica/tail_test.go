@@ -49,3 +49,19 @@ func TestALogThatIsAllConfirmedIsHeldToo(t *testing.T) {
 	g.noProgress()
 	g.requireWaiting(1, "home is silent")
 }
+
+func TestARequestThatALeaderLogsAfterItWakesIsHeldToo(t *testing.T) {
+	g := newGroup(t, 1, 3, holdEveryTail)
+	g.write(3)
+	g.settle()
+	leader := g.awaitLeader(g.ids...)
+	g.procs[leader].Pause()
+	g.powerCut(g.others(leader)...)
+	g.start(g.others(leader)...)
+	g.Run(time.Second)
+	g.procs[leader].Resume()
+	g.Run(200 * time.Millisecond)
+	g.procs[leader].Do(g.procs[leader].propose)
+	g.noProgress()
+	g.requireWaiting(g.others(leader)[0], "home is silent")
+}
