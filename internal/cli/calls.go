@@ -58,6 +58,25 @@ func administerSlowly[Request, Response any](
 	return administer(s, call, request)
 }
 
+// startingTime is how long a founding waits for the first node to take connections.
+const startingTime = 10 * time.Second
+
+// awaitStart leaves it to the next call to say what is wrong.
+func (s *session) awaitStart() {
+	ctx, cancel := context.WithTimeout(s.ctx, min(startingTime, s.timeout))
+	defer cancel()
+	addrs := driver.ParseAddrs(s.addr)
+	client, err := s.reach()
+	if err != nil || len(addrs) == 0 || driver.CheckAddrs(addrs) != nil {
+		return
+	}
+	for pause := (driver.Backoff{}); ; {
+		if _, err := ping(ctx, client, addrs[0]); !failedToDial(err) || pause.Wait(ctx) != nil {
+			return
+		}
+	}
+}
+
 // callAny makes a call on one node after the other, until one can answer or the time-out is over. Each gets
 // only a share of the time, so that one which hangs cannot use it up. The one that answers is asked first from then on.
 func callAny[Service, Request, Response any](

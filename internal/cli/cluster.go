@@ -51,6 +51,7 @@ func (s *session) founders(named []string) []string {
 	if len(named) > 0 && !s.cmd.Flags().Changed("addr") {
 		s.addr = named[0]
 	}
+	s.awaitStart()
 	return named
 }
 

@@ -7,6 +7,8 @@ Found by the check of the promises from outside. The replica stayed closed until
 **Fix.** A quarantined replica asks its peers, and opens again if one has applied the entry. A file notes that, so it happens once
 for each entry. The cost: a node that an entry kills alone dies twice as often before it closes the replica.
 
-**Left.** A lone replica has nobody to ask. `TestTwoKillsWithinASoundEntryBeginNoQuarantine` still shows that.
+**Without such a peer,** the node has the directory reopen the partition after five minutes, once for each entry. It goes through the
+directory, since an operator may be refusing the entry at that moment. The cost: an entry that does kill its nodes kills them twice more.
+Two kills still begin a quarantine, as `TestTwoKillsWithinASoundEntryBeginNoQuarantine` shows, since they look like an entry that kills.
 
-**Test.** `TestAQuarantineEndsOnceByItselfIfAPeerHasAppliedTheEntry`.
+**Test.** `TestAQuarantineEndsOnceByItselfIfAPeerHasAppliedTheEntry` and `TestALoneReplicasQuarantineEndsOnceByItself`.

@@ -51,10 +51,12 @@ func (s *supervisor) begin(term, index uint64) {
 }
 
 func (s *supervisor) Enter(item view.Item) (refused bool) {
-	s.progress.SetItem(uint32(item.Kind), item.Number)
-	if s.suspect {
-		s.progress.Describe(item.String())
+	if s.suspect { // A death in between leaves no description, and never another item's.
+		text := item.String()
+		s.progress.Describe("")
+		defer s.progress.Describe(text)
 	}
+	s.progress.SetItem(uint32(item.Kind), item.Number)
 	return slices.Contains(s.numbers, item.Number)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 const (
 	// foundingTime bounds the second round, and then the wait for the new groups.
 	foundingTime = time.Minute
+	// startingTime is how long the first round waits for nodes that take no connection yet.
+	startingTime = 10 * time.Second
 	// toldAtOnce bounds the calls of a round that are under way. Each carries the whole layout.
 	toldAtOnce = 64
 )
@@ -48,8 +51,19 @@ func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
 }
 
 func (n *Node) reserve(ctx context.Context, layout *api.Layout) ([]*nodepb.Reservation, error) {
+	patience := startingTime
+	if deadline, ok := ctx.Deadline(); ok { // The caller must hear which node is missing.
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	starting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	reserved, err := tellAll(ctx, layout, func(ctx context.Context, node *api.Node) (*nodepb.Reservation, error) {
-		return n.Peers.Founding(node.Addr).Reserve(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
+		for pause := (driver.Backoff{}); ; {
+			reservation, err := n.Peers.Founding(node.Addr).Reserve(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
+			if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" || pause.Wait(starting) != nil {
+				return reservation, err
+			}
+		}
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %v", err)

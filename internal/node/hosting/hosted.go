@@ -72,6 +72,8 @@ type Config struct {
 	MayRebuild func(ctx context.Context, damaged *Hosted, found time.Time) bool
 	// AskHosts gives the statuses of a partition's open replicas. It may be nil.
 	AskHosts func(context.Context, *api.Partition) []*api.ReplicaStatus
+	// Reopen tries to have the directory end a quarantine. It may be nil.
+	Reopen func(ctx context.Context, partition uint32, q *api.Quarantine)
 	// DialPeer connects to the partition's replica on another node, which then calls ServePeer.
 	DialPeer func(ctx context.Context, node uint32) (*transport.Conn, error)
 	// Network lets the replica compare its fitness with that of the others. It may be nil.

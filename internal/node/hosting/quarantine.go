@@ -20,7 +20,7 @@ import (
 
 // A committed entry is applied again at every start. If a bug makes it end the process, it would take the node's other
 // partitions down for good. So a replica whose process has died twice in a row on one entry is quarantined: it
-// stays closed until an operator raises the partition's count of reopenings. journal/design/quarantine.md has the reasons.
+// stays closed until the partition's count of reopenings is raised. journal/design/quarantine.md has the reasons.
 
 const (
 	// deathsBeforeQuarantine is more than one, since a busy replica is often within an entry when its process is killed.
@@ -30,6 +30,8 @@ const (
 	deathsOnAppliedEntry = 6
 	// askPeersEvery separates the questions whether a peer has applied the entry.
 	askPeersEvery = 2 * time.Second
+	// reopenAfter is when a quarantine ends unasked, once for each entry. By then a series of kills from outside is likely to be over.
+	reopenAfter = 5 * time.Minute
 	// quarantineFile is in the replica's folder. It carries the quarantine across a reboot, which erases witness.Progress.
 	quarantineFile = "quarantine.json"
 )
@@ -84,10 +86,12 @@ func (h *Hosted) awaitRelease(ctx context.Context, q *api.Quarantine) bool {
 			h.change(func() { h.problem = reason })
 		}
 		waiting, cancel := context.WithTimeout(ctx, askPeersEvery)
+		h.reopenIfDue(waiting, q)
 		reopened := h.await(waiting, func(*loop) bool { return h.reopenings() > q.Reopenings })
 		cancel()
 		if reopened {
-			h.logger.Warn("an operator has ended the replica's quarantine")
+			h.logger.Warn("the replica's quarantine has ended")
+			_ = durable.WriteFile(h.cfg.Replica.FS, h.reopenedPath(q), nil) // Failing that, the entry is tried once more.
 			return true
 		} else if ctx.Err() != nil {
 			return false
@@ -95,6 +99,21 @@ func (h *Hosted) awaitRelease(ctx context.Context, q *api.Quarantine) bool {
 	}
 	h.logger.Warn("the node has died twice within an entry that a peer has applied, so the replica is tried once more", "index", q.Item.Index)
 	return true
+}
+
+// reopenIfDue goes through the directory as an operator does, so that no refusal of the entry can cross it.
+func (h *Hosted) reopenIfDue(ctx context.Context, q *api.Quarantine) {
+	disk := h.cfg.Replica.FS
+	if _, err := disk.Stat(h.reopenedPath(q)); !errors.Is(err, fs.ErrNotExist) || h.cfg.Reopen == nil {
+		return
+	}
+	if file, err := disk.Stat(h.quarantinePath()); err == nil && time.Since(file.ModTime()).Abs() >= reopenAfter {
+		h.cfg.Reopen(ctx, h.cfg.Replica.Group, q)
+	}
+}
+
+func (h *Hosted) reopenedPath(q *api.Quarantine) string {
+	return fmt.Sprint(h.quarantinePath(), ".reopened-", q.Item.Index)
 }
 
 // earnsRetry is true, once for each entry, if a peer has applied it. The node was then most likely killed from outside.

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -188,4 +189,15 @@ func (m *Member) urgentPart(layout *api.Layout) *api.Layout {
 		Partitions: layout.PartitionsOn(m.ID), Settings: layout.Settings, Tokens: layout.Tokens, RevokedKeys: layout.RevokedKeys,
 		LastNode: uint32(layout.Removals()), // This stands for the nodes that are gone, and does not change when one joins.
 	}
+}
+
+// reopen is hosting.Config.Reopen, which asks again after a failure. It leaves an entry that is being refused to the operator.
+func (m *Member) reopen(ctx context.Context, partition uint32, q *api.Quarantine) {
+	_, _ = m.ChangeLayout(ctx, func(layout *api.Layout) *api.Error {
+		p := layout.Partition(partition)
+		if p != nil && p.Reopenings == q.Reopenings && !slices.ContainsFunc(p.Refused, func(item *api.EntryItem) bool { return item.Index == q.Item.Index }) {
+			p.Reopenings++
+		}
+		return nil
+	})
 }

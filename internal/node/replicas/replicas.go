@@ -108,6 +108,8 @@ type Config struct {
 	HoldTail func(partition uint32, tail replica.Tail) string
 	// AskHosts gives the statuses of a partition's open replicas on those of its hosts that answer.
 	AskHosts func(context.Context, *api.Partition) []*api.ReplicaStatus
+	// Reopen tries to have the directory end a quarantine. It may be nil.
+	Reopen func(ctx context.Context, partition uint32, q *api.Quarantine)
 	// HoldsNothing is that of replica.Config.
 	HoldsNothing func(node uint32) bool
 	// MayBeReplaced is that of replica.Config.
@@ -242,7 +244,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Mesh: s.cfg.Mesh, Waiting: s.waiting, Deliver: s.deliver,
 		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer, Room: s.room,
-		PauseLoneVoter: s.cfg.PauseLoneVoter, AskHosts: s.cfg.AskHosts,
+		PauseLoneVoter: s.cfg.PauseLoneVoter, AskHosts: s.cfg.AskHosts, Reopen: s.cfg.Reopen,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)
 		},
