@@ -27,13 +27,15 @@ type timings struct {
 	syncedAt time.Time
 	// All commits of the last sample took longer than commitFloor. usualCommit is the lowest mean of any sample, or never.
 	commitFloor, usualCommit time.Duration
+	// commitMean is of the last sample.
+	commitMean time.Duration
 }
 
 // add takes histograms that count from the opening of the replica, and reports whether anything has happened.
 func (t *timings) add(syncs, commits *latency.Histogram) bool {
 	syncMean, _ := rise(&t.lastSyncs, syncs)
 	commitMean, floor := rise(&t.lastCommits, commits)
-	t.lastSyncs, t.lastCommits, t.commitFloor = *syncs, *commits, floor
+	t.lastSyncs, t.lastCommits, t.commitFloor, t.commitMean = *syncs, *commits, floor, commitMean
 	if syncMean > 0 {
 		copy(t.syncs[1:], t.syncs[:])
 		t.syncs[0], t.syncedAt = syncMean, time.Now()

@@ -151,6 +151,8 @@ func (w *Watch) signs() (s signs) {
 	}
 	if floor := w.timings.commitFloor; floor > w.timings.usualCommit && floor >= addedRoundTrip {
 		s.commit = floor
+	} else if w.timings.commitMean > roundTripRatio*w.timings.usualCommit+addedRoundTrip {
+		s.commit = addedRoundTrip / 4 // Lost packets delay only some commits. Any floor counts as over twice as bad.
 	}
 	return s
 }

@@ -3,9 +3,11 @@ package member
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +25,16 @@ const (
 	// awakeTick is how often a ping's timer looks whether the process runs.
 	awakeTick = time.Millisecond
 )
+
+// The shortest ping shows no loss. So up to lossPings of several packets follow, for at most lossTime. One that takes
+// resendTime longer than the shortest has waited for a packet to be sent again, and the mean of such waits is added.
+const (
+	lossPings  = 32
+	lossTime   = time.Second
+	resendTime = 150 * time.Millisecond
+)
+
+var paddedPing = http.Header{"Keelson-Padding": {strings.Repeat("x", 3000)}}
 
 // measured is the member as a fitness.Network. It takes no detours, since Raft would not.
 type measured struct{ *Member }
@@ -79,7 +91,20 @@ func (m measured) shortestPing(ctx context.Context, node uint32) time.Duration {
 			times = pingTimes{min(times.whole, whole), min(times.awake, awake), min(times.echo, echo)}
 		}
 	}
-	return times.ofLink()
+	return times.ofLink() + m.meanResend(ctx, client, node, times.whole)
+}
+
+func (m measured) meanResend(ctx context.Context, client *http.Client, node uint32, shortest time.Duration) time.Duration {
+	deadline, _ := ctx.Deadline() // It leaves time to answer whoever has asked.
+	ctx, cancel := context.WithTimeout(ctx, min(lossTime, time.Until(deadline)/2))
+	defer cancel()
+	var waited, pings time.Duration
+	for err := ctx.Err(); pings < lossPings && err == nil; pings++ {
+		if late := timeAwake(func() { _, err = m.pingWith(ctx, client, node, paddedPing) }) - shortest; late >= resendTime {
+			waited += late
+		}
+	}
+	return waited / max(pings, 1)
 }
 
 // pingTimes are each the least of several tries: a whole ping, its timeAwake, and a timeEcho.

@@ -1,0 +1,10 @@
+# KN36: a leader with lossy links kept the lead
+
+Found by reading the design of gray failures. An independent test of the cluster then saw it with a link that dropped all large packets.
+
+**Cause.** A suspicion needed all commits of a sample to be slow, and the verdict went by the shortest of five small pings.
+
+**Fix.** A mean commit far above the usual raises a suspicion too. The measurement adds up to 32 pings of several packets, and counts
+the time that those lose to resending. The cost is about 100 kB on each link in each round of an examination.
+
+**Test.** `TestALeaderWithLossyLinksHandsOver`, which was expected to fail.
