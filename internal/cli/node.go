@@ -105,7 +105,10 @@ func runNode(ctx context.Context, cfg node.Config, listen, certs string, adjust 
 	collector.KeepWithin(cfg.Memory)
 	go collector.Run(ctx)
 	n, err := node.Start(cfg)
-	if err != nil {
+	if errors.Is(err, node.ErrRemoved) {
+		cfg.Logger.Warn(err.Error())
+		return nil
+	} else if err != nil {
 		return err
 	}
 	cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir, "tls", cfg.Certs != nil, "memory", cmp.Or(cfg.Memory, resources.StandardMemory))

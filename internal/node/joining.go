@@ -165,14 +165,17 @@ func (n *Node) apply(layout *api.Layout) (*api.Layout, error) {
 		}
 	}
 	application := &nodepb.Application{ClusterId: layout.ClusterId, Addr: n.Addr(), Zone: n.cfg.Zone, RejoinOnly: used}
+	failure := errors.New("a new node needs the directory, which does not answer: see `keelson cluster status`")
 	// All applicants go to the same node, so that they share changes instead of competing for them.
 	for _, id := range layout.Partition(directory.ID).Hosts() {
 		ctx, cancel := context.WithTimeout(n.ctx, peers.AskTime)
 		newest, err := n.peers.Admission(layout.Addr(id)).Admit(ctx, application)
 		cancel()
 		switch refusal := driver.WireRefusal(err); {
-		case refusal.GetCode() == api.Code_CODE_INVALID || refusal.GetCode() == api.Code_CODE_CONFLICT:
+		case refusal.GetCode() == api.Code_CODE_CONFLICT:
 			return nil, refusal
+		case refusal.GetCode() == api.Code_CODE_INVALID: // The next may be able to call back.
+			failure = refusal
 		case err != nil: // The next may answer.
 		case newest.NodeAt(n.Addr()) == nil:
 			return nil, fmt.Errorf("%s holds replicas, and cluster %s has no node at %s: start the node at its old address, or on an empty folder",
@@ -181,7 +184,7 @@ func (n *Node) apply(layout *api.Layout) (*api.Layout, error) {
 			return newest, nil
 		}
 	}
-	return nil, errors.New("a new node needs the directory, which does not answer: see `keelson cluster status`")
+	return nil, failure
 }
 
 // takePlace makes the node a member, if the layout has its address.

@@ -191,3 +191,18 @@ func TestALayoutSaysWhenItsSettingsLastChanged(t *testing.T) {
 		t.Fatalf("version %d says that the settings last changed in %d", layout.Version, layout.Configured)
 	}
 }
+
+func TestANodeJoinsThoughOnlyOneOfTheDirectorysHostsReachesIt(t *testing.T) {
+	t.Parallel()
+	var links routes
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: links.configure})
+	listener, last := listen(t), int(c.Layout.Partition(0).Nodes[2]-1)
+	links.set(func(i int, addr string) string {
+		if i != last && addr == listener.Addr().String() {
+			return ""
+		}
+		return addr
+	})
+	newcomer, _ := start(t, node.Config{Listener: listener, Join: c.Addrs})
+	c.Await("the node to join", func() bool { return newcomer.Layout() != nil })
+}

@@ -102,7 +102,14 @@ func TestPartitionsThatHoldEachOthersStepsElectAfterAPowerCut(t *testing.T) {
 }
 
 // The third node has missed the split, so only an election in the old half can give the new half a majority.
-func TestAnOldHalfElectsThoughACopyOfItsStepsHomeIsClosed(t *testing.T) {
+func TestAnOldHalfElectsThoughACopyOfItsStepsHomeIsClosed(t *testing.T) { cutPowerInASplit(t, false) }
+
+// Only one copy of home can answer, so the old half must wait for the closed one.
+func TestAnOldHalfBesideAnEmptyDiskElectsOnceItsStepsHomeOpens(t *testing.T) {
+	cutPowerInASplit(t, true)
+}
+
+func cutPowerInASplit(t *testing.T, thirdIsEmpty bool) {
 	t.Parallel()
 	var closedOn atomic.Int64
 	closedOn.Store(2) // That keeps the split from ending.
@@ -155,8 +162,18 @@ func TestAnOldHalfElectsThoughACopyOfItsStepsHomeIsClosed(t *testing.T) {
 	}
 	b.cutPower(0, 1, 2)
 	closedOn.Store(0)
+	if thirdIsEmpty {
+		check(t, os.RemoveAll(b.Dir(2)+"/partition-1"))
+	}
 	for i := range 3 {
 		b.Restart(i)
+	}
+	if thirdIsEmpty {
+		b.Await("the wait", func() bool {
+			return strings.Contains(b.replica(1, site.Id).GetProblem(), "a majority of partitions [2]")
+		})
+		closedOn.Store(-1)
+		user.expect(linearizable, nameIn(layout, home, "key"), "confirmed")
 	}
 	user.expect(linearizable, key, "confirmed")
 }

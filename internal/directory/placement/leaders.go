@@ -18,11 +18,13 @@ const forZones = "its zone has too many"
 const (
 	forLinks  = "that node has links to more of its replicas"
 	cutLinkMs = 2000
+	// So many of those may share a round, since each group is short of a replica meanwhile.
+	cutLinkHandOvers = 32
 )
 
 // balanceLeaders hands leads to followers that are better placed for them. Such a node has had all of its
 // replicas well for the whole wait, so a lead that has left a failing node is not pulled back while it fails.
-// No node takes part in two hand-overs at once.
+// No node takes part in two hand-overs at once, unless they go around a cut link.
 func (r *round) balanceLeaders(mustWait bool) {
 	engaged := map[*node]bool{}
 	for _, g := range r.groups {
@@ -33,7 +35,8 @@ func (r *round) balanceLeaders(mustWait bool) {
 		for _, to := range slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(a.led, b.led) }) {
 			why := r.betterLeader(g, to)
 			f := finding{"better leader", g.Id, to.Id}
-			if why == "" || !r.lasted(f, r.waitFor(why)) || mustWait || engaged[from] || engaged[to] {
+			busy := (engaged[from] || engaged[to]) && (why != forLinks || len(r.HandOvers) >= cutLinkHandOvers)
+			if why == "" || !r.lasted(f, r.waitFor(why)) || mustWait || busy {
 				continue
 			}
 			delete(r.held, f) // An attempt holds up writes, so one that fails is not repeated at once.

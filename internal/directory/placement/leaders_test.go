@@ -180,3 +180,18 @@ func TestAZoneWithoutNodesCannotBePreferred(t *testing.T) {
 		}
 	}
 }
+
+func TestManyLeadsGoAroundACutLinkAtOnce(t *testing.T) {
+	w := newWorld(t, 100, 3, inZones(3, 0)...)
+	w.report()
+	w.statuses[1].Detours = []*api.Detour{{To: 2}}
+	for _, r := range w.statuses[2].Replicas {
+		if w.groups[r.Partition].leader == 1 {
+			r.Problem = "waiting for a majority to elect a leader"
+		}
+	}
+	w.planner.Decide(w.layout, w.statuses, 0)
+	if d := w.planner.Decide(w.layout, w.statuses, 3*time.Second); len(d.HandOvers) < 32 {
+		t.Errorf("%d leads are handed over", len(d.HandOvers))
+	}
+}

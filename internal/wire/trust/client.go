@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 	"unicode"
 
 	"keelson.dev/keelson/api"
@@ -73,6 +74,8 @@ func (c Client) DialContext(ctx context.Context, network, addr string) (net.Conn
 	if c.Certs != nil {
 		return dial.TLS(c.dialing)(ctx, network, addr)
 	}
+	ctx, cancel := context.WithTimeout(ctx, plainDialTime)
+	defer cancel()
 	socket, err := dial(ctx, network, addr)
 	if err == nil && c.Token != "" && !IsLoopback(socket.RemoteAddr()) {
 		_ = socket.Close()
@@ -80,6 +83,9 @@ func (c Client) DialContext(ctx context.Context, network, addr string) (net.Conn
 	}
 	return socket, err
 }
+
+// plainDialTime ends a dial that has outlived its request.
+const plainDialTime = 10 * time.Second
 
 // IsLoopback tells whether an address is out of other machines' reach.
 func IsLoopback(addr net.Addr) bool {
