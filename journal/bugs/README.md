@@ -635,3 +635,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KN34-a-cut-counted-as-a-crash](KN34-a-cut-counted-as-a-crash.md) | A sound run was paused because its workers were cut off |
 | [GO26-KN9-in-typescript](GO26-KN9-in-typescript.md) | GO26 and KN9 in TypeScript |
 | [CX6-no-payload-had-two-spellings](CX6-no-payload-had-two-spellings.md) | The repeat of Go's keyed request without a payload was refused from Python or TypeScript |
+| [KN70-two-typescript-tests-excused-any-lost-lease](KN70-two-typescript-tests-excused-any-lost-lease.md) | Two TypeScript tests excused any lost lease |
