@@ -83,11 +83,13 @@ func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, cl
 	}
 	r.awaitProbation()
 	r.fetchResults(grow)
+	r.beginInTurn()
 	r.play()
 }
 
 // letGo is for a run whose branches have all unwound.
 func (l *lease) letGo(r *run) {
+	r.endTurn()
 	r.dropFirstReads()
 	l.release(r)
 	l.showLife(r)

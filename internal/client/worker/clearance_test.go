@@ -175,3 +175,27 @@ func TestAJoinDoesNotTakeALeaseThatHasRunOutForAnAck(t *testing.T) {
 		t.Error("a branch's own job is no longer checked")
 	}
 }
+
+func TestNoReplayBeginsWhileTheProcessorsAreBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var begun atomic.Int32
+		l := &lease{worker: &worker{pace: pace{batch: 2, measuring: true}}, ctx: t.Context()}
+		l.Handlers = map[string]Handler{"w": func(b *Branch, _ []byte) *api.Finish {
+			begun.Add(1)
+			<-t.Context().Done()
+			b.run.leave(nil)
+			return nil
+		}}
+		l.credit.init(10)
+		l.held.Begin(t.Context(), nil)
+		for range 6 {
+			go l.execute(&api.Activation{Workflow: "w", Hold: new(api.Hold)}, nil, time.Now())
+		}
+		for batches := 1; batches <= 3; batches++ {
+			if synctest.Wait(); int(begun.Load()) != 2*batches {
+				t.Errorf("after %d good measurements, %d have begun", batches-1, begun.Load())
+			}
+			l.pace.noteDelay(0)
+		}
+	})
+}

@@ -159,3 +159,26 @@ func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) 
 	}
 	return s.execute(policy, code)
 }
+
+// beginInTurn has the run's code begin at the worker's pace too, since a replay computes. The turn ends at the first new step.
+func (r *run) beginInTurn() {
+	w := r.worker
+	if w.Remote != nil {
+		return
+	}
+	turn, ok := w.pace.begin(r.lease.ctx.Done(), w.stopping)
+	if !ok {
+		r.leave(r.handBack())
+	}
+	r.turn = turn
+	r.hasTurn.Store(true)
+	if turn != nil && r.mustMakeRoom() {
+		r.leave(r.handBack())
+	}
+}
+
+func (r *run) endTurn() {
+	if r.hasTurn.Swap(false) {
+		r.worker.pace.end(r.turn)
+	}
+}

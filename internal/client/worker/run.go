@@ -43,6 +43,9 @@ type run struct {
 	// probation is set before the code begins, if the activation asks for one.
 	probation  *probation
 	firstReads FirstReads
+	// turn is that of the replay at the worker's pace, while hasTurn is set.
+	turn    chan struct{}
+	hasTurn atomic.Bool
 
 	mu      sync.Mutex
 	stopped bool

@@ -105,6 +105,7 @@ func (s *step) goLive() {
 	}
 	s.digested()
 	s.run.awaitReplay(s)
+	s.run.endTurn()
 	s.ready = time.Now()
 	s.beginFirstReads()
 	s.leaveIfStopping()
