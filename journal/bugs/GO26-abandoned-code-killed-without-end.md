@@ -9,3 +9,7 @@ A death after the worker had let the run go was not counted either. So the worke
 minutes, while that code runs (`TestAWorkerHoldsARunWhileItsAbandonedCodeGoesOn`). A death after the next attempt has gone to another worker is still not counted.
 
 TypeScript uses the same words if the code has not settled once the event loop has turned (`sdk/typescript/test/left-running.test.ts`).
+
+An independent test of that hold found that it kept a limit's room from a child (WX3) and another branch's late success from home (WX4), and that it
+ended at once for Python (WX7). It is now only for the main line of a run without children (`TestARunWithBranchesOrAChildIsNotHeldBesideItsAbandonedCode`),
+and lasts until detached code ends too. So the bug is left in branches and in parents.

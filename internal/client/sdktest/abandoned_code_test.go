@@ -2,6 +2,7 @@ package sdktest_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,4 +74,28 @@ func TestAWorkerHoldsARunWhileItsAbandonedCodeGoesOn(t *testing.T) {
 		info, err := f.client.DescribeRun(f.ctx, "r")
 		return err == nil && info.Worker == ""
 	})
+}
+
+func TestARunWithBranchesOrAChildIsNotHeldBesideItsAbandonedCode(t *testing.T) {
+	f := newFixture(t, inMemory)
+	worker := keelson.NewWorker(f.client)
+	ask := func(run *keelson.Run) error {
+		return run.Call("ask", func(context.Context, string) error { <-t.Context().Done(); return context.Canceled },
+			keelson.StepOptions{Timeout: 10 * time.Millisecond, FirstDelay: time.Hour})
+	}
+	courier.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
+		if run.ID() == "branches" {
+			return "", keelson.Parallel(run, "both", ask, ask)
+		}
+		return "", errors.Join(errorOf(keelson.NewWorkflow[int, int]("other").StartChild(run, "start", "child", 0)), ask(run))
+	})
+	f.background(worker.Run)
+	for _, id := range []string{"branches", "parent"} {
+		f.ok(errorOf(courier.Start(f.ctx, f.client, id, "")))
+		f.awaitFailedAttempt(id)
+		f.cluster.Await("the run to be let go", func() bool {
+			info, err := f.client.DescribeRun(f.ctx, id)
+			return err == nil && info.Worker == ""
+		})
+	}
 }

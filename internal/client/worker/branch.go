@@ -166,6 +166,9 @@ func (b *Branch) occupy(s *step, do func() *api.Event) Outcome {
 	b.lastMs = max(b.lastMs, event.TimeMs)
 	b.count(event)
 	b.popped.note(event)
+	if s.kind == api.StepKind_STEP_KIND_CHILD {
+		b.run.hasChildren.Store(true)
+	}
 	b.swapBusy(free, true)
 	return outcomeOf(event)
 }

@@ -29,8 +29,6 @@ type execution struct {
 	policy Policy
 	// succeeded is set once the code has returned a result.
 	succeeded bool
-	// over is set once the code has returned or panicked.
-	over atomic.Bool
 
 	// The mutex of executions guards these.
 	prev, next *execution
@@ -38,6 +36,10 @@ type execution struct {
 	left chan struct{}
 	// replaced is made when the code is abandoned, and closed when the watcher has done the branch's part.
 	replaced chan struct{}
+	// codeRuns is made with it, and ends with the code. If that is detached, it outlives its goroutine.
+	codeRuns  context.Context
+	codeEnded context.CancelFunc
+	detached  bool
 }
 
 // executions lists the steps' code that a worker is running.
@@ -86,6 +88,9 @@ func (x *executions) returned(e *execution) (abandoned bool) {
 		x.unlinkLocked(e)
 		return false
 	}
+	if !e.detached {
+		e.codeEnded()
+	}
 	x.totalAbandoned.Add(-1)
 	if x.abandoned[e.step.name]--; x.abandoned[e.step.name] == 0 {
 		delete(x.abandoned, e.step.name)
@@ -102,6 +107,7 @@ func (x *executions) abandon(e *execution) bool {
 	}
 	x.unlinkLocked(e)
 	e.replaced = make(chan struct{})
+	e.codeRuns, e.codeEnded = context.WithCancel(e.step.run.ctx)
 	x.totalAbandoned.Add(1)
 	x.abandoned[e.step.name]++
 	return true
@@ -158,7 +164,6 @@ func (x *executions) clear(ctx context.Context) {
 func (e *execution) end(cause any, attempt *Attempt) {
 	s, r := e.step, e.step.run
 	e.attemptClock.end()
-	e.over.Store(true)
 	if s.interrupted != nil {
 		*attempt, s.interrupted = *s.interrupted, nil
 		defer attempt.Turn.Pass()

@@ -177,11 +177,8 @@ func (s *step) await(action *steps.Action) (*api.StepOutcome, *api.Error) {
 	if s.inMemory.stays {
 		return s.stay(action, wait)
 	}
-	if s.abandoned != nil && s.inMemory.length == stayTime && wait > 0 {
-		if !s.abandoned.over.Load() {
-			return s.stayBesideCode(action)
-		}
-		wait = 0
+	if s.inMemory.besideCode {
+		return s.stayBesideCode(action, wait)
 	}
 	if wait <= 0 {
 		r.markIdle(s.Branch, action.News)

@@ -86,11 +86,16 @@ func Detach(ctx context.Context) (ended func(result []byte, succeeded bool)) {
 		w.calls.takeAnother(name)
 	}
 	late := e.step.lateStep()
+	runs, codeEnded := context.WithCancel(context.Background())
+	stop := context.AfterFunc(runs, e.codeEnded)
+	context.AfterFunc(e.codeRuns, func() { stop() }) // So the code does not keep the run in memory.
+	e.detached = true
 	return func(result []byte, succeeded bool) {
 		x.mu.Lock()
 		count(-1)
 		x.mu.Unlock()
 		isForHome := isCall && succeeded && !w.succeededLate(key, result)
+		codeEnded()
 		if isCall {
 			w.calls.give(name)
 		}

@@ -35,6 +35,8 @@ type run struct {
 	canceled atomic.Bool
 	// historyFull is set once home has said so.
 	historyFull atomic.Bool
+	// hasChildren is set once a step has started one.
+	hasChildren atomic.Bool
 	// lenders counts the steps that have lent the run's credit back.
 	lenders  atomic.Int32
 	versions versions

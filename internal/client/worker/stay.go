@@ -35,6 +35,8 @@ type cacheTime struct {
 	length time.Duration
 	// stays says that it is kept for its long history, and only while the worker has room.
 	stays bool
+	// besideCode says that it is kept while the code of an abandoned attempt runs.
+	besideCode bool
 	// until is set when the waiting begins.
 	until time.Time
 }
@@ -43,8 +45,8 @@ type cacheTime struct {
 func (s *step) cacheTimeFor(step *api.Step) cacheTime {
 	wait := cmp.Or(step.Wait, step.ThenWait)
 	switch {
-	case step.Retry != nil && s.abandoned != nil && s.run.worker.Harness == nil:
-		return cacheTime{length: stayTime}
+	case step.Retry != nil && s.mayStayBesideCode():
+		return cacheTime{length: stayTime, besideCode: true}
 	case step.Retry != nil:
 		return s.cacheTimeOver(step.Retry.AfterMs)
 	case wait == nil:
@@ -114,11 +116,23 @@ func (s *step) stay(action *steps.Action, left time.Duration) (outcome *api.Step
 
 // stayBesideCode is await for the back-off after an attempt whose code is still running. That code may yet kill the worker,
 // and home can suspect only the runs that a dead worker has held.
-func (s *step) stayBesideCode(action *steps.Action) (*api.StepOutcome, *api.Error) {
+func (s *step) stayBesideCode(action *steps.Action, left time.Duration) (outcome *api.StepOutcome, refusal *api.Error) {
+	r, ctx := s.run, s.abandoned.codeRuns
 	s.leaveIfStopping()
 	s.lendCredit()
 	defer s.endCall()
-	return s.poll(s.run.ctx, action.Query, holdCheckEvery)
+	if left > 0 {
+		outcome, refusal = s.poll(ctx, action.Query, holdCheckEvery)
+	}
+	if left <= 0 || refusal != nil && ctx.Err() != nil {
+		r.leave(r.yield(&api.Yield{Reason: &api.Yield_Waiting{Waiting: action.News}}))
+	}
+	return outcome, refusal
+}
+
+// mayStayBesideCode is false where a hold would do harm: it keeps a limit's room from a child, and a late success from another branch.
+func (s *step) mayStayBesideCode() bool {
+	return s.abandoned != nil && s.path == "" && !s.run.hasChildren.Load() && s.run.worker.Harness == nil
 }
 
 // bytesInMemory is about what the run's input and history take.
