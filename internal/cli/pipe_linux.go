@@ -68,7 +68,7 @@ func awaitReceived(ctx context.Context, socket int) error {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		}
-		time.Sleep(pause)
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil) // Go's own sleep would take a millisecond for each line.
 	}
 }
 
