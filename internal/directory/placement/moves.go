@@ -136,14 +136,14 @@ func (r *round) freeTarget(g *group, from *node) *node {
 	return nil
 }
 
-// awaitedTarget is a node that is away, though not lost, and whose zone holds fewer of g's replicas than that of the best
+// awaitedTarget is a node that is full or away, though not lost, and whose zone holds fewer of g's replicas than that of the best
 // node at hand. It is nil if g has lost a replica for good, and so cannot wait. A drain or a removal makes no repair more urgent.
 func (s *survey) awaitedTarget(g *group, from, atHand *node) *node {
 	if atHand == nil || g.isLoneHeir() || g.leader == nil || from != nil && from.Lost || slices.Contains(g.stalled, from) {
 		return nil
 	}
 	for _, n := range s.layout.Nodes {
-		if n := s.nodes[n.Id]; n.wanted() && !n.isOpen() && !slices.Contains(g.members, n) && g.inZone(n.Zone, from) < g.inZone(atHand.Zone, from) {
+		if n := s.nodes[n.Id]; n.wanted() && (!n.isOpen() || !n.hasSpaceFor(g)) && !slices.Contains(g.members, n) && g.inZone(n.Zone, from) < g.inZone(atHand.Zone, from) {
 			return n
 		}
 	}

@@ -108,7 +108,9 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 		case obstacle != "" && g.broken(s.layout.Replicas) == nil:
 			return obstacle
 		}
-		if n := s.awaitedBy(g); n != nil && n.status != nil {
+		if n := s.awaitedBy(g); n != nil && n.isOpen() {
+			return fmt.Sprintf("room on node %d, which has the right zone: delete data, grow its disk or add a node there", n.Id)
+		} else if n != nil && n.status != nil {
 			return fmt.Sprintf("node %d, which is away and has the right zone", n.Id)
 		}
 		if s.target(g, nil, anyNode) != nil && s.target(g, nil, func(n *node) bool { return n.hasSpaceFor(g) }) == nil {
@@ -120,14 +122,15 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 
 // awaitedBy is the awaitedTarget of any replica that g has yet to get.
 func (s *survey) awaitedBy(g *group) *node {
+	hasSpace := func(n *node) bool { return n.hasSpaceFor(g) }
 	for _, from := range g.members {
 		if !from.wanted() {
-			if n := s.awaitedTarget(g, from, s.target(g, from, anyNode)); n != nil {
+			if n := s.awaitedTarget(g, from, s.target(g, from, hasSpace)); n != nil {
 				return n
 			}
 		}
 	}
-	to := s.target(g, nil, anyNode)
+	to := s.target(g, nil, hasSpace)
 	if to == nil || len(g.members) >= int(s.layout.Replicas) {
 		return nil
 	}

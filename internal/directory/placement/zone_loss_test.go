@@ -123,3 +123,16 @@ func TestANodeThatIsBeingEmptiedWaitsForItsZoneHoweverItIsItself(t *testing.T) {
 		w.requireDone()
 	}
 }
+
+func TestADrainWaitsForRoomInItsZone(t *testing.T) {
+	w := newWorld(t, 6, 3, inZones(6, 3)...)
+	w.spare = map[uint32]int64{2: -1}
+	w.must(w.setDuty(1, api.Duty_DUTY_DRAIN))
+	w.runSpread(patient)
+	if operations := fmt.Sprint(placement.Operations(w.layout, w.statuses)); !strings.Contains(operations, "room on node 2") {
+		t.Errorf("the status says %s", operations)
+	}
+	clear(w.spare)
+	w.runSpread(patient)
+	w.requireDone()
+}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/peers"
 )
@@ -81,8 +82,7 @@ func (m *Member) findPlace(ctx context.Context, serving bool, patience time.Dura
 		touch := m.touch.Load()
 		other, heard.answered = heard.succeeded, heard.answered || touch != nil && touch.After(began.Add(-3*checkPlaceEvery))
 	}
-	// Of two nodes, neither is the minority, and the death of one must not stop the other.
-	cutOff := !self && !other && !heard.answered && !heard.refused && len(layout.Nodes) > 2
+	cutOff := !self && !other && !heard.answered && !heard.refused && mayBeMinority(layout, m.ID)
 	if !self && !other && !heard.answered && !cutOff && !serving && !replaced {
 		self, other = m.callOwnAddress(ctx, []uint32{0}, patience)
 	}
@@ -90,6 +90,17 @@ func (m *Member) findPlace(ctx context.Context, serving bool, patience time.Dura
 		m.setReplaced(other)
 	}
 	return place{inPlace: self && !other, cutOff: cutOff}
+}
+
+// mayBeMinority is false of one of two nodes, since the death of the other must not stop it. Drained nodes may well be switched off.
+func mayBeMinority(layout *api.Layout, own uint32) bool {
+	others := 0
+	for _, n := range layout.Nodes {
+		if n.Id != own && n.Duty == api.Duty_DUTY_HOST {
+			others++
+		}
+	}
+	return others >= 2
 }
 
 // hearsay tells whether any node has answered, whether any has refused the connection,
@@ -123,7 +134,7 @@ func (m *Member) keepInTouch(ctx context.Context) {
 	peers.Survey([]int{1, 2}, func(distance int) bool {
 		for sleep(ctx, checkPlaceEvery) {
 			layout, began := m.Layout(), time.Now()
-			if len(layout.Nodes) <= 2 || !slices.ContainsFunc(layout.PartitionsOn(m.ID), m.mayBeOnlyVoter) {
+			if !mayBeMinority(layout, m.ID) || !slices.ContainsFunc(layout.PartitionsOn(m.ID), m.mayBeOnlyVoter) {
 				continue
 			}
 			next := layout.Nodes[(slices.Index(layout.Nodes, layout.Node(m.ID))+distance)%len(layout.Nodes)]
