@@ -5,6 +5,6 @@ Found by a test of the Go worker from outside. A history was full while `History
 **Cause.** The estimate leaves out most of a popped job.
 
 **Fix.** The advice, the warning and the bounds on memory also go by the events' true size. `HistoryUsed` stays, since code
-branches on it. TypeScript still has the old rule.
+branches on it. TypeScript now has the same rule.
 
 **Test.** `TestTheAdviceToContinueAsNewCountsAllThatIsStoredOfPoppedJobs`.

@@ -4,7 +4,6 @@ Found by a test of the Go worker from outside. Unchanged code was blocked in the
 
 **Cause.** A replay had to guess what `ShouldContinueAsNew` had answered.
 
-**Fix.** A yes is recorded as a step. A worker of an earlier release blocks such a run until a new one takes it. TypeScript still
-has the old rule.
+**Fix.** A yes is recorded as a step. A worker of an earlier release blocks such a run until a new one takes it. TypeScript now has the same rule.
 
 **Test.** `TestARunThatFailsAsItContinuesAsNewKeepsTheAdviceAtAReplay`.

@@ -636,3 +636,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [GO26-KN9-in-typescript](GO26-KN9-in-typescript.md) | GO26 and KN9 in TypeScript |
 | [CX6-no-payload-had-two-spellings](CX6-no-payload-had-two-spellings.md) | The repeat of Go's keyed request without a payload was refused from Python or TypeScript |
 | [KN70-two-typescript-tests-excused-any-lost-lease](KN70-two-typescript-tests-excused-any-lost-lease.md) | Two TypeScript tests excused any lost lease |
+| [KN36-a-leader-with-lossy-links-kept-the-lead](KN36-a-leader-with-lossy-links-kept-the-lead.md) | A leader with lossy links kept the lead |
+| [KN39-KN73-a-sound-group-waits-for-its-steps-home](KN39-KN73-a-sound-group-waits-for-its-steps-home.md) | After a power cut, a sound group waits for the home of a step |
+| [KN55-a-founding-did-not-wait-for-its-nodes](KN55-a-founding-did-not-wait-for-its-nodes.md) | `cluster init` failed while its nodes were starting |
+| [a-trial-took-a-revived-job-for-a-lost-one](a-trial-took-a-revived-job-for-a-lost-one.md) | A trial reported that a job had vanished |
+| [small-faults-around-cut-links-and-removals](small-faults-around-cut-links-and-removals.md) | Four small faults around cut links and removals |

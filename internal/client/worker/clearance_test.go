@@ -171,6 +171,7 @@ func TestAJoinDoesNotTakeALeaseThatHasRunOutForAnAck(t *testing.T) {
 		t.Error("the loss of a job from before the branches is forgotten")
 	}
 	var within poppedJobs
+	arms[0].popped.past.popped = true
 	if within.join(arms); within.passedOn || len(within.jobs) != 1 {
 		t.Error("a branch's own job is no longer checked")
 	}
