@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -179,6 +180,45 @@ func TestALateSuccessIsRecordedDuringALongBackOff(t *testing.T) {
 		user.begin(`result {"run": "r"}`).want(`"ok ok"`)
 		worker.stop()
 	})
+}
+
+// A worker keeps a run beside its abandoned code, which may yet kill it. That must not stand in the way of the run's other branches.
+func TestARunStaysBesideItsAbandonedCodeUnlessAnotherBranchWaits(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	deaf := func(until string) string {
+		return fmt.Sprintf(`{"op": "call", "name": "slow", "deaf": true, "key": %q, "timeoutMs": 50, "ms": 36000000}`, until)
+	}
+	abandon := func(t *testing.T, sdk, steps string) client {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		user.begin("work")
+		user.begin(`start {"run": "r", "steps": [%s]}`, steps).value()
+		awaitRun(t, c, user, "the time-outs", func(run *keelson.RunInfo) bool {
+			failed := slices.DeleteFunc(run.OpenSteps, func(step keelson.OpenStep) bool { return step.Attempts == 0 })
+			return len(failed) == strings.Count(steps, "deaf")
+		})
+		return user
+	}
+	var cases all
+	defer cases.Wait()
+	for sdk := range sdks {
+		cases.run(t, sdk+"/a death counts", func(t *testing.T) {
+			user := abandon(t, sdk, deaf(""))
+			user.begin(`execute {"run": "other", "steps": [%s]}`, charge).value()
+			check(t, user.Kill())
+			awaitRun(t, c, user, "a lost lease", func(run *keelson.RunInfo) bool { return run.LostLeases > 0 })
+		})
+		cases.run(t, sdk+"/a wait lets the run go", func(t *testing.T) {
+			user := abandon(t, sdk, inParallel(deaf(""), `{"op": "wait"}`))
+			awaitRun(t, c, user, "the run to be let go", func(run *keelson.RunInfo) bool { return run.Worker == "" })
+		})
+		cases.run(t, sdk+"/a late success wins a race", func(t *testing.T) {
+			answered := filepath.Join(t.TempDir(), "answered")
+			user := abandon(t, sdk, strings.Replace(inParallel(deaf(answered), deaf("")), `"parallel"`, `"race"`, 1))
+			check(t, os.WriteFile(answered, nil, 0o600))
+			user.begin(`result {"run": "r"}`).want(`"ok"`)
+		})
+	}
 }
 
 // awaitRun waits for something about the run "r" that subjects do not tell.
