@@ -13,3 +13,4 @@ TypeScript uses the same words if the code has not settled once the event loop h
 An independent test of that hold found that it kept a limit's room from a child (WX3) and another branch's late success from home (WX4), and that it
 ended at once for Python (WX7). It is now only for the main line of a run without children (`TestARunWithBranchesOrAChildIsNotHeldBesideItsAbandonedCode`),
 and lasts until detached code ends too. So the bug is left in branches and in parents.
+TypeScript had the first two as well. `TestARunStaysBesideItsAbandonedCodeOnlyIfItHasNoBranchOrChild` covers every SDK.

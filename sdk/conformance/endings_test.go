@@ -182,8 +182,8 @@ func TestALateSuccessIsRecordedDuringALongBackOff(t *testing.T) {
 	})
 }
 
-// A worker keeps a run beside its abandoned code, which may yet kill it. That must not stand in the way of the run's other branches.
-func TestARunStaysBesideItsAbandonedCodeUnlessAnotherBranchWaits(t *testing.T) {
+// A worker keeps a run beside its abandoned code, which may yet kill it. That must not stand in the way of its branches and children.
+func TestARunStaysBesideItsAbandonedCodeOnlyIfItHasNoBranchOrChild(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
 	deaf := func(until string) string {
@@ -204,14 +204,18 @@ func TestARunStaysBesideItsAbandonedCodeUnlessAnotherBranchWaits(t *testing.T) {
 	for sdk := range sdks {
 		cases.run(t, sdk+"/a death counts", func(t *testing.T) {
 			user := abandon(t, sdk, deaf(""))
-			user.begin(`execute {"run": "other", "steps": [%s]}`, charge).value()
+			user.begin(`execute {"run": "other", "steps": [{"op": "call", "name": "long", "takesMs": 2500}]}`).value()
 			check(t, user.Kill())
 			awaitRun(t, c, user, "a lost lease", func(run *keelson.RunInfo) bool { return run.LostLeases > 0 })
 		})
-		cases.run(t, sdk+"/a wait lets the run go", func(t *testing.T) {
-			user := abandon(t, sdk, inParallel(deaf(""), `{"op": "wait"}`))
-			awaitRun(t, c, user, "the run to be let go", func(run *keelson.RunInfo) bool { return run.Worker == "" })
-		})
+		for other, steps := range map[string]string{
+			"a branch": inParallel(deaf(""), `{"op": "wait"}`),
+			"a child":  list(`{"op": "spawn", "name": "kid", "run": "kid", "steps": [{"op": "wait"}]}`, deaf("")),
+		} {
+			cases.run(t, sdk+"/"+other+" lets the run go", func(t *testing.T) {
+				awaitRun(t, c, abandon(t, sdk, steps), "the run to be let go", func(run *keelson.RunInfo) bool { return run.Worker == "" })
+			})
+		}
 		cases.run(t, sdk+"/a late success wins a race", func(t *testing.T) {
 			answered := filepath.Join(t.TempDir(), "answered")
 			user := abandon(t, sdk, strings.Replace(inParallel(deaf(answered), deaf("")), `"parallel"`, `"race"`, 1))

@@ -262,6 +262,7 @@ export class Branch {
     if (event.timeMs > this.lastMs) this.lastMs = event.timeMs;
     this.#count(event);
     this.popped.note(event);
+    this.run.hasChildren ||= event.kind === StepKind.CHILD;
     this.#busy = undefined;
     this.run.moved(1);
     return event;

@@ -47,6 +47,8 @@ export class Execution {
   canceled: boolean;
   /** Set once home has said so. */
   historyFull = false;
+  /** Set once a step has started one. */
+  hasChildren = false;
   stopped = false;
   /** The last step that the code asked for, and that the history has no outcome of. */
   asked?: Step;

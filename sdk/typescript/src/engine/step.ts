@@ -587,7 +587,8 @@ export class Step {
     if (atSite) return atSite;
     const step = command.step!;
     const patienceMs = this.#patienceFor(step);
-    const staysBesideCode = patienceMs === 0 && !!step.retry && !!this.#leftRunning?.();
+    // A hold would keep a limit's room from a child, and a late success from another branch.
+    const staysBesideCode = patienceMs === 0 && !!step.retry && !this.branch.path && !this.#run.hasChildren && !!this.#leftRunning?.();
     step.yield = patienceMs === 0 && this.#run.alone && !staysBesideCode;
     const sentMs = leaseClock(); // The answer may be a stored one, and as old as this.
     let outcome = await this.#apply(command);
