@@ -199,6 +199,8 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	if a.interrupted {
 		if d.opts.OnCallerGone != nil {
 			d.opts.OnCallerGone()
+		} else if c.wire.Query != nil && c.wait > 0 {
+			c.link.abandoned.add(c.link.conn, c.wire.Tag)
 		}
 		c.maybeApplied = c.wire.Command != nil
 		return nil, ctx.Err()

@@ -31,7 +31,8 @@ type link struct {
 	// warned is set once its node has said that it may be cut off, or a renewal has failed on the lease link.
 	warned atomic.Bool
 	// trickled is set when more of a slow answer has come, and cleared by a sweep.
-	trickled atomic.Bool
+	trickled  atomic.Bool
+	abandoned abandonedWaits
 
 	// These belong to the supervisor. The first two say what the last sweep found on the link: any attempt,
 	// and one that a leader should answer at once.

@@ -132,7 +132,7 @@ func (p *pending) call(tag uint64) *api.Call {
 // isOrphan tells whether the call's client has gone, or the caller that this client made it for.
 func (p *pending) isOrphan() bool {
 	client, ok := p.from.(*served)
-	return ok && (client.gone.Load() || client.Awaits != nil && !client.Awaits(p.tag))
+	return ok && (client.gone.Load() || client.Awaits != nil && !client.Awaits(p.tag) || p.kind == queryBody && client.withdrawn.seeks(p.tag))
 }
 
 // settle is for a call that is about to be answered or withdrawn.

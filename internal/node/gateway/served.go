@@ -49,6 +49,9 @@ type served struct {
 	// gone is set once its connection has ended.
 	gone  atomic.Bool
 	probe revisionProbe
+
+	gateway   *Gateway
+	withdrawn withdrawn
 }
 
 // reserve waits for the memory to decode and keep the calls in some messages, and returns how much that is.
@@ -141,6 +144,9 @@ func (s *served) release(cost int) {
 // accept refuses the calls that are malformed, and strips the others of all that a client has no business to send.
 func (s *served) accept(calls []*api.Call) (accepted []*api.Call, cost int) {
 	accepted = slices.DeleteFunc(calls, func(call *api.Call) bool {
+		if body, _ := bodyOf(call); len(body) == 0 {
+			s.withdraw(call.Tag)
+		}
 		if err := cmp.Or(check(call, s.Trusted), s.probe.check(call)); err != nil {
 			s.Answer([]*api.Answer{{Tag: call.Tag, Reply: err.Encoded()}})
 			return true
