@@ -17,6 +17,7 @@ import (
 	"keelson.dev/keelson/internal/storage/durable"
 )
 
+// sharedDir is absolute only in memory, where "." cannot be listed.
 const sharedDir = "/shared"
 
 var tinyShared = SharedOptions{Bytes: 2 * sharedSegments * blockSize}
@@ -78,7 +79,11 @@ func newNode(t failer, fs vfs.FS, groups int) *node {
 
 // on is a new process on a disk, which has opened nothing yet.
 func (n *node) on(fs vfs.FS) *node {
-	next := &node{fs: fs, shared: NewShared(fs, sharedDir, tinyShared)}
+	dir := "." + sharedDir
+	if _, inMemory := vfs.Root(fs).(*vfs.MemFS); inMemory {
+		dir = sharedDir
+	}
+	next := &node{fs: fs, shared: NewShared(fs, dir, tinyShared)}
 	for _, g := range n.groups {
 		next.groups = append(next.groups, &group{nil, g.name, g.durable, g.running})
 	}
