@@ -134,54 +134,6 @@ func TestANodesLogsShareABudgetThatShrinksAsItsDiskFills(t *testing.T) {
 	c.Await("the logs to shrink", func() bool { return logs() < roomy*2/3 })
 }
 
-func TestAReplicaOnAFullDiskIsRebuiltOnceItsGroupHasShrunk(t *testing.T) {
-	t.Parallel()
-	var taken atomic.Uint64
-	var home atomic.Pointer[string] // The disk is full for as long as this folder exists.
-	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1, Configure: func(i int, cfg *node.Config) {
-		if i != 2 {
-			return
-		}
-		cfg.FS = smallDisk{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if dir := home.Load(); dir != nil && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
-				if _, err := os.Stat(*dir); err == nil {
-					return syscall.ENOSPC
-				}
-				taken.Store(0)
-			}
-			return nil
-		})), &taken}
-	}})
-	user := connect(t, c.Addrs[:2]...)
-	user.put("key", "old")
-	var states []string
-	c.Await("the replica's store", func() bool {
-		states, _ = filepath.Glob(filepath.Join(c.Dir(2), "partition-1", "member-*", "state-*"))
-		return len(states) > 0
-	})
-	taken.Store(smallDiskBytes)
-	home.Store(new(filepath.Dir(states[0])))
-	user.put("key", "new")
-	replica := func() *api.ReplicaStatus {
-		status, err := apiconnect.NewClusterClient(c.Client.At(c.Addrs[2])).LocalStatus(t.Context(), &api.Empty{})
-		if err != nil || len(status.Replicas) < 2 {
-			return new(api.ReplicaStatus)
-		}
-		return status.Replicas[1]
-	}
-	c.Await("the replica to stop", func() bool { return replica().Role == "stopped" })
-	// This stands for what the others have since deleted.
-	if err := os.WriteFile(filepath.Join(states[0], "999999.sst"), make([]byte, 4<<20), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	c.Await("the rebuild", func() bool {
-		r := replica()
-		return taken.Load() == 0 && r.TakesPart() && len(r.Holding.GetOldVoters()) == 0
-	})
-	c.Stop(0)
-	user.expect(linearizable, "key", "new")
-}
-
 func TestWritesThatAreRefusedForRoomKeepOutNoReadOrDelete(t *testing.T) {
 	t.Parallel()
 	var taken atomic.Uint64

@@ -1,14 +1,12 @@
 # One full disk of three stayed full after all data was deleted
 
-Found by an independent test of full disks (DK3).
+Found by an independent test of full disks (DK3). **It is open: a fix was taken back.** `make open-checks` shows it.
 
 **Cause.** A disk in the minority takes entries to its last byte. Its replicas then cannot open, and so never apply the deletions.
 
-**Fix.** A replica that has failed for 12 s on a nearly full disk is deleted and fetched again, if its leader's state is smaller by a third.
-It needs all that a damaged replica's rebuild needs: a scrubbed leader, and all others well and a majority without it. A folder that a vouch or a recovery separates from its group stays.
+**Tried.** Such a replica was deleted and fetched again once its leader's state was smaller by a third, on the terms of a damaged replica's rebuild. The check held.
+But an independent test (NX3) had another program take the freed room too. The group then lacked a voter, and one death stopped it even after the disk was freed. That is worse than the bug.
+To ask that the node's own folder be nine tenths of the disk's contents makes that rarer, and does not end it.
 
-**Cost.** The group has no third copy, not even an old one, during the rebuild.
-
-**Wrong guess.** The follower could drop appends before its disk is full. But it could then not help to commit deletions, and the leader's log would still be too long for it to replay.
-
-**Test.** `TestAReplicaOnAFullDiskIsRebuiltOnceItsGroupHasShrunk`.
+**Not built.** The follower could drop appends before its disk is full. But it could then not help to commit deletions, and the leader's log would still be too long for it to replay.
+A safe fix would have to keep the replica's vote until the new state is there.

@@ -121,43 +121,6 @@ func KeepUncovered(cfg Config, group Served) error {
 	return err
 }
 
-// StateBytes is the size of the stores in a replica's folder, as far as that can be read.
-func StateBytes(cfg Config) (bytes int64) {
-	f := folder{cfg.FS, cfg.Dir}
-	homes, _, _ := f.members()
-	for _, h := range homes {
-		dirs, _ := f.states(h)
-		for _, dir := range dirs {
-			names, _ := f.fs.List(dir)
-			for _, name := range names {
-				if file, err := measureFile(f.fs, dir, name); err == nil && store.HoldsRows(name) {
-					bytes += file.Size
-				}
-			}
-		}
-	}
-	return bytes
-}
-
-// Discard deletes the members' folders of a closed replica, if a group holds all that they do. It then opens as an empty one.
-func Discard(cfg Config, group Served) error {
-	f := folder{cfg.FS, cfg.Dir}
-	homes, names, err := f.members()
-	for _, h := range homes { // The newest goes last, so that no older one is ever opened in its place.
-		names = append(names, h.name())
-	}
-	if slices.ContainsFunc(names, func(name string) bool { return !group.holds(f, name) }) {
-		return errors.New("it may hold writes that a vouch or a recovery gave up")
-	}
-	for scratch := f.path(scratchName); err == nil; names = names[1:] {
-		if err = f.fs.RemoveAll(scratch); err != nil || len(names) == 0 {
-			break
-		}
-		err = durable.Rename(f.fs, f.path(names[0]), scratch)
-	}
-	return err
-}
-
 // retryDamagedTicks separates the attempts to open a folder that no peer can replace.
 const retryDamagedTicks = 5 * second
 

@@ -158,9 +158,6 @@ func (h *Hosted) run(ctx context.Context, disk *BadSectors) {
 	}
 }
 
-// Failures counts the times that the replica has stopped by itself.
-func (h *Hosted) Failures() uint64 { return h.failures.Load() }
-
 // Close stops the replica.
 func (h *Hosted) Close() {
 	h.stop()

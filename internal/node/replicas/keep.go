@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -25,11 +24,6 @@ func (s *Set) Start(ctx context.Context) { _, _, _ = s.settle(ctx) }
 
 // Keep follows the layout until ctx ends.
 func (s *Set) Keep(ctx context.Context) {
-	var relieving sync.WaitGroup
-	defer relieving.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop() // Otherwise a panic would wait for ever.
-	relieving.Go(func() { s.keepRelievingDisk(ctx) })
 	for ctx.Err() == nil {
 		_, outdated := s.cfg.Layouts.WatchLayout()
 		strays, unborn, err := s.settle(ctx)
