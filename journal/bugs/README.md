@@ -642,3 +642,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KN55-a-founding-did-not-wait-for-its-nodes](KN55-a-founding-did-not-wait-for-its-nodes.md) | `cluster init` failed while its nodes were starting |
 | [a-trial-took-a-revived-job-for-a-lost-one](a-trial-took-a-revived-job-for-a-lost-one.md) | A trial reported that a job had vanished |
 | [small-faults-around-cut-links-and-removals](small-faults-around-cut-links-and-removals.md) | Four small faults around cut links and removals |
+| [NX2-drained-nodes-stopped-the-last-one](NX2-drained-nodes-stopped-the-last-one.md) | Switching off two drained machines stopped the node with all data |
+| [NX5-a-full-disk-made-a-drain-double-a-zone](NX5-a-full-disk-made-a-drain-double-a-zone.md) | A nearly full disk made a drain put two replicas into one zone |
