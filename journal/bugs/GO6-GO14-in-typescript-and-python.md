@@ -5,11 +5,14 @@ An independent test of the TypeScript SDK named these as likely twins of GO6 and
 **Cause.** A schema or a dataclass drops the fields that it lacks, and only inputs with a version were checked for that. So older code
 that continued as new erased them. And an error of decoding said nothing of its request's outcome.
 
-**Fix.** Such fields are passed on by [Go's rule](CL2-CL4-CL6-changed-or-moved.md), with an object's field names in place of its type.
-Where that cannot place a field, as in an edited element of a list, the run is blocked. A field that the code reads under another name is
-not passed on. An answer or a result that does not decode says that the outcome is unknown.
+**Fix.** Such fields at the top of the input are passed on, but for one that the code reads under another name. An answer or a result that
+does not decode says that the outcome is unknown.
 
-**Left.** Before the raise the fields are still dropped, since the next generation would be blocked for them.
+**Wrong guess.** The first fix also passed on the fields of inner objects, which it matched by content, and blocked the run where it could not.
+An independent test showed that it gave one row another's fields (SX1), and blocked a sound run that replaced a list (SX2). That part was taken back.
+
+**Left.** Unknown fields of inner objects are still dropped (`test_an_unknown_field_of_an_inner_object_is_passed_on` is expected to fail).
+So are all before the raise, since the next generation would be blocked for them.
 
 **Test.** `sdk/typescript/test/pairs.test.ts` and `sdk/python/tests/test_pairs.py` play seeded edits with pairs of older and newer types.
 See also `test_a_result_that_does_not_decode_says_that_its_run_may_have_applied`.

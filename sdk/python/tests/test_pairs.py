@@ -1,7 +1,8 @@
-"""Seeded pairs of an older and a newer type. Older code writes what newer code would have, or is refused."""
+"""Seeded pairs of an older and a newer type. Older code notices every field that it lacks, and passes on those at the top."""
 
 import dataclasses
 import itertools
+import json
 import random
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -64,12 +65,11 @@ def side_by_side(old, new):
 
 
 def edit_both(rng, whole_old, whole_new):
-    """Tells whether the edit must be accepted."""
     old, new = rng.choice([pair for pair in side_by_side(whole_old, whole_new) if isinstance(pair[0], list) or hasattr(pair[0], "id")])
     if isinstance(old, list):
         order = rng.sample(range(len(old)), rng.randint(0, len(old)))
         old[:], new[:] = [old[at] for at in order], [new[at] for at in order]
-        return any(old is part for part in vars(whole_old).values())
+        return
     twins = [(a.name, b.name) for a, b in itertools.pairwise(dataclasses.fields(old)) if a.type == b.type]
     swaps = twins and rng.random() < 0.5
     for value in vars(old), vars(new):
@@ -77,11 +77,10 @@ def edit_both(rng, whole_old, whole_new):
             value[twins[0][0]], value[twins[0][1]] = value[twins[0][1]], value[twins[0][0]]
         else:
             value["id"] *= -1
-    return old is whole_old
 
 
-def test_older_code_writes_what_newer_code_would_or_is_refused():
-    carried = refused = 0
+def test_older_code_notices_what_it_lacks_and_gives_no_object_the_fields_of_another():
+    carried = 0
     for seed in range(300):
         older, newer, make = draw_pair(rng := random.Random(seed), itertools.count(1))
         older, newer, new = Values(older), Values(newer), make()
@@ -90,22 +89,26 @@ def test_older_code_writes_what_newer_code_would_or_is_refused():
         records = [pair for pair in side_by_side(old, new) if hasattr(pair[0], "id")]
         loses = any(part is not None and not hasattr(was, name) for was, now in records for name, part in vars(now).items())
         assert bool(older.unknown_fields(stored)) == loses, seed
-        is_plain = all([edit_both(rng, old, new) for _ in range(rng.randrange(1, 4))])  # noqa: C419
+        for _ in range(rng.randrange(1, 4)):
+            edit_both(rng, old, new)
+        following = older.encode(old)
         if loses:
-            try:
-                assert newer.decode(pass_on(older, stored, older.encode(old)) or older.encode(old)) == new, seed
-                carried += 1
-            except keelson.KeelsonError:
-                assert not is_plain, seed
-                refused += 1
-    assert carried > refused > 0
+            full = pass_on(older, stored, following)
+            assert json.loads(full or following) == json.loads(newer.encode(new)) | json.loads(following), seed
+            carried += full is not None
+    assert carried > 0
 
 
-def test_a_field_that_a_model_has_renamed_does_not_come_back():
+@pytest.mark.xfail(reason="GO6: nothing tells which inner object has become which", strict=True)
+def test_an_unknown_field_of_an_inner_object_is_passed_on():
+    assert pass_on(Values(dict[str, Subscription]), b'{"ann":{"months":1,"discount":20}}', b'{"ann":{"months":2}}')
+
+
+def test_a_field_that_a_model_has_renamed_does_not_come_back_and_another_is_not_rounded():
     class Plan(pydantic.BaseModel):
         months: int = pydantic.Field(validation_alias=pydantic.AliasChoices("n", "months"))
 
-    assert pass_on(Values(Plan), b'{"n":1,"discount":20}', b'{"months":2}') == b'{"months":2,"discount":20}'
+    assert pass_on(Values(Plan), b'{"n":1,"rate":0.1000000000000000001}', b'{"months":2}') == b'{"months":2,"rate":0.1000000000000000001}'
 
 
 @dataclasses.dataclass

@@ -1,8 +1,8 @@
-// Seeded pairs of an older and a newer schema. Older code writes what newer code would have, or is refused.
+// Seeded pairs of an older and a newer schema. Older code notices every field that it lacks, and passes on those at the top.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checked, json, KeelsonError, workflow } from "keelson";
+import { checked, json, workflow } from "keelson";
 import { droppedPart } from "../src/dropped.js";
 import { passOn } from "../src/pass-on.js";
 import { serve } from "./fixture.js";
@@ -49,13 +49,12 @@ function sideBySide(old: any, now: any): [any, any][] {
   return Array.isArray(old) || "id" in old ? [[old, now], ...within] : within;
 }
 
-/** Tells whether the edit must be accepted. */
-function editBoth(wholeOld: any, wholeNow: any): boolean {
+function editBoth(wholeOld: any, wholeNow: any): void {
   const both = oneOf(sideBySide(wholeOld, wholeNow));
   if (Array.isArray(both[0])) {
     const [at, removed] = [below(2), below(2)];
     for (const list of both) list.reverse().splice(at, removed);
-    return Object.values(wholeOld).includes(both[0]);
+    return;
   }
   const twins =
     below(2) &&
@@ -66,14 +65,10 @@ function editBoth(wholeOld: any, wholeNow: any): boolean {
     if (twins) [record[`${twins}a`], record[`${twins}b`]] = [record[`${twins}b`], record[`${twins}a`]];
     else record.id *= -1;
   }
-  return both[0] === wholeOld;
 }
 
-/** A field that is null counts as absent. */
-const dataIn = (data: Uint8Array): unknown => JSON.parse(Buffer.from(data).toString(), (_, value: unknown) => value ?? undefined);
-
-test("older code writes what newer code would, or is refused", () => {
-  let [carried, refused] = [0, 0];
+test("older code notices what it lacks, and gives no object the fields of another", () => {
+  let carried = 0;
   for (let seed = 0; seed < 1000; seed++) {
     state = Math.imul(seed, 2654435761);
     const { make, strip } = drawPair(0);
@@ -83,23 +78,19 @@ test("older code writes what newer code would, or is refused", () => {
     const old = older.decode(stored);
     const loses = sideBySide(old, now).some(([was, is]) => Object.keys(is).some((name) => is[name] !== null && !(name in was)));
     assert.equal(droppedPart(older, stored) !== undefined, loses, `seed ${seed}`);
-    const isPlain = some(1, () => editBoth(old, now)).every(Boolean);
+    some(1, () => editBoth(old, now));
     if (!loses) continue;
-    try {
-      assert.deepEqual(dataIn(passOn(older, stored, older.encode(old)) ?? older.encode(old)), dataIn(json.encode(now)), `seed ${seed}`);
-      carried++;
-    } catch (error) {
-      if (isPlain || !(error instanceof KeelsonError)) throw error;
-      refused++;
-    }
+    const full = passOn(older, stored, older.encode(old));
+    assert.deepEqual(json.decode(full ?? older.encode(old)), { ...now, ...old }, `seed ${seed}`);
+    if (full) carried++;
   }
-  assert.ok(carried > refused && refused > 0, `${carried} were carried and ${refused} refused`);
+  assert.ok(carried > 0);
 });
 
-test("a field that a schema has renamed does not come back", () => {
+test("a field that a schema has renamed does not come back, and another is not rounded", () => {
   const plan = checked((value: any) => ({ months: (value.n ?? value.months) as number }));
-  const next = passOn(plan, json.encode({ n: 1, discount: 20 }), json.encode({ months: 2 }));
-  assert.deepEqual(json.decode(next!), { months: 2, discount: 20 });
+  const next = passOn(plan, Buffer.from('{"n":1,"rate":0.1000000000000000001}'), json.encode({ months: 2 }));
+  assert.equal(String(next), '{"months":2,"rate":0.1000000000000000001}');
 });
 
 test("older code passes on an unknown field of a first input", async (t) => {
