@@ -82,6 +82,7 @@ type FromWorker struct {
 	//	*FromWorker_Hello
 	//	*FromWorker_Ping
 	//	*FromWorker_Stop
+	//	*FromWorker_Outlived
 	//	*FromWorker_Step
 	//	*FromWorker_VersionAtLeast
 	//	*FromWorker_Finish
@@ -155,6 +156,15 @@ func (x *FromWorker) GetStop() *RemoteStop {
 	if x != nil {
 		if x, ok := x.Kind.(*FromWorker_Stop); ok {
 			return x.Stop
+		}
+	}
+	return nil
+}
+
+func (x *FromWorker) GetOutlived() *Hold {
+	if x != nil {
+		if x, ok := x.Kind.(*FromWorker_Outlived); ok {
+			return x.Outlived
 		}
 	}
 	return nil
@@ -246,6 +256,11 @@ type FromWorker_Stop struct {
 	Stop *RemoteStop `protobuf:"bytes,3,opt,name=stop,proto3,oneof"`
 }
 
+type FromWorker_Outlived struct {
+	// The `suspect` of a run that an earlier link has brought. All its code has returned, and the worker lives.
+	Outlived *Hold `protobuf:"bytes,4,opt,name=outlived,proto3,oneof"`
+}
+
 type FromWorker_Step struct {
 	// These come from a branch's code between its steps.
 	Step *RemoteStep `protobuf:"bytes,10,opt,name=step,proto3,oneof"`
@@ -284,6 +299,8 @@ func (*FromWorker_Hello) isFromWorker_Kind() {}
 func (*FromWorker_Ping) isFromWorker_Kind() {}
 
 func (*FromWorker_Stop) isFromWorker_Kind() {}
+
+func (*FromWorker_Outlived) isFromWorker_Kind() {}
 
 func (*FromWorker_Step) isFromWorker_Kind() {}
 
@@ -1050,6 +1067,8 @@ type RemoteBranch struct {
 	Workflow     string  `protobuf:"bytes,4,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Input        []byte  `protobuf:"bytes,5,opt,name=input,proto3" json:"input,omitempty"`
 	InputVersion *uint32 `protobuf:"varint,6,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
+	// Is set if the run is being tried alone, so that the loss of this link would count as a crash.
+	Suspect *Hold `protobuf:"bytes,9,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// For an arm.
 	Parent        uint64 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`
 	Index         uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
@@ -1127,6 +1146,13 @@ func (x *RemoteBranch) GetInputVersion() uint32 {
 		return *x.InputVersion
 	}
 	return 0
+}
+
+func (x *RemoteBranch) GetSuspect() *Hold {
+	if x != nil {
+		return x.Suspect
+	}
+	return nil
 }
 
 func (x *RemoteBranch) GetParent() uint64 {
@@ -1359,12 +1385,13 @@ var File_api_remote_proto protoreflect.FileDescriptor
 const file_api_remote_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/remote.proto\x12\n" +
-	"keelson.v1\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\"\xf0\x03\n" +
+	"keelson.v1\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\"\xa0\x04\n" +
 	"\n" +
 	"FromWorker\x12/\n" +
 	"\x05hello\x18\x01 \x01(\v2\x17.keelson.v1.RemoteHelloH\x00R\x05hello\x12,\n" +
 	"\x04ping\x18\x02 \x01(\v2\x16.keelson.v1.RemotePingH\x00R\x04ping\x12,\n" +
-	"\x04stop\x18\x03 \x01(\v2\x16.keelson.v1.RemoteStopH\x00R\x04stop\x12,\n" +
+	"\x04stop\x18\x03 \x01(\v2\x16.keelson.v1.RemoteStopH\x00R\x04stop\x12.\n" +
+	"\boutlived\x18\x04 \x01(\v2\x10.keelson.v1.HoldH\x00R\boutlived\x12,\n" +
 	"\x04step\x18\n" +
 	" \x01(\v2\x16.keelson.v1.RemoteStepH\x00R\x04step\x12*\n" +
 	"\x10version_at_least\x18\v \x01(\rH\x00R\x0eversionAtLeast\x12,\n" +
@@ -1435,14 +1462,15 @@ const file_api_remote_proto_rawDesc = "" +
 	" \x01(\v2\x1d.keelson.v1.RemoteObservationH\x00R\vobservation\x12\x12\n" +
 	"\x03log\x18\v \x01(\tH\x00R\x03log\x12-\n" +
 	"\astopped\x18\f \x01(\v2\x11.keelson.v1.ErrorH\x00R\astoppedB\x06\n" +
-	"\x04kind\"\x8a\x02\n" +
+	"\x04kind\"\xb6\x02\n" +
 	"\fRemoteBranch\x12+\n" +
 	"\ahistory\x18\x01 \x03(\v2\x11.keelson.v1.EventR\ahistory\x12\x1a\n" +
 	"\bcanceled\x18\x02 \x01(\bR\bcanceled\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x04 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05input\x18\x05 \x01(\fR\x05input\x12(\n" +
-	"\rinput_version\x18\x06 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12\x16\n" +
+	"\rinput_version\x18\x06 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12*\n" +
+	"\asuspect\x18\t \x01(\v2\x10.keelson.v1.HoldR\asuspect\x12\x16\n" +
 	"\x06parent\x18\a \x01(\x04R\x06parent\x12\x14\n" +
 	"\x05index\x18\b \x01(\rR\x05indexB\x10\n" +
 	"\x0e_input_version\"X\n" +
@@ -1495,50 +1523,53 @@ var file_api_remote_proto_goTypes = []any{
 	(*RemoteAttempt)(nil),        // 10: keelson.v1.RemoteAttempt
 	(*RemoteOutcome)(nil),        // 11: keelson.v1.RemoteOutcome
 	(*RemoteObservation)(nil),    // 12: keelson.v1.RemoteObservation
-	(*Finish)(nil),               // 13: keelson.v1.Finish
-	(*Failure)(nil),              // 14: keelson.v1.Failure
-	(*Claim_Source)(nil),         // 15: keelson.v1.Claim.Source
-	(StepKind)(0),                // 16: keelson.v1.StepKind
-	(*Start)(nil),                // 17: keelson.v1.Start
-	(*Wait)(nil),                 // 18: keelson.v1.Wait
-	(*Effect)(nil),               // 19: keelson.v1.Effect
-	(*Reply)(nil),                // 20: keelson.v1.Reply
-	(*Error)(nil),                // 21: keelson.v1.Error
-	(*Event)(nil),                // 22: keelson.v1.Event
+	(*Hold)(nil),                 // 13: keelson.v1.Hold
+	(*Finish)(nil),               // 14: keelson.v1.Finish
+	(*Failure)(nil),              // 15: keelson.v1.Failure
+	(*Claim_Source)(nil),         // 16: keelson.v1.Claim.Source
+	(StepKind)(0),                // 17: keelson.v1.StepKind
+	(*Start)(nil),                // 18: keelson.v1.Start
+	(*Wait)(nil),                 // 19: keelson.v1.Wait
+	(*Effect)(nil),               // 20: keelson.v1.Effect
+	(*Reply)(nil),                // 21: keelson.v1.Reply
+	(*Error)(nil),                // 22: keelson.v1.Error
+	(*Event)(nil),                // 23: keelson.v1.Event
 }
 var file_api_remote_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.FromWorker.hello:type_name -> keelson.v1.RemoteHello
 	3,  // 1: keelson.v1.FromWorker.ping:type_name -> keelson.v1.RemotePing
 	4,  // 2: keelson.v1.FromWorker.stop:type_name -> keelson.v1.RemoteStop
-	5,  // 3: keelson.v1.FromWorker.step:type_name -> keelson.v1.RemoteStep
-	13, // 4: keelson.v1.FromWorker.finish:type_name -> keelson.v1.Finish
-	14, // 5: keelson.v1.FromWorker.block:type_name -> keelson.v1.Failure
-	6,  // 6: keelson.v1.FromWorker.read:type_name -> keelson.v1.RemoteRead
-	7,  // 7: keelson.v1.FromWorker.result:type_name -> keelson.v1.RemoteResult
-	15, // 8: keelson.v1.RemoteHello.sources:type_name -> keelson.v1.Claim.Source
-	16, // 9: keelson.v1.RemoteStep.kind:type_name -> keelson.v1.StepKind
-	17, // 10: keelson.v1.RemoteStep.start:type_name -> keelson.v1.Start
-	18, // 11: keelson.v1.RemoteStep.wait:type_name -> keelson.v1.Wait
-	14, // 12: keelson.v1.RemoteResult.failure:type_name -> keelson.v1.Failure
-	19, // 13: keelson.v1.RemoteResult.effects:type_name -> keelson.v1.Effect
-	19, // 14: keelson.v1.RemoteResult.sent:type_name -> keelson.v1.Effect
-	9,  // 15: keelson.v1.ToWorker.begin:type_name -> keelson.v1.RemoteBranch
-	10, // 16: keelson.v1.ToWorker.attempt:type_name -> keelson.v1.RemoteAttempt
-	20, // 17: keelson.v1.ToWorker.read:type_name -> keelson.v1.Reply
-	11, // 18: keelson.v1.ToWorker.offer:type_name -> keelson.v1.RemoteOutcome
-	11, // 19: keelson.v1.ToWorker.outcome:type_name -> keelson.v1.RemoteOutcome
-	12, // 20: keelson.v1.ToWorker.observation:type_name -> keelson.v1.RemoteObservation
-	21, // 21: keelson.v1.ToWorker.stopped:type_name -> keelson.v1.Error
-	22, // 22: keelson.v1.RemoteBranch.history:type_name -> keelson.v1.Event
-	22, // 23: keelson.v1.RemoteOutcome.event:type_name -> keelson.v1.Event
-	0,  // 24: keelson.v1.RemoteObservation.phase:type_name -> keelson.v1.RemoteObservation.Phase
-	16, // 25: keelson.v1.RemoteObservation.kind:type_name -> keelson.v1.StepKind
-	14, // 26: keelson.v1.RemoteObservation.failure:type_name -> keelson.v1.Failure
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	13, // 3: keelson.v1.FromWorker.outlived:type_name -> keelson.v1.Hold
+	5,  // 4: keelson.v1.FromWorker.step:type_name -> keelson.v1.RemoteStep
+	14, // 5: keelson.v1.FromWorker.finish:type_name -> keelson.v1.Finish
+	15, // 6: keelson.v1.FromWorker.block:type_name -> keelson.v1.Failure
+	6,  // 7: keelson.v1.FromWorker.read:type_name -> keelson.v1.RemoteRead
+	7,  // 8: keelson.v1.FromWorker.result:type_name -> keelson.v1.RemoteResult
+	16, // 9: keelson.v1.RemoteHello.sources:type_name -> keelson.v1.Claim.Source
+	17, // 10: keelson.v1.RemoteStep.kind:type_name -> keelson.v1.StepKind
+	18, // 11: keelson.v1.RemoteStep.start:type_name -> keelson.v1.Start
+	19, // 12: keelson.v1.RemoteStep.wait:type_name -> keelson.v1.Wait
+	15, // 13: keelson.v1.RemoteResult.failure:type_name -> keelson.v1.Failure
+	20, // 14: keelson.v1.RemoteResult.effects:type_name -> keelson.v1.Effect
+	20, // 15: keelson.v1.RemoteResult.sent:type_name -> keelson.v1.Effect
+	9,  // 16: keelson.v1.ToWorker.begin:type_name -> keelson.v1.RemoteBranch
+	10, // 17: keelson.v1.ToWorker.attempt:type_name -> keelson.v1.RemoteAttempt
+	21, // 18: keelson.v1.ToWorker.read:type_name -> keelson.v1.Reply
+	11, // 19: keelson.v1.ToWorker.offer:type_name -> keelson.v1.RemoteOutcome
+	11, // 20: keelson.v1.ToWorker.outcome:type_name -> keelson.v1.RemoteOutcome
+	12, // 21: keelson.v1.ToWorker.observation:type_name -> keelson.v1.RemoteObservation
+	22, // 22: keelson.v1.ToWorker.stopped:type_name -> keelson.v1.Error
+	23, // 23: keelson.v1.RemoteBranch.history:type_name -> keelson.v1.Event
+	13, // 24: keelson.v1.RemoteBranch.suspect:type_name -> keelson.v1.Hold
+	23, // 25: keelson.v1.RemoteOutcome.event:type_name -> keelson.v1.Event
+	0,  // 26: keelson.v1.RemoteObservation.phase:type_name -> keelson.v1.RemoteObservation.Phase
+	17, // 27: keelson.v1.RemoteObservation.kind:type_name -> keelson.v1.StepKind
+	15, // 28: keelson.v1.RemoteObservation.failure:type_name -> keelson.v1.Failure
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_remote_proto_init() }
@@ -1554,6 +1585,7 @@ func file_api_remote_proto_init() {
 		(*FromWorker_Hello)(nil),
 		(*FromWorker_Ping)(nil),
 		(*FromWorker_Stop)(nil),
+		(*FromWorker_Outlived)(nil),
 		(*FromWorker_Step)(nil),
 		(*FromWorker_VersionAtLeast)(nil),
 		(*FromWorker_Finish)(nil),

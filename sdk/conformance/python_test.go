@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/cluster/process"
@@ -184,4 +186,32 @@ func TestARestartOfAPythonWorkersNodeIsNoCrashForItsRuns(t *testing.T) {
 		}
 	}
 	t.Errorf("all of %d restarts have counted as crashes", restarts)
+}
+
+// The run is tried alone on its last attempt, so a crash would pause it. Its probation does not end, since the proxy keeps word of that back.
+func TestARunIsNotPausedForTheLossOfAPythonWorkersNode(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	for range 3 { // A stall of the machine would count as the run's doing.
+		user := client{startSubject(t, "python"), t, newPlace(c)}
+		suspect(c, user, 2, `{"op": "call", "name": "slow", "hang": true, "timeoutMs": 600000, "maxAttempts": 1}`, "r")
+		user.begin(`resume {"run": "r"}`).value()
+		p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) (lose bool) { return false })
+		var paused atomic.Bool
+		p.withhold.Store(new(func(cmd *api.Command) bool {
+			return !paused.Load() && len(cmd.Effects) == 1 && (cmd.Effects[0].GetProbation().GetSurvived() || cmd.Effects[0].GetYield() != nil)
+		}))
+		worker := client{user.subject, t, with(user.options, "addr", p.addr)}.begin("work")
+		isPaused := func() bool { return user.begin(`describe {"run": "r"}`).value().(object)["status"] == "paused" }
+		eventually(t, "the call", func() bool { return worker.hasTold("called slow") || isPaused() })
+		p.thin.cutWorkers()
+		eventually(t, "the lease to expire", isPaused)
+		paused.Store(true)
+		for until := time.Now().Add(giveUp / 3); time.Now().Before(until); time.Sleep(20 * time.Millisecond) {
+			if !isPaused() {
+				return
+			}
+		}
+	}
+	t.Error("the run has stayed paused")
 }

@@ -19,11 +19,18 @@ import (
 
 // thinLinks lets a proxy serve thin clients as a node does, with a driver whose calls the proxy sees like any client's.
 // Each link has a driver of its own, so a client whose link is cut comes back as if to another node.
-type thinLinks struct{ sockets sync.Map }
+type thinLinks struct{ sockets, workers sync.Map }
 
 // cut is for a proxy that is about to lose an answer. It ends the drivers first, since a node that dies cleans up nothing.
 func (l *thinLinks) cut() {
 	for _, closeSocket := range l.sockets.Range {
+		_ = closeSocket.(func() error)()
+	}
+}
+
+// cutWorkers ends the links of workers, as the death of their node would.
+func (l *thinLinks) cutWorkers() {
+	for _, closeSocket := range l.workers.Range {
 		_ = closeSocket.(func() error)()
 	}
 }
@@ -66,11 +73,13 @@ func (l *thinLinks) serve(ctx context.Context, addr string, w http.ResponseWrite
 	}
 	l.sockets.Store(socket, func() error { return errors.Join(d.Close(), socket.Close()) })
 	defer l.sockets.Delete(socket)
+	defer l.workers.Delete(socket)
 	memory := lobby.New(ctx, 1<<30, func(int) {}).Enter(func() {})
 	thin.Serve(ctx, socket, d, thin.Client{Namespace: access.Namespace(r.Header), Grant: d.Grant(), Memory: memory, Workers: remote.NewRoster(),
 		Dial: func(ctx context.Context) (*transport.Conn, error) {
 			// Only the node repeats a worker's commands. If it died at each lost answer, no lease would ever be opened.
 			l.sockets.Delete(socket)
+			l.workers.Store(socket, socket.Close)
 			return dial(ctx, addr)
 		},
 	})

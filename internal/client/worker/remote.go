@@ -152,3 +152,11 @@ func (b *Branch) KeptWaiting() {
 	defer b.busyMu.Unlock()
 	b.swaps++
 }
+
+// Suspect gives the run's hold if it is being tried alone, and otherwise nil.
+func (b *Branch) Suspect() *api.Hold {
+	if b.run.Probation.GetIsolation() != api.ProbationTerms_ISOLATION_ALONE {
+		return nil
+	}
+	return b.run.Hold
+}

@@ -63,6 +63,8 @@ type Worker struct {
 	overdue           chan struct{}
 	// askedToStop says that the process begins no more code.
 	askedToStop atomic.Bool
+	// outlived has the holds of suspects that the process has lost with an earlier link.
+	outlived chan *api.Hold
 	pulse
 	room
 
@@ -76,6 +78,7 @@ func New(ctx context.Context, link Link) *Worker {
 	w := &Worker{link: link, closed: ctx, dead: make(chan struct{}), overdue: make(chan struct{}), branches: map[uint64]*branch{}}
 	w.stopping, w.stop = context.WithCancel(context.Background())
 	w.hurried, w.hurry = context.WithCancel(context.Background())
+	w.outlived = make(chan *api.Hold, maxOutlived)
 	w.jam.Store(new(make(chan struct{})))
 	return w
 }
@@ -143,8 +146,28 @@ func (w *Worker) run(hello *api.RemoteHello) (err error) {
 		close(w.dead)
 		w.stop()
 	})
+	watching.Go(func() {
+		defer contain.Panic(w.link.HangUp)
+		w.excuseSuspects(life)
+	})
 	config.Driver = w.driver
 	return worker.Run(w.stopping, config)
+}
+
+// maxOutlived is how many suspects a process may tell of at once.
+const maxOutlived = 8
+
+// excuseSuspects hands back the runs that the process has outlived. Their homes then do not count the loss of its link as a crash.
+func (w *Worker) excuseSuspects(ctx context.Context) {
+	for {
+		select {
+		case hold := <-w.outlived:
+			handBack := &api.Effect{Kind: &api.Effect_Yield{Yield: &api.Yield{Hold: hold, Reason: &api.Yield_HandBack{HandBack: true}}}}
+			_, _ = w.driver.Do(ctx, &api.Command{Namespace: w.link.Namespace, Effects: []*api.Effect{handBack}}) // It is refused if no crash was counted.
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (w *Worker) configure(hello *api.RemoteHello) (worker.Config, *api.Error) {
@@ -159,7 +182,9 @@ func (w *Worker) configure(hello *api.RemoteHello) (worker.Config, *api.Error) {
 	}
 	for _, source := range hello.Sources {
 		config.Handlers[source.Workflow] = func(main *worker.Branch, input []byte) *api.Finish {
-			return w.play(main, nil, &api.RemoteBranch{RunId: main.RunID(), Workflow: source.Workflow, Input: input, InputVersion: main.InputVersion()})
+			return w.play(main, nil, &api.RemoteBranch{
+				RunId: main.RunID(), Workflow: source.Workflow, Input: input, InputVersion: main.InputVersion(), Suspect: main.Suspect(),
+			})
 		}
 	}
 	if hello.Observe {
@@ -191,6 +216,11 @@ func (w *Worker) Deliver(frame Frame) {
 	defer frame.Free()
 	if ping := frame.GetPing(); ping != nil {
 		w.notePing(ping)
+	} else if hold := frame.GetOutlived(); hold != nil && len(hold.RunId) <= api.MaxNameBytes {
+		select {
+		case w.outlived <- &api.Hold{RunId: strings.Clone(hold.RunId), Epoch: hold.Epoch}:
+		default:
+		}
 	} else if stop := frame.GetStop(); stop != nil {
 		w.askedToStop.Store(true)
 		if w.stop(); stop.Hurry {

@@ -4,7 +4,8 @@ import asyncio
 import logging
 import random
 import threading
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any, Protocol
 
@@ -23,6 +24,9 @@ _LEAST_SILENCE_TICKS = 6
 _MOST_SILENCE_TICKS = 16
 # A loop that is behind but gets on is said to be blocked for only so long. The node then stops claiming, and hands nothing back.
 _BUSY_PINGS = 4
+_MAX_SUSPECTS = 8
+# A suspect may be what has kept the pings back for so long, and that costs the lease.
+_FROZEN_SECONDS = 2
 # Code that keeps the loop for so long after the node has given it up is interrupted. Otherwise it would stop one worker after another.
 # A step gets longer than the code between steps, since it may still succeed.
 _OVERSTAY_PINGS = {"evict": 120, "abort": 1200}
@@ -53,14 +57,34 @@ class Listener(Protocol):
 
     def hear(self, tag: int, kind: str, content: Any) -> None: ...
 
-    def lose_link(self) -> None: ...
+    def lose_link(self, returned: Callable[[], object]) -> None:
+        """It calls `returned` once none of the link's code is running any more."""
 
     def running_now(self) -> int:
         """Gives the tag of the branch whose code has the loop, or 0. It is called on the link's thread."""
 
 
+class Outlived:
+    """The suspects that the worker has lost with its links. It tells each later node of them, so that they are not blamed for a crash."""
+
+    def __init__(self) -> None:
+        self._frames = deque[bytes](maxlen=_MAX_SUSPECTS)
+        self._link: Link | None = None
+
+    def add(self, frames: Collection[bytes]) -> None:
+        self._frames += frames
+        if frames and self._link:
+            self.tell(self._link)
+
+    def tell(self, link: Link) -> None:
+        self._link = link
+        for frame in self._frames:
+            link.write(frame)
+
+
 class WorkerLink:
     def __init__(self, link: Link, service: Service, listener: Callable[["WorkerLink"], Listener]) -> None:
+        self._suspects, self._ticked_at = deque[bytes](maxlen=_MAX_SUSPECTS), lease_clock()
         self.service, self._link = service, link
         self._listener = listener(self)
         self._clearances: dict[int, Clearance] = {}
@@ -107,8 +131,14 @@ class WorkerLink:
             if clearance.take():
                 self._write_late(tag)
 
+    def _note_life(self) -> None:
+        if (now := lease_clock()) - self._ticked_at > _FROZEN_SECONDS:
+            self._suspects.clear()
+        self._ticked_at = now
+
     def _tick(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(_PING_MS / 1000, self._tick)
+        self._note_life()
         for tag, clearance in self._clearances.items():
             if not clearance.holds() and clearance.take():
                 self._write_late(tag)
@@ -131,6 +161,8 @@ class WorkerLink:
             content = self._clearances[tag] = Clearance(self, content)
         elif kind == "begin":
             self._unbegun.add(tag)
+            if content.HasField("suspect"):
+                self._suspects.append(Request(worker={"outlived": content.suspect}).SerializeToString())
         elif kind in ("outcome", "evict") or (kind == "abort" and not content):
             self._unbegun.discard(tag)
             self._revoke(tag)
@@ -149,7 +181,7 @@ class WorkerLink:
             self._unbegun.discard(tag)
         self._listener.hear(tag, kind, content)
 
-    async def serve(self, hello: Message) -> None:
+    async def serve(self, hello: Message, outlived: Outlived) -> None:
         """Returns when the link has ended, or the worker has stopped."""
         service = self.service
 
@@ -158,6 +190,7 @@ class WorkerLink:
 
         self._link.write(hello.SerializeToString())
         self._tick()
+        outlived.tell(self._link)
         try:
             await until_over(service.stopping, service.hurried)
             self._write(stop={"hurry": False})
@@ -167,7 +200,9 @@ class WorkerLink:
         finally:
             self._timer.cancel()
             self._link.end()
-            service._to_user.post(self._listener.lose_link)
+            self._note_life()
+            returned = partial(service._to_consumer.post, partial(outlived.add, self._suspects))
+            service._to_user.post(partial(self._listener.lose_link, lambda: service.is_stopping or returned()))
         if self._stopped.done() and (refusal := self._stopped.result()).code:
             raise KeelsonError(word(refusal, "code", "CODE_"), refusal.message)
 
@@ -175,7 +210,7 @@ class WorkerLink:
 async def work(hello: Message, listener: Callable[[WorkerLink], Listener], shared: Connection, service: Service) -> None:
     """Works through one node after another, until the service is stopped."""
     addrs = random.SystemRandom().sample(shared.addrs, len(shared.addrs))  # Otherwise the first node would serve all workers.
-    connection, pause = Connection(addrs, shared.credentials, shared.layout), Backoff()
+    connection, pause, outlived = Connection(addrs, shared.credentials, shared.layout), Backoff(), Outlived()
     try:
         while not service.is_stopping:
             dialing = asyncio.create_task(connection.dial())
@@ -186,7 +221,7 @@ async def work(hello: Message, listener: Callable[[WorkerLink], Listener], share
             if connection.closed:
                 raise connection.closed
             if link := connection._link:
-                await WorkerLink(link, service, listener).serve(hello)
+                await WorkerLink(link, service, listener).serve(hello, outlived)
                 if not service.is_stopping:
                     log.warning("the worker has lost its link to %s, and its runs will be claimed anew", link.addr)
                     await pause.wait()

@@ -120,9 +120,10 @@ class Dispatcher:
         branch = self.driving or branch_of(asyncio.current_task(self.client._loop))
         return branch.tag if branch and branch.dispatcher is self else 0
 
-    def lose_link(self) -> None:
+    def lose_link(self, returned: Callable[[], object]) -> None:
         for branch in reversed(list(self.branches.values())):
             branch.evict()
+        asyncio.gather(*self.tasks, return_exceptions=True).add_done_callback(lambda _: returned())
 
     def hear(self, tag: int, kind: str, content: Any) -> None:
         if kind == "observation":
