@@ -5,10 +5,17 @@ the request that its successor had refused.
 
 **Cause.** Other partitions were asked about a later leader only if the best log had unconfirmed entries.
 
-**Fix.** That of OT4, which asks about every best log. The case that showed it now holds.
+**Fix.** That of OT4, which asks about every best log.
 
 **The rest.** A leader with nothing uncommitted passed for one at work, and could log the request after its followers had asked. Its
 report now counts only once a majority has confirmed it, or it has stepped down. Its log is then final, and an unconfirmed step in it
 waits for its home. The cost: a rebooted follower waits for one more round trip, and a leader whose majority has rebooted is elected anew.
 
-**Test.** `TestALogThatIsAllConfirmedIsHeldToo` and `TestARequestThatALeaderLogsAfterItWakesIsHeldToo`.
+**A third cause** made the first case fail in about half of its runs. The leader that woke found its successor's first, empty entry
+in a socket. Its log then ended in the later term, and so did not count as overtaken. Such a log now stands for the term before.
+
+**Left.** A former leader of home that wakes can still send the request, if the old disks have gone on unnoticed. They do while home
+[does not answer](OT4-old-disks-served-despite-a-later-leader.md), or if the best log has several unconfirmed entries or a committed one
+that end in the successor's term.
+
+**Test.** `TestALogWithOnlyTheEmptyEntryOfATermStandsBeforeIt`, `TestALogThatIsAllConfirmedIsHeldToo` and `TestARequestThatALeaderLogsAfterItWakesIsHeldToo`.

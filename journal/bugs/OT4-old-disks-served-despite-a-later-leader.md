@@ -13,4 +13,4 @@ are current. In the other, every disk that had a later leader's writes was put b
 Nothing that answers differs. In the first story, a wait or a refusal stops a whole and sound partition for as long as an unrelated one
 is down, which may be for good. In the second it saves nothing, since the writes ended with the disks that were overwritten, and a
 write that only a client had heard of would stay unnoticed even so. That story is outside the assumption about a minority of disks.
-A refused step no longer comes back in it: see [KN18](KN18-a-refused-step-came-back-by-itself.md).
+For a refused step, see [KN18](KN18-a-refused-step-came-back-by-itself.md).

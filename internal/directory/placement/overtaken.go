@@ -28,7 +28,11 @@ type LogEnd struct {
 
 // EndOf describes a copy's log.
 func EndOf(layout *api.Layout, partition uint32, h *api.Holding) LogEnd {
-	return LogEnd{Partition: partition, Term: h.LastTerm, Counter: h.Counter, Homes: homesOf(layout, partition, h)}
+	term := h.LastTerm
+	if h.Unconfirmed == 1 && h.CommitTerm != 0 && h.CommitTerm < term { // A term's first entry is empty, so the log has nothing that its leader did.
+		term--
+	}
+	return LogEnd{Partition: partition, Term: term, Counter: h.Counter, Homes: homesOf(layout, partition, h)}
 }
 
 // UnprovenEnds lists the groups in which a vouch could commit entries that a later leader has replaced. Each has an unproven replica and no leader.

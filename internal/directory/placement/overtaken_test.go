@@ -27,3 +27,13 @@ func TestAGroupThatWaitsSinceItWasOvertakenIsAskedAbout(t *testing.T) {
 		t.Fatalf("the logs to ask about are %v", ends)
 	}
 }
+
+func TestALogWithOnlyTheEmptyEntryOfATermStandsBeforeIt(t *testing.T) {
+	layout := newWorld(t, 1, 3, "", "", "").layout
+	for _, log := range []struct{ commitTerm, unconfirmed, want uint64 }{{2, 1, 4}, {2, 2, 5}, {5, 1, 5}} {
+		held := &api.Holding{LastTerm: 5, CommitTerm: log.commitTerm, Unconfirmed: log.unconfirmed}
+		if got := placement.EndOf(layout, 1, held).Term; got != log.want {
+			t.Errorf("%v stands in term %d", held, got)
+		}
+	}
+}
