@@ -15,4 +15,6 @@ So the child keeps the room, and the two never overlap. A busy parent asks for i
 
 **Left.** It is not claimed so while a call or a commit of it is open, and it stops at one branch's work even if another could win.
 
+[Its first form](WX1-WX2-WX5-WX6-regressions-of-limits-crashes-and-jobs.md) allowed too much.
+
 **Tests.** `TestAParentStopsItsChildWithoutRoom`, `TestAParentWithoutRoomDoesNoWork`, `TestABusyParentGetsItsRoomBackUnderTwoLimits`.

@@ -131,7 +131,6 @@ func saysLeaseLost(f *api.Failure) bool {
 // for the code after it. Those take the place of an earlier join's, beside the branch's own. Their other jobs are left to run out.
 func (p *poppedJobs) join(arms []*Branch) {
 	var theirs poppedJobs
-	mayBeLeft := p.called // The later calls may then be only for the arms' jobs.
 	for _, arm := range arms {
 		held := &arm.popped
 		p.past = branchPast{p.past.popped || held.past.popped, p.past.passedOn || held.past.passedOn, p.past.mayHaveAcked || held.past.mayHaveAcked}
@@ -154,7 +153,8 @@ func (p *poppedJobs) join(arms []*Branch) {
 	}
 	if own := withoutJobs(p.jobs, p.joined); len(own) > 0 || theirs.ranOut != nil {
 		theirs.jobs = slices.Concat(theirs.jobs, own)
-		theirs.passedOn, theirs.called = theirs.passedOn || p.passedOn || mayBeLeft, p.called || p.shared != nil
+		// After a call its own may have been left, and the later calls be only for the arms' jobs.
+		theirs.passedOn, theirs.called = theirs.passedOn || p.passedOn || p.called, p.called || p.shared != nil
 	}
 	*p = theirs
 }

@@ -26,6 +26,7 @@ func TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms(t *testing.T) {
 	}{
 		{"pop:own", "|pop:a", "a own", true},
 		{"pop:own", "ack:own pop:a", "a own", false},
+		{"pop:own", "call|pop:a", "a own", false},
 		{"pop:own", "put pop:a", "a own", false},
 		{"pop:own", "pop:a; pop:b", "b own", true},
 		{"", "pop:a|pop:b; pop:c", "c", true},
@@ -46,7 +47,7 @@ func TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms(t *testing.T) {
 		for _, job := range forker.popped.jobs {
 			leases = append(leases, job.Lease)
 		}
-		if checked := forker.popped.areNeeded(); strings.Join(leases, " ") != tc.extended || checked != tc.checked {
+		if checked := len(leases) > 0 && !forker.popped.passedOn; strings.Join(leases, " ") != tc.extended || checked != tc.checked {
 			t.Errorf("%+v: it extends %q, and its check of the next call is %v", tc, leases, checked)
 		}
 	}

@@ -29,6 +29,8 @@ const (
 	fewAfter   = 1
 	aloneAfter = 2
 	pauseAfter = aloneAfter + 2
+	// A worker that lives may have been stalled by the run itself, so its word counts only for so many losses.
+	maxExcusedLeases = 12
 
 	firstProbationMs = 250
 	// Each late loss makes the probation 2^probationGrowth times as long, until there have been maxLateLosses.
@@ -107,7 +109,7 @@ func (r *run) loseLease() {
 // excuse is for a worker that hands a run back after its lease has ended. It was only cut off, so that loss was no crash.
 func (r *run) excuse(hold *api.Hold) (excused bool) {
 	i := slices.Index(r.Losses.GetCrashedHolds(), hold.Epoch)
-	if i < 0 || r.Losses.Crashes == 0 {
+	if i < 0 || r.Losses.Crashes == 0 || r.Losses.Leases > maxExcusedLeases {
 		return false
 	}
 	r.Losses.CrashedHolds = slices.Delete(r.Losses.CrashedHolds, i, i+1)

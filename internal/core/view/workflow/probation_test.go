@@ -209,3 +209,13 @@ func TestARunIsNotPausedForWorkersThatWereOnlyCutOff(t *testing.T) {
 	}
 	c.wantStatus(id, ready)
 }
+
+func TestARunThatKeepsStallingItsWorkersIsPausedInTheEnd(t *testing.T) {
+	c, id := lostOnce(t)
+	for losses := 1; c.describe(id).Status != paused; losses++ {
+		want(t, "it has stalled too many", losses > 16, false)
+		var stalled *held
+		c.loseWith(func(h *held) { stalled = h; h.beginProbation() })
+		stalled.handBack()
+	}
+}

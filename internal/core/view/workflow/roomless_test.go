@@ -86,3 +86,31 @@ func TestCompensationsKeepTheRoomOnceTheRivalHasEnded(t *testing.T) {
 	c.letHeldRunsTell()
 	c.wantStatus(other, waiting)
 }
+
+func TestAParentWithoutRoomBeginsNoRaceAndNoTimerBesideItsWork(t *testing.T) {
+	for at, cmd := range map[string]*api.Command{"0.1/1": sleep(second), "0.1/1.0/0": wait("go", &api.Wait{Signal: "go"})} {
+		_, parent, _ := timedOutOnChild(t)
+		want(t, "the parent is taken away at "+at, parent.step(at, cmd).Yielded, true)
+	}
+}
+
+func TestAParentWithoutRoomOutlastsItsWorker(t *testing.T) {
+	c, parent, _ := timedOutOnChild(t)
+	c.ok(parent.handBack())
+	c.letHeldRunsTell()
+	want(t, "the race is decided", show(c.takeAt(parent.id()).step("0.1/1", win()).Event) != "nothing", true)
+}
+
+func TestATimeOutOnADetachedChildStrikesWithoutRoom(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	parent, start := c.beginWithKey(in(home, "parent"), "a"), childWithKey(kid, "a")
+	start.Step.Sent[0].GetStart().Detached = true
+	parent.step("0", start)
+	parent.step("1", yielding(wait("await", &api.Wait{ChildRunId: kid, ForMs: new(minute)})))
+	c.letHeldRunsTell()
+	c.takeAt(kid)
+	c.pass(minute)
+	c.letHeldRunsTell()
+	c.wantStatus(parent.id(), ready)
+}

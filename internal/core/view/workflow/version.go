@@ -42,7 +42,7 @@ func (r *run) adoptVersion(version uint32) {
 func (r *run) unsettle() { r.Unsettled = r.Unsettled || r.holderMayHideCalls() }
 
 // holderMayHideCalls tells whether the holder may begin a call without opening it, as the workers of earlier releases do.
-func (r *run) holderMayHideCalls() bool { return !r.HolderOpensCalls && r.Blocks == 0 }
+func (r *run) holderMayHideCalls() bool { return !r.HolderOpensCalls && r.Blocks == 0 && !r.Roomless }
 
 // onlyOpens tells whether a step says no more than that a call is about to be made.
 func onlyOpens(step *api.Step) bool { return step.Retry.GetPostponed() && step.Retry.AfterMs == 0 }

@@ -110,7 +110,6 @@ export class PoppedJobs {
    * code after it. Those take the place of an earlier join's, beside the branch's own. Their other jobs are left to run out.
    */
   join(arms: readonly PoppedJobs[]): void {
-    const mayBeLeft = this.#called; // The later calls may then be only for the arms' jobs.
     for (const arm of arms) {
       this.#hasPopped ||= arm.#hasPopped;
       this.#everPassedOn ||= arm.#everPassedOn;
@@ -130,7 +129,8 @@ export class PoppedJobs {
     const theirs = givers.flatMap((arm) => arm.#jobs).filter((job) => !this.#jobs.includes(job));
     const own = this.#jobs.filter((job) => !this.#joined.includes(job));
     const ranOut = this.#ranOut && !this.#joined.includes(this.#ranOut) ? this.#ranOut : undefined;
-    const [passedOn, called] = own.length > 0 || ranOut ? [this.#passedOn || mayBeLeft, this.#called || !!this.#shared] : [false, false];
+    // After a call its own may have been left, and the later calls be only for the arms' jobs.
+    const [passedOn, called] = own.length > 0 || ranOut ? [this.#passedOn || this.#called, this.#called || !!this.#shared] : [false, false];
     this.#begin([...theirs, ...own]);
     [this.#joined, this.#ranOut, this.#called] = [theirs, ranOut, called];
     this.#passedOn = passedOn || givers.some((arm) => arm.#passedOn);

@@ -8,7 +8,7 @@ import { codeOf, isRetryable, KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind } from "../gen/api/runs_pb.js";
-import { ProbationTerms_Isolation, type Renew, type RenewResult } from "../gen/api/workers_pb.js";
+import type { Renew, RenewResult } from "../gen/api/workers_pb.js";
 import { YoungMap } from "../young.js";
 import {
   BUSY_RUNS,
@@ -435,8 +435,8 @@ export class Lease {
   }
 
   /** If a suspect's lease has expired meanwhile, home counts that as a crash, unless the run is handed back all the same. */
-  #showLife({ activation: { hold, probation } }: Execution): void {
-    if (probation?.isolation !== ProbationTerms_Isolation.ALONE || this.config.stopping.aborted) return;
+  #showLife({ activation: { hold }, probation }: Execution): void {
+    if (!probation?.acquit() || this.config.stopping.aborted) return;
     this.config.driver.applyOne({ case: "yield", value: { hold, reason: { case: "handBack", value: true } } }).catch(ignore);
   }
 }

@@ -95,6 +95,10 @@ export class Probation {
   readonly #over = new Halt();
   #hasRoom = false;
   #beganMs = 0;
+  /** These watch the event loop while the code of a run that is alone may block it. */
+  #watch?: NodeJS.Timeout;
+  #lookedMs = Infinity;
+  #hasStalled = false;
 
   constructor(
     private readonly run: Execution,
@@ -127,7 +131,23 @@ export class Probation {
       await workload.clear();
     }
     await this.tell({ case: "begin", value: true }, entered === false);
+    if (this.alone && !run.stopped) {
+      this.#look();
+      this.#watch = setInterval(() => this.#look(), LEASE_MS / 10).unref();
+    }
     void this.#outlive(Number(terms.lengthMs));
+  }
+
+  #look(): void {
+    this.#hasStalled ||= performance.now() - this.#lookedMs > (LEASE_MS * 2) / 3;
+    this.#lookedMs = performance.now();
+  }
+
+  /** Is for a run that has left the worker. It tells whether the run was to be alone, and cannot have cost the worker its lease. */
+  acquit(): boolean {
+    clearInterval(this.#watch);
+    this.#look();
+    return this.terms.isolation === Level.ALONE && !this.#hasStalled;
   }
 
   /**
