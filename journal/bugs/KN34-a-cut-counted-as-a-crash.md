@@ -4,7 +4,7 @@ Found by a review of the known issues. Four cuts during four probations paused a
 
 **Cause.** Home sees only that a lease has expired.
 
-**Fix.** A worker that has lost its lease while it ran a suspect alone hands that run back all the same, once the code has returned.
+**Fix.** A worker that has lost its lease while it ran a suspect alone says that it lives, once the code has returned.
 Home then takes the crash back, and ends the pause (`probation.go`).
 
 **Left.** Four real kills in four probations still pause a run, since nothing tells them from its own.

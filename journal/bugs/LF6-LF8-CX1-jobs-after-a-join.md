@@ -5,7 +5,7 @@ was extended for ever by a loop of parallel pops (CX1). After a join that popped
 
 **Cause.** A join took over all of its arms' jobs for good. An arm's pop made it forget what it had done before, so the join assumed the worst.
 
-**Fix.** A join takes only the jobs for which no call was made, in place of an earlier join's. An arm remembers across its pops whether
+**Fix.** A join checks only the jobs for which no call was made, and drops an earlier join's once one was. An arm remembers across its pops whether
 it may have acked or passed on a job. Python uses Go's code.
 
 **By design.** If the run had made a call for its own job before such a join, later calls are not checked, since it may have left that job on purpose.

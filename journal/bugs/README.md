@@ -644,3 +644,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [small-faults-around-cut-links-and-removals](small-faults-around-cut-links-and-removals.md) | Four small faults around cut links and removals |
 | [NX2-drained-nodes-stopped-the-last-one](NX2-drained-nodes-stopped-the-last-one.md) | Switching off two drained machines stopped the node with all data |
 | [NX5-a-full-disk-made-a-drain-double-a-zone](NX5-a-full-disk-made-a-drain-double-a-zone.md) | A nearly full disk made a drain put two replicas into one zone |
+| [WX1-WX2-WX5-WX6-regressions-of-limits-crashes-and-jobs](WX1-WX2-WX5-WX6-regressions-of-limits-crashes-and-jobs.md) | Faults in the fixes of PR3, KN34 and LF8 |

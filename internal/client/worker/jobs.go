@@ -36,7 +36,9 @@ type poppedJobs struct {
 	shared *sharedJobs
 	// joined are those of the jobs that the arms of a parallel step have popped.
 	joined []*api.Job
-	past   branchPast
+	// left are those that an arm has made a call for, and may have left on purpose. They are only extended.
+	left []*api.Job
+	past branchPast
 }
 
 // branchPast is what no pop makes a branch forget, since it may concern the jobs of the branch that has forked it.
@@ -127,32 +129,43 @@ func saysLeaseLost(f *api.Failure) bool {
 	return f.GetKind() == api.Failure_KIND_REFUSED && refusal.UnmarshalVT(f.Details) == nil && refusal.Code == api.Code_CODE_LEASE_LOST
 }
 
-// join takes account of the arms of a parallel step, which have ended. The jobs that they have popped and made no call for are
-// for the code after it. Those take the place of an earlier join's, beside the branch's own. Their other jobs are left to run out.
+// join takes account of the arms of a parallel step, which have ended. Their jobs are kept beside the branch's own.
+// They take the place of an earlier join's, if a call may have been made for those.
 func (p *poppedJobs) join(arms []*Branch) {
 	var theirs poppedJobs
 	for _, arm := range arms {
 		held := &arm.popped
 		p.past = branchPast{p.past.popped || held.past.popped, p.past.passedOn || held.past.passedOn, p.past.mayHaveAcked || held.past.mayHaveAcked}
-		if !held.past.popped {
+		lostOwn := held.ranOut != nil && held.ranOut != p.ranOut && !slices.Contains(p.jobs, held.ranOut)
+		if held.past.popped = held.past.popped || lostOwn; !held.past.popped {
 			hasAcked := !slices.Equal(p.jobs, held.jobs) && !slices.Contains(p.jobs, held.ranOut)
 			p.passedOn, p.called, p.ranOut = p.passedOn || held.passedOn || hasAcked, p.called || held.called, cmp.Or(p.ranOut, held.ranOut)
 			continue
 		}
 		p.passedOn, p.called = p.passedOn || held.past.passedOn, p.called || held.past.mayHaveAcked
-		if !held.called && !held.lostRace && len(held.jobs) > 0 {
-			theirs.jobs, theirs.passedOn = append(theirs.jobs, withoutJobs(held.jobs, p.jobs)...), theirs.passedOn || held.passedOn
+		jobs := withoutJobs(held.jobs, p.jobs)
+		if theirs.left = append(theirs.left, withoutJobs(held.left, p.left)...); held.called {
+			theirs.left = append(theirs.left, jobs...)
+		}
+		if lostOwn {
+			jobs = append(jobs, held.ranOut) // The next extension finds it out.
+		}
+		if !held.lostRace && len(jobs) > 0 {
+			theirs.jobs, theirs.passedOn = append(theirs.jobs, jobs...), theirs.passedOn || held.passedOn
 		}
 	}
 	if !slices.ContainsFunc(arms, func(arm *Branch) bool { return arm.popped.past.popped && !arm.popped.lostRace }) {
 		return
 	}
-	theirs.joined, theirs.past = theirs.jobs, p.past
-	if !slices.Contains(p.joined, p.ranOut) {
+	dropped := p.joined
+	if theirs.joined, theirs.past = theirs.jobs, p.past; !p.called && !p.passedOn {
+		dropped, theirs.joined, theirs.left = nil, slices.Concat(theirs.jobs, p.joined), slices.Concat(theirs.left, p.joined)
+	}
+	if !slices.Contains(dropped, p.ranOut) {
 		theirs.ranOut = p.ranOut
 	}
-	if own := withoutJobs(p.jobs, p.joined); len(own) > 0 || theirs.ranOut != nil {
-		theirs.jobs = slices.Concat(theirs.jobs, own)
+	if own := withoutJobs(p.jobs, dropped); len(own) > 0 || theirs.ranOut != nil {
+		theirs.jobs, theirs.left = slices.Concat(theirs.jobs, own), append(theirs.left, withoutJobs(p.left, p.joined)...)
 		// After a call its own may have been left, and the later calls be only for the arms' jobs.
 		theirs.passedOn, theirs.called = theirs.passedOn || p.passedOn || p.called, p.called || p.shared != nil
 	}
@@ -188,8 +201,11 @@ func (s *step) extendJobs() (ended *api.Job) {
 	if err != nil {
 		r.leave(r.handBack())
 	}
-	if i := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) }); i >= 0 {
+	if i := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) && !slices.Contains(p.left, job) }); i >= 0 {
 		ended = p.jobs[i]
+	}
+	if slices.Contains(p.left, ranOut) {
+		ranOut = nil
 	}
 	p.jobs, p.ranOut = kept, cmp.Or(p.ranOut, ranOut)
 	return ended

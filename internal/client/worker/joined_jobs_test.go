@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,10 +29,11 @@ func TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms(t *testing.T) {
 		{"pop:own", "ack:own pop:a", "a own", false},
 		{"pop:own", "call|pop:a", "a own", false},
 		{"pop:own", "put pop:a", "a own", false},
-		{"pop:own", "pop:a; pop:b", "b own", true},
-		{"", "pop:a|pop:b; pop:c", "c", true},
+		{"pop:own", "pop:a; pop:b", "b (a) own", true},
+		{"", "pop:a|pop:b; call; pop:c", "c", true},
 		{"", "pop:a; pop:b call ack:b", "", false},
-		{"", "pop:a call|pop:b", "b", true},
+		{"", "pop:a call|pop:b", "(a) b", true},
+		{"", "pop:a call; pop:b call", "(b)", true},
 	} {
 		forker := &step{Branch: &Branch{run: new(run)}}
 		forker.popped.play(tc.before)
@@ -45,7 +47,7 @@ func TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms(t *testing.T) {
 		}
 		var leases []string
 		for _, job := range forker.popped.jobs {
-			leases = append(leases, job.Lease)
+			leases = append(leases, map[bool]string{false: job.Lease, true: "(" + job.Lease + ")"}[slices.Contains(forker.popped.left, job)])
 		}
 		if checked := len(leases) > 0 && !forker.popped.passedOn; strings.Join(leases, " ") != tc.extended || checked != tc.checked {
 			t.Errorf("%+v: it extends %q, and its check of the next call is %v", tc, leases, checked)

@@ -184,16 +184,16 @@ func (r *run) tellOfProbation(news *api.Probation) {
 }
 
 // showLife is for a suspect whose code has returned. If its lease has expired meanwhile, home counts that as a crash, unless
-// the run is handed back all the same. The worker may be cut off, so it keeps trying until it stops.
+// the worker takes its begin back. The worker may be cut off, so it keeps trying until it stops.
 func (l *lease) showLife(r *run) {
 	if r.probation == nil || r.Probation.Isolation != api.ProbationTerms_ISOLATION_ALONE || l.Remote != nil {
 		return
 	}
 	ctx, end := context.WithCancel(context.Background())
-	handBack := proto.CloneOf(r.handBack())
+	news := &api.Probation{Hold: proto.CloneOf(r.Hold), Stage: &api.Probation_Begin{Begin: false}}
 	go func() {
 		defer end()
-		_, _ = l.do(ctx, l.slot, handBack, 0) // It is refused if no crash was counted.
+		_, _ = l.do(ctx, l.slot, &api.Effect{Kind: &api.Effect_Probation{Probation: news}}, 0) // An older format refuses it.
 	}()
 	go func() {
 		defer end()

@@ -21,10 +21,11 @@ const cases: [before: string, parallels: string, extended: string, checked: bool
   ["pop:own", "|pop:a", "a own", true],
   ["pop:own", "ack:own pop:a", "a own", false],
   ["pop:own", "put pop:a", "a own", false],
-  ["pop:own", "pop:a; pop:b", "b own", true],
-  ["", "pop:a|pop:b; pop:c", "c", true],
+  ["pop:own", "pop:a; pop:b", "b a own", true],
+  ["", "pop:a|pop:b; call; pop:c", "c", true],
   ["", "pop:a; pop:b call ack:b", "", false],
-  ["", "pop:a call|pop:b", "b", true],
+  ["", "pop:a call|pop:b", "a b", true],
+  ["", "pop:a call; pop:b call", "b", true],
 ];
 
 for (const [before, parallels, extended, checked] of cases) {

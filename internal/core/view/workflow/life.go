@@ -28,9 +28,6 @@ func (r *run) start(s *api.Start, origin []byte) {
 func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 	r, err := loadClaimed(tx, y.Hold)
 	if err != nil {
-		if tx.Mended() && y.GetHandBack() && load(tx, y.Hold.RunId).excuse(y.Hold) {
-			return nil
-		}
 		return err
 	}
 	if r.Revoked {

@@ -40,6 +40,10 @@ const (
 
 // Probation notes what a worker says about the probation of a run that it holds.
 func Probation(tx *state.Tx, p *api.Probation) (*api.ProbationResult, *api.Error) {
+	if stage, ok := p.Stage.(*api.Probation_Begin); ok && !stage.Begin && tx.Mended() {
+		load(tx, p.Hold.RunId).excuse(p.Hold)
+		return new(api.ProbationResult), nil
+	}
 	r, err := loadHeld(tx, p.Hold)
 	if err != nil {
 		return nil, err
@@ -106,11 +110,11 @@ func (r *run) loseLease() {
 	}
 }
 
-// excuse is for a worker that hands a run back after its lease has ended. It was only cut off, so that loss was no crash.
-func (r *run) excuse(hold *api.Hold) (excused bool) {
+// excuse is for a worker that takes its begin back after its lease has ended. It was only cut off, so that loss was no crash.
+func (r *run) excuse(hold *api.Hold) {
 	i := slices.Index(r.Losses.GetCrashedHolds(), hold.Epoch)
 	if i < 0 || r.Losses.Crashes == 0 || r.Losses.Leases > maxExcusedLeases {
-		return false
+		return
 	}
 	r.Losses.CrashedHolds = slices.Delete(r.Losses.CrashedHolds, i, i+1)
 	r.Losses.Crashes--
@@ -119,7 +123,6 @@ func (r *run) excuse(hold *api.Hold) (excused bool) {
 		r.Paused = len(r.Pauses) > 0
 	}
 	r.save()
-	return true
 }
 
 // endProbation forgets what a holder has said, as the run is released.

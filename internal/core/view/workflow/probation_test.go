@@ -205,7 +205,7 @@ func TestARunIsNotPausedForWorkersThatWereOnlyCutOff(t *testing.T) {
 	for range 4 {
 		var cutOff *held
 		c.loseWith(func(h *held) { cutOff = h; h.beginProbation() })
-		cutOff.handBack() // The worker shows that it is alive.
+		cutOff.showLife()
 	}
 	c.wantStatus(id, ready)
 }
@@ -216,6 +216,18 @@ func TestARunThatKeepsStallingItsWorkersIsPausedInTheEnd(t *testing.T) {
 		want(t, "it has stalled too many", losses > 16, false)
 		var stalled *held
 		c.loseWith(func(h *held) { stalled = h; h.beginProbation() })
-		stalled.handBack()
+		stalled.showLife()
 	}
 }
+
+func TestALateHandBackExcusesNoCrash(t *testing.T) {
+	c, id := lostOnce(t)
+	for range 4 {
+		var stalled *held
+		c.loseWith(func(h *held) { stalled = h; h.beginProbation() })
+		stalled.handBack()
+	}
+	c.wantStatus(id, paused)
+}
+
+func (h *held) showLife() { h.c.do(&api.Probation{Hold: h.Hold, Stage: new(api.Probation_Begin)}) }

@@ -33,6 +33,8 @@ export class PoppedJobs {
   #ranOut?: Job;
   /** Those of the jobs that the arms of a parallel step have popped. */
   #joined: readonly Job[] = [];
+  /** Those that an arm has made a call for, and may have left on purpose. They are only extended. */
+  #left: readonly Job[];
   /** No pop makes a branch forget these three, since they may concern the jobs of the branch that has forked it. */
   #hasPopped = false;
   #everPassedOn = false;
@@ -51,6 +53,7 @@ export class PoppedJobs {
     this.#jobs = parent ? parent.#jobs : [];
     this.#passedOn = !!parent && parent.#passedOn;
     this.#called = !!parent && parent.#called;
+    this.#left = parent ? parent.#left : [];
     this.#ranOut = parent && parent.#ranOut;
     this.#shared = parent && parent.#shared;
   }
@@ -106,8 +109,8 @@ export class PoppedJobs {
   }
 
   /**
-   * Takes account of the arms of a parallel step, which have ended. The jobs that they have popped and made no call for are for the
-   * code after it. Those take the place of an earlier join's, beside the branch's own. Their other jobs are left to run out.
+   * Takes account of the arms of a parallel step, which have ended. Their jobs are kept beside the branch's own. They take the
+   * place of an earlier join's, if a call may have been made for those.
    */
   join(arms: readonly PoppedJobs[]): void {
     for (const arm of arms) {
@@ -125,14 +128,19 @@ export class PoppedJobs {
     }
     const poppers = arms.filter((arm) => arm.#hasPopped && !arm.#lostRace);
     if (poppers.length === 0) return;
-    const givers = poppers.filter((arm) => arm.areHeld && !arm.#called);
-    const theirs = givers.flatMap((arm) => arm.#jobs).filter((job) => !this.#jobs.includes(job));
-    const own = this.#jobs.filter((job) => !this.#joined.includes(job));
-    const ranOut = this.#ranOut && !this.#joined.includes(this.#ranOut) ? this.#ranOut : undefined;
+    const ownOf = (arm: PoppedJobs): Job[] =>
+      [...arm.#jobs, ...(arm.#ranOut ? [arm.#ranOut] : [])].filter((job) => job !== this.#ranOut && !this.#jobs.includes(job));
+    const [givers, theirs] = [poppers.filter((arm) => ownOf(arm).length > 0), poppers.flatMap(ownOf)];
+    const left = givers.flatMap((arm) => (arm.#called ? arm.#jobs : arm.#left)).filter((job) => theirs.includes(job));
+    const dropped = this.#called || this.#passedOn ? this.#joined : [];
+    const own = this.#jobs.filter((job) => !dropped.includes(job));
+    const joined = [...theirs, ...own.filter((job) => this.#joined.includes(job))];
+    left.push(...own.filter((job) => this.#joined.includes(job) || this.#left.includes(job)));
+    const ranOut = this.#ranOut && !dropped.includes(this.#ranOut) ? this.#ranOut : undefined;
     // After a call its own may have been left, and the later calls be only for the arms' jobs.
     const [passedOn, called] = own.length > 0 || ranOut ? [this.#passedOn || this.#called, this.#called || !!this.#shared] : [false, false];
     this.#begin([...theirs, ...own]);
-    [this.#joined, this.#ranOut, this.#called] = [theirs, ranOut, called];
+    [this.#joined, this.#left, this.#ranOut, this.#called] = [joined, left, ranOut, called];
     this.#passedOn = passedOn || givers.some((arm) => arm.#passedOn);
   }
 
@@ -149,8 +157,9 @@ export class PoppedJobs {
       this.#extendedMs = leaseClock();
       const states = await extendAll(driver, jobs);
       this.#jobs = jobs.filter((_, i) => states[i] === "live");
-      this.#ranOut ??= jobs[states.indexOf("run out")];
-      if (!this.#called && !this.#shared?.inUse) ended = jobs[states.indexOf("ended")];
+      const first = (state: LeaseState): Job | undefined => jobs.find((job, i) => states[i] === state && !this.#left.includes(job));
+      this.#ranOut ??= first("run out");
+      if (!this.#called && !this.#shared?.inUse) ended = first("ended");
     }
     return this.#passedOn ? undefined : (this.#ranOut ?? ended);
   }

@@ -434,9 +434,9 @@ export class Lease {
     }
   }
 
-  /** If a suspect's lease has expired meanwhile, home counts that as a crash, unless the run is handed back all the same. */
+  /** If a suspect's lease has expired meanwhile, home counts that as a crash, unless the worker takes its begin back. */
   #showLife({ activation: { hold }, probation }: Execution): void {
     if (!probation?.acquit() || this.config.stopping.aborted) return;
-    this.config.driver.applyOne({ case: "yield", value: { hold, reason: { case: "handBack", value: true } } }).catch(ignore);
+    this.config.driver.applyOne({ case: "probation", value: { hold, stage: { case: "begin", value: false } } }).catch(ignore);
   }
 }
