@@ -172,8 +172,8 @@ func TestAJoinDoesNotTakeALeaseThatHasRunOutForAnAck(t *testing.T) {
 	}
 	var within poppedJobs
 	arms[0].popped.past.popped = true
-	if within.join(arms); within.ranOut != nil || len(within.jobs) != 0 {
-		t.Error("a job that a branch has left to run out concerns the calls after it")
+	if within.join(arms); within.passedOn || len(within.jobs) != 1 {
+		t.Error("a branch's own job is no longer checked")
 	}
 }
 
