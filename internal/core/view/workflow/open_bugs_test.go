@@ -67,3 +67,24 @@ func TestAStartsRepeatIsKnownAfterACodecIsTurnedOn(t *testing.T) {
 	c, _, h := story(t)
 	c.do(&api.Start{RunId: h.id(), Workflow: flow, Input: []byte(api.SealedPrefix + " order"), InputDigest: make([]byte, 32)})
 }
+
+func TestABusyParentDoesNoWorkWhileItsChildWaitsForAnothersSignal(t *testing.T) {
+	c, parent, kid := lendRoom(t)
+	kid.step("0", yielding(signalOr("webhook", minute)))
+	c.letHeldRunsTell()
+	works := c.describe(parent.id()).Status == ready && c.takeAt(parent.id()).step("0.1/0", opening("write")).RetryNow
+	want(t, "the parent works in the middle of its child", works, false)
+}
+
+func TestOneResumeEndsTheDoubtOfAllJobsThatARunPushes(t *testing.T) {
+	c, w, h := afterLoss(t)
+	c.releaseRuns("")
+	pauses := 0
+	for i := range 3 {
+		h.step(fmt.Sprint(i), commit("order", add(in(home, "n")), &api.Push{Queue: jobs}))
+		if !w.take().step("0", opening("charge")).RetryNow {
+			pauses++
+		}
+	}
+	want(t, "more than one run is paused", pauses > 1, false)
+}
