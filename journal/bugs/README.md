@@ -595,6 +595,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-fork-dropped-its-jobs-room](a-fork-dropped-its-jobs-room.md) | A fork dropped its job's room under a queue's limit |
 | [a-rivals-folder-was-deleted-by-a-move](a-rivals-folder-was-deleted-by-a-move.md) | A move deleted the folder of a rival history of the same era |
 | [a second damaged log](a-second-damaged-log-deleted-the-first.md) | A second damage to a node's log lost what a closed replica needed of the first. |
+| [KN25-a-long-compaction-stalled-a-leader](KN25-a-long-compaction-stalled-a-leader.md) | Under overload, a long compaction cost a leader its lead and workers their leases |
 | [abandoned-waits-stayed-parked](abandoned-waits-stayed-parked.md) | Waits that a Go client's callers had given up stayed parked for 30 s |
 | [EV2-refused-writes-kept-out-reads](EV2-refused-writes-kept-out-reads.md) | On nearly full disks, refused puts kept out the reads and deletes of their node's other callers |
 | [DK3-a-full-disk-never-followed-the-deletions](DK3-a-full-disk-never-followed-the-deletions.md) | One full disk of three stayed full after all data was deleted |

@@ -14,7 +14,7 @@ const (
 	maxWorkTime = 4 * workTime
 	// There is time to spare while flushes are leisureFlushGap apart, and level 0 is less deep than hurryDepth.
 	leisureFlushGap = time.Second
-	hurryDepth      = maxDepth - compactionDepth/4
+	hurryDepth      = slowDepth - compactionDepth/4
 	// maxCompactionRest is how many times as long as it works a compaction rests, until level 0 gets deeper than usual.
 	maxCompactionRest = 6
 	// rowsBetweenRests spaces the looks at the clock.

@@ -25,6 +25,7 @@ type scheduler struct {
 	compacting bool      // or waiting for the node
 	refused    bool      // Pebble asked for a turn during this one
 	turns      int
+	yielded    time.Duration // by flushes, since the last compaction
 }
 
 // newScheduler returns one whose first turn is taken: no compaction runs before seekTurn.
@@ -46,6 +47,21 @@ func (s *scheduler) awaitCompaction() bool {
 		s.changed.Wait()
 	}
 	return running
+}
+
+// yield gives a compaction some time, if one runs or waits.
+func (s *scheduler) yield(wait time.Duration) {
+	if !s.busy() {
+		return
+	}
+	time.Sleep(wait)
+	s.mu.Lock()
+	s.yielded += wait
+	overdue := s.yielded >= maxCompactionWait
+	s.mu.Unlock()
+	if overdue && s.node != nil {
+		s.node.overdraw(s)
+	}
 }
 
 func (s *scheduler) busy() bool {
@@ -81,7 +97,7 @@ func (s *scheduler) Done() {
 	s.seekTurn()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.turns++
+	s.turns, s.yielded = s.turns+1, 0
 	s.changed.Broadcast()
 }
 

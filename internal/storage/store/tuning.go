@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -14,8 +15,11 @@ const (
 	// compactionDepth is how many flushes of a table are merged downward together. More saves
 	// rewriting, but each costs a read from disk one more filter.
 	compactionDepth = 16
+	// A flush waits slowPerLevel for each level beyond slowDepth. One long wait would cost a leader its lead, and workers their leases.
+	slowDepth    = 2 * compactionDepth
+	slowPerLevel = 30 * time.Millisecond
 	// maxDepth is the depth at which a flush waits for compactions to catch up.
-	maxDepth = 2 * compactionDepth
+	maxDepth = 2 * slowDepth
 
 	// fileBytes keeps a file's filter and index small enough to load on the loop.
 	fileBytes = 8 << 20

@@ -124,3 +124,25 @@ func TestACompactionThatHangsStopsNoOtherStore(t *testing.T) {
 		}
 	})
 }
+
+// A replica whose flush waits for seconds gives up its lead, and its workers lose their leases.
+func TestALongCompactionSlowsFlushesAndStopsNone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		end := time.Now().Add(12 * time.Second)
+		s, err := Open(gatedFS{vfs.NewMem(), func(compaction bool) {
+			if compaction {
+				time.Sleep(time.Until(end))
+			}
+		}}, dir, Options{SmallBytes: 1 << 20})
+		succeed(t, err)
+		defer s.Close()
+		for flushes := 0; time.Now().Before(end); flushes++ {
+			began := time.Now()
+			s.Put([]byte("key"), nil)
+			if mustFlush(t, s); time.Since(began) > 1500*time.Millisecond || flushes > 100 {
+				t.Fatalf("flush %d took %v", flushes, time.Since(began))
+			}
+		}
+	})
+}
