@@ -29,6 +29,8 @@ const (
 	fewAfter   = 1
 	aloneAfter = 2
 	pauseAfter = aloneAfter + 2
+	// A worker that lives may have been stalled by the run itself, so its word counts only for so many losses.
+	maxExcusedLeases = 12
 
 	firstProbationMs = 250
 	// Each late loss makes the probation 2^probationGrowth times as long, until there have been maxLateLosses.
@@ -38,6 +40,10 @@ const (
 
 // Probation notes what a worker says about the probation of a run that it holds.
 func Probation(tx *state.Tx, p *api.Probation) (*api.ProbationResult, *api.Error) {
+	if stage, ok := p.Stage.(*api.Probation_Begin); ok && !stage.Begin && tx.Mended() {
+		load(tx, p.Hold.RunId).excuse(p.Hold)
+		return new(api.ProbationResult), nil
+	}
 	r, err := loadHeld(tx, p.Hold)
 	if err != nil {
 		return nil, err
@@ -104,11 +110,11 @@ func (r *run) loseLease() {
 	}
 }
 
-// excuse is for a worker that hands a run back after its lease has ended. It was only cut off, so that loss was no crash.
-func (r *run) excuse(hold *api.Hold) (excused bool) {
+// excuse is for a worker that takes its begin back after its lease has ended. It was only cut off, so that loss was no crash.
+func (r *run) excuse(hold *api.Hold) {
 	i := slices.Index(r.Losses.GetCrashedHolds(), hold.Epoch)
-	if i < 0 || r.Losses.Crashes == 0 {
-		return false
+	if i < 0 || r.Losses.Crashes == 0 || r.Losses.Leases > maxExcusedLeases {
+		return
 	}
 	r.Losses.CrashedHolds = slices.Delete(r.Losses.CrashedHolds, i, i+1)
 	r.Losses.Crashes--
@@ -117,7 +123,6 @@ func (r *run) excuse(hold *api.Hold) (excused bool) {
 		r.Paused = len(r.Pauses) > 0
 	}
 	r.save()
-	return true
 }
 
 // endProbation forgets what a holder has said, as the run is released.
