@@ -163,7 +163,12 @@ func (w *Worker) excuseSuspects(ctx context.Context) {
 		select {
 		case hold := <-w.outlived:
 			handBack := &api.Effect{Kind: &api.Effect_Yield{Yield: &api.Yield{Hold: hold, Reason: &api.Yield_HandBack{HandBack: true}}}}
-			_, _ = w.driver.Do(ctx, &api.Command{Namespace: w.link.Namespace, Effects: []*api.Effect{handBack}}) // It is refused if no crash was counted.
+			takeBack := &api.Effect{Kind: &api.Effect_Probation{Probation: &api.Probation{Hold: hold, Stage: &api.Probation_Begin{Begin: false}}}}
+			for _, effect := range []*api.Effect{handBack, takeBack} { // The first is for a lease that still lives, and the second for one that has expired.
+				if _, err := w.driver.Do(ctx, &api.Command{Namespace: w.link.Namespace, Effects: []*api.Effect{effect}}); err == nil {
+					break
+				}
+			}
 		case <-ctx.Done():
 			return
 		}
