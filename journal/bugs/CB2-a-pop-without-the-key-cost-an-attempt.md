@@ -10,3 +10,6 @@ A transaction does the same for its pops, after its commit. A `Release` still co
 documented way to make a dead letter of a job that no key opens.
 
 **Test.** `TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck` and `TestAPopInATransactionWithoutTheCodecsKeyCostsNoAttempt`.
+
+At first a transaction gave the job back if it could not mark the lease, though `Pending.Get` could still open it (SX3).
+It now keeps the lease: `TestAJobThatATransactionOpensAtTheSecondTryIsStillItsOwn`.

@@ -14,6 +14,8 @@ and is the only changed one of its type. Anything else is refused. An unknown fi
 
 **Limit.** An assignment under one name, or through the decoded pointer, counts as an edit, as one to a key's whole value does.
 Edits of two structs by value whose unknown fields differ are now always refused, which takes in SD3 and the rest of TY7.
+Equal content only adds refusals. One is for a copy of another struct (SX5, `TestACopyOfAnotherStructDoesNotGetTheOldOnesFields`), which still passes
+if it changes no text, or one field of a map's entry. The other is for what may be an exchange through pointers (SX6).
 Two puts in one transaction get the same result.
 
 **Test.** `TestAChangedStructIsKnownByItsPointerOrItsNameAndNeverByItsContent`, `TestAReplacedStructThatSharesAValueInheritsNoField`,

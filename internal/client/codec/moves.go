@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 )
 
 // An edit of a struct, its replacement, and an exchange with another that is followed by edits can all write the same bytes.
@@ -52,10 +53,13 @@ type changes struct {
 	all     []change
 	unmoved Unmoved
 	kin     map[reflect.Type]*kin
+	// ofRemoval has a change for each object that was read.
+	ofRemoval func() *changes
 }
 
 func changesOf(t reflect.Type, stored, read, written []byte, unmoved Unmoved) *changes {
 	c := &changes{unmoved: unmoved, kin: map[reflect.Type]*kin{}}
+	c.ofRemoval = sync.OnceValue(func() *changes { return changesOf(t, stored, read, nil, nil) })
 	c.find(t, valueRoot, stored, read, written)
 	return c
 }
@@ -152,6 +156,18 @@ func (c *changes) isSame(t reflect.Type, before, after members, unmoved bool) bo
 		return true
 	}
 	return unmoved && k.came[was] == 0 && k.left[is] == 0 // Whole structs can be assigned through their pointers.
+}
+
+// mayBeCopy tells whether a struct has got another text, and with it just the content that another had. That can only add a refusal.
+// One changed field of a map's entry does not count, since many entries may have one status.
+func (c *changes) mayBeCopy(t reflect.Type, before, after members, isEntry bool) bool {
+	changed := after.without(before)
+	for _, value := range changed {
+		if value[0] == '"' && value != `""` && (!isEntry || len(changed) > 1) {
+			return c.ofRemoval().kinOf(t).left[after.content(t)] > 0
+		}
+	}
+	return false
 }
 
 // isGone tells whether a struct that has left its place is sure to have gone to no other.

@@ -207,3 +207,15 @@ func TestAChangedStructIsKnownByItsPointerOrItsNameAndNeverByItsContent(t *testi
 		}
 	}
 }
+
+func TestACopyOfAnotherStructDoesNotGetTheOldOnesFields(t *testing.T) {
+	type address struct{ City string }
+	type order struct{ Ship, Bill *address }
+	const stored = `{"Ship":{"City":"Oslo","Zip":"0150"},"Bill":{"City":"Rome","Zip":"00118"}}`
+	if kept, lost := rewrite(t, []byte(stored), func(o *order) { *o.Ship = *o.Bill }); lost != "value.Ship.Zip" {
+		t.Errorf("got %s, and lost %q", kept, lost)
+	}
+	if _, lost := rewrite(t, []byte(stored), func(o *order) { o.Ship.City = "OSLO" }); lost != "" {
+		t.Errorf("an edit was refused for %s", lost)
+	}
+}

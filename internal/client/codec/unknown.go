@@ -152,7 +152,7 @@ func (c *carrier) trial() *carrier {
 func (c *carrier) refuseIfMoved(t reflect.Type, path string, stored, read []byte) {
 	trial := c.trial()
 	trial.inRemoved = true
-	trial.carryPart(t, path, stored, read, read)
+	trial.carryPart(t, path, stored, read, read, false)
 	c.lost = cmp.Or(c.lost, trial.lost)
 }
 
@@ -164,12 +164,13 @@ func (c *carrier) firstUnknown(t reflect.Type, path string, stored, read []byte)
 }
 
 // carryPart is carry for what lies in the same place, but may be another struct.
-func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written []byte) []byte {
+func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written []byte, isEntry bool) []byte {
 	inner, plain := plainType(t)
 	if plain && inner.Kind() == reflect.Struct && c.lost == "" && (c.inRemoved || !bytes.Equal(read, written)) {
 		trial := c.trial()
 		trial.carry(t, path, stored, read, read)
-		if unknown := cmp.Or(trial.lost, trial.carried); unknown != "" && !c.isCertain(t, path, read, written, trial.hasData) {
+		if unknown := cmp.Or(trial.lost, trial.carried); unknown != "" &&
+			(!c.isCertain(t, path, read, written, trial.hasData) || c.changes().mayBeCopy(inner, membersIn(read), membersIn(written), isEntry)) {
 			c.lost = unknown
 		}
 	}
@@ -243,9 +244,9 @@ func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, writte
 				}
 			}
 		case found:
-			after[i].value = c.carryPart(inner, at, member.value, kept, after[i].value)
+			after[i].value = c.carryPart(inner, at, member.value, kept, after[i].value, t.Kind() == reflect.Map)
 		case t.Kind() == reflect.Struct: // It may only have been left out for being zero.
-			if member.value = c.carryPart(inner, at, member.value, kept, nil); member.value != nil {
+			if member.value = c.carryPart(inner, at, member.value, kept, nil, false); member.value != nil {
 				after = append(after, member)
 			}
 		case kept == nil: // The map spells this key in another way.
@@ -284,7 +285,7 @@ func (c *carrier) carryElements(element reflect.Type, path string, stored, read,
 	isAppended := slices.EqualFunc(before, after[:min(len(before), len(after))], func(a, b rawPart) bool { return bytes.Equal(a.value, b.value) })
 	for i := range min(len(old), len(before)) {
 		if isAppended {
-			after[i].value = c.carryPart(element, path, old[i].value, before[i].value, before[i].value)
+			after[i].value = c.carryPart(element, path, old[i].value, before[i].value, before[i].value, false)
 		} else {
 			c.lost = cmp.Or(c.lost, c.firstUnknown(element, path, old[i].value, before[i].value))
 		}

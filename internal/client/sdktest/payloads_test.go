@@ -251,3 +251,34 @@ func TestUnderACodecAKeyedPushRepeatsOneThatDidNotQuoteItsText(t *testing.T) {
 	f.gives(first)(keelson.NewQueue[string]("q").Push(f.ctx, f.client, "42", opts))
 	f.fails(errorOf(keelson.NewQueue[string]("q").Push(f.ctx, f.client, "43", opts)), keelson.ErrIdempotencyMismatch)
 }
+
+// failingOnce ends a context as its first Decode fails.
+type failingOnce struct {
+	keelson.PayloadCodec
+	ctx    context.Context
+	cancel func()
+}
+
+func (c failingOnce) Decode(encoded []byte) ([]byte, error) {
+	if c.ctx.Err() == nil {
+		c.cancel()
+		return nil, errors.New("the key service has timed out")
+	}
+	return c.PayloadCodec.Decode(encoded)
+}
+
+func TestAJobThatATransactionOpensAtTheSecondTryIsStillItsOwn(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	brief, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	f = f.encoding(failingOnce{keyring(1), brief, cancel})
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 7, keelson.PushOptions{Route: "r"})))
+	var popped keelson.Pending[keelson.Job[int]]
+	f.ok(f.client.Transact(brief, func(tx *keelson.Tx) (err error) {
+		popped, err = chores.PopTx(tx, keelson.PopOptions{Route: "r", Lease: time.Hour})
+		return err
+	}))
+	job, err := popped.Get()
+	f.ok(err)
+	f.ok(job.Ack(f.ctx, f.client))
+}

@@ -10,25 +10,31 @@ func CanonicalCommand(tx *state.Tx, cmd *api.Command) *api.Command {
 	respelled := state.Borrow[api.Command](tx)
 	state.Decode(tx.Encode(cmd), respelled)
 	payload := func(data []byte) []byte { return canonical(data, tx.Scratch) }
-	input := func(data []byte) []byte { return payload(bareInput(data)) }
+	input := func(data []byte) []byte { return payload(orNothing(bareInput(data))) }
+	stored := func(data []byte) []byte {
+		if len(data) > 0 && data[0] != '{' && data[0] != '[' { // No SDK's JSON begins with a space, and a text may.
+			return data
+		}
+		return payload(data)
+	}
 	for _, effect := range respelled.Effects {
 		switch e := effect.Kind.(type) {
 		case *api.Effect_Put:
-			e.Put.Value = payload(e.Put.Value)
+			e.Put.Value = stored(e.Put.Value)
 		case *api.Effect_Append:
 			for j, record := range e.Append.Records {
-				e.Append.Records[j] = payload(record)
+				e.Append.Records[j] = stored(record)
 			}
 		case *api.Effect_Push:
 			if e.Push.RunId != "" {
 				e.Push.Payload = input(e.Push.Payload)
 			} else {
-				e.Push.Payload = payload(e.Push.Payload)
+				e.Push.Payload = stored(e.Push.Payload)
 			}
 		case *api.Effect_Start:
 			e.Start.Input = input(e.Start.Input)
 		case *api.Effect_Signal:
-			if e.Signal.Payload = payload(e.Signal.Payload); e.Signal.Start != nil {
+			if e.Signal.Payload = payload(orNothing(e.Signal.Payload)); e.Signal.Start != nil {
 				e.Signal.Start.Input = input(e.Signal.Start.Input)
 			}
 		}

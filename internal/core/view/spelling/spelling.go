@@ -21,17 +21,22 @@ var escape = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // Canonical ignores spaces, escapes, the order of fields and the form of numbers within an object or a list.
 // No payload is an empty object, as Go writes it. It leaves anything else as it is, since that may be a text such as "1.10".
-func Canonical(payload []byte) []byte { return canonical(payload, onHeap) }
+func Canonical(payload []byte) []byte { return canonical(orNothing(payload), onHeap) }
 
 // CanonicalInput is Canonical for a run's input. There a text is the same with quotes and without.
 func CanonicalInput(input []byte) []byte { return Canonical(bareInput(input)) }
 
+// orNothing is for signals and inputs. Other payloads may well be an empty text.
+func orNothing(payload []byte) []byte {
+	if len(payload) == 0 {
+		return []byte("{}")
+	}
+	return payload
+}
+
 func onHeap(size int) []byte { return make([]byte, 0, size) }
 
 func canonical(payload []byte, room func(size int) []byte) []byte {
-	if len(payload) == 0 {
-		return append(room(2), "{}"...)
-	}
 	value := bytes.TrimLeft(payload, spaces)
 	if len(value) == 0 || value[0] != '{' && value[0] != '[' || !json.Valid(value) {
 		return payload

@@ -26,6 +26,13 @@ func TestNoPayloadIsTheSameFromEverySDK(t *testing.T) {
 	c, _, h := story(t)
 	for _, nothing := range [][]byte{[]byte("{}"), nil} {
 		c.do(&api.Signal{RunId: h.id(), Name: "go", Key: "k", Payload: nothing})
-		c.ok(c.try(&api.Command{IdempotencyKey: "k", Effects: effects(&api.Put{Key: in(home, "seen"), Value: nothing})}))
 	}
+	put := func(text string) *api.Reply {
+		return c.try(&api.Command{IdempotencyKey: "k", Effects: effects(&api.Put{Key: in(home, "text"), Value: []byte(text)})})
+	}
+	c.ok(put(""))
+	c.refused(put("{}"), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+	c = newCluster(t)
+	c.ok(put("[1]"))
+	c.refused(put("\n[1]"), api.Code_CODE_IDEMPOTENCY_MISMATCH)
 }
