@@ -14,3 +14,6 @@ Leaders stood down for a stalled disk six times in 30 s, and the workers lost th
 
 **Left.** Fetches took 43% of the node's CPU, at about one for each cold row that was used.
 The benchmark counts sleepers by its workers' reports. After the lost leases it lacked 380 and gave up, probably since their answers were lost too. That was not checked.
+
+**After the fix**, 800,000 sleepers were placed with no stall. Under load the workers still lost leases, and that run broke off in the benchmark's own gateway.
+The full `cold.json` on 12 cores, from before the fix, shows what to mend next. Single entries took 4 to 7 s, mostly in reads and the collector, and workers lost 304 leases in 12 minutes. Each loss means replays, and so more reads.
