@@ -71,7 +71,8 @@ func TestCodeThatOutlastsItsTimeOutShowsAsFailing(t *testing.T) {
 		}, keelson.StepOptions{Timeout: time.Millisecond, FirstDelay: time.Hour})
 	})
 	s.start("r", "")
-	want(t, "failed attempts", s.until("r", waiting).OpenSteps[0].Attempts, 1)
+	hasFailed := func(info keelson.RunInfo) bool { return len(info.OpenSteps) > 0 && info.OpenSteps[0].Attempts > 0 }
+	want(t, "failed attempts", s.until("r", hasFailed).OpenSteps[0].Attempts, 1)
 	var failing int
 	for _, err := range s.client.Runs(t.Context(), keelson.RunFilter{Failing: true}) {
 		check(t, err)
