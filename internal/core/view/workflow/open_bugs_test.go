@@ -88,3 +88,11 @@ func TestOneResumeEndsTheDoubtOfAllJobsThatARunPushes(t *testing.T) {
 	}
 	want(t, "more than one run is paused", pauses > 1, false)
 }
+
+func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
+	c, parent, _ := timedOutOnChild(t)
+	if parent.step("0.1/1", opening("work")).Yielded {
+		c.letHeldRunsTell()
+		c.wantStatus(parent.id(), ready)
+	}
+}

@@ -30,8 +30,10 @@ func Queues(_ context.Context, l *Load) (Finish, error) {
 	drain := l.startConsumers()
 	return func(ctx context.Context) error {
 		// A dead letter that nobody has seen comes back once its pop's client gives it back, which may be after the drain.
+		var outdated []drainedCount
 		for ; ; drain = l.startConsumers() {
-			if err := drain(ctx); err != nil {
+			count, err := drain(ctx)
+			if err != nil {
 				return err
 			}
 			var dead []string
@@ -41,19 +43,51 @@ func Queues(_ context.Context, l *Load) (Finish, error) {
 				}
 				dead = append(dead, job.Payload.Name)
 			}
-			if l.checkDrained(ctx) != nil {
+			if _, err := l.checkDrained(ctx); err != nil {
+				outdated = append(outdated, count)
 				continue
 			}
 			for _, name := range dead {
 				l.note(history.Op{Kind: history.Dead, Name: name})
+			}
+			for _, count := range outdated {
+				if err := count.check(l.Ops()); err != nil {
+					return err
+				}
 			}
 			return l.seal(ctx, routes)
 		}
 	}, nil
 }
 
+// drainedCount is a count that came after the last push, and has found nothing but dead letters.
+type drainedCount struct {
+	answered history.Time
+	dead     uint64
+}
+
+// check tells a job that was revived from one that was missed: each that has turned up since must have been counted as dead.
+func (c drainedCount) check(ops []history.Op) error {
+	later := map[string]bool{}
+	for _, op := range ops {
+		if op.Kind == history.Dead || op.Kind == history.Pop && op.Outcome == history.Done && op.Call > c.answered {
+			later[op.Name] = true
+		}
+	}
+	var there []string
+	for _, op := range ops {
+		if op.Kind == history.Push && op.Outcome == history.Done && later[op.Name] {
+			there = append(there, op.Name)
+		}
+	}
+	if uint64(len(there)) > c.dead {
+		return fmt.Errorf("a count found only %d dead letters while the queue had the jobs %q", c.dead, there)
+	}
+	return nil
+}
+
 // startConsumers gives what ends them once the queue has drained.
-func (l *Load) startConsumers() Finish {
+func (l *Load) startConsumers() func(context.Context) (drainedCount, error) {
 	var drained atomic.Bool
 	var consumers []Finish
 	for range 48 {
@@ -64,22 +98,25 @@ func (l *Load) startConsumers() Finish {
 			return nil
 		}))
 	}
-	return func(ctx context.Context) error {
-		err := wait.Until(ctx, func() error { return l.checkDrained(ctx) })
+	return func(ctx context.Context) (count drainedCount, err error) {
+		err = wait.Until(ctx, func() (err error) {
+			count, err = l.checkDrained(ctx)
+			return err
+		})
 		drained.Store(true)
 		if err != nil {
-			return err
+			return count, err
 		}
-		return finishAll(ctx, consumers)
+		return count, finishAll(ctx, consumers)
 	}
 }
 
-func (l *Load) checkDrained(ctx context.Context) error {
+func (l *Load) checkDrained(ctx context.Context) (drainedCount, error) {
 	left, err := tasks.Describe(ctx, l.sessions[0])
 	if err == nil && left.Ready+left.Waiting+left.Leased > 0 {
 		err = fmt.Errorf("the queue does not drain: %+v", left)
 	}
-	return err
+	return drainedCount{history.Now(), left.Dead}, err
 }
 
 func (a *actor) push(route string) {
