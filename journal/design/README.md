@@ -187,3 +187,4 @@ In about the order of the work.
 | [cold-at-full-size](cold-at-full-size.md) | Why `cold.json` collapsed at full size |
 | [review-of-fault-tests-for-format-8](review-of-fault-tests-for-format-8.md) | A review of the fault tests that no other review covers |
 | [review-of-tests-for-format-10](review-of-tests-for-format-10.md) | A review of the old tests that changed for format 10 |
+| [review-of-tests-for-format-11](review-of-tests-for-format-11.md) | A review of the tests that changed for format 11 |
