@@ -1524,9 +1524,6 @@ type Query struct {
 	Turn   Turn   `protobuf:"varint,20,opt,name=turn,proto3,enum=keelson.v1.Turn" json:"turn,omitempty"`
 	// Ends a turn for which no command will come.
 	EndsTurn uint64 `protobuf:"varint,21,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
-	// With a turn, for a reader who keeps losing. The turn comes first and lasts this long, and meanwhile commands that write
-	// the key are refused as OVERLOADED, unless they end a reserved turn. A key that cannot be reserved now comes at once, without a turn.
-	ReserveMs uint32 `protobuf:"varint,34,opt,name=reserve_ms,json=reserveMs,proto3" json:"reserve_ms,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Query_Get
@@ -1645,13 +1642,6 @@ func (x *Query) GetTurn() Turn {
 func (x *Query) GetEndsTurn() uint64 {
 	if x != nil {
 		return x.EndsTurn
-	}
-	return 0
-}
-
-func (x *Query) GetReserveMs() uint32 {
-	if x != nil {
-		return x.ReserveMs
 	}
 	return 0
 }
@@ -2879,7 +2869,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\tthen_name\x18\x12 \x01(\tR\bthenName\x12\x12\n" +
 	"\x04stay\x18\x13 \x01(\bR\x04stay\x12#\n" +
 	"\rneeds_version\x18F \x01(\rR\fneedsVersion\x12\x19\n" +
-	"\blate_for\x18G \x01(\fR\alateFor\"\xa8\f\n" +
+	"\blate_for\x18G \x01(\fR\alateFor\"\x89\f\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2889,9 +2879,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\tpartition\x18\x16 \x01(\rR\tpartition\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12$\n" +
 	"\x04turn\x18\x14 \x01(\x0e2\x10.keelson.v1.TurnR\x04turn\x12\x1b\n" +
-	"\tends_turn\x18\x15 \x01(\x04R\bendsTurn\x12\x1d\n" +
-	"\n" +
-	"reserve_ms\x18\" \x01(\rR\treserveMs\x12#\n" +
+	"\tends_turn\x18\x15 \x01(\x04R\bendsTurn\x12#\n" +
 	"\x03get\x18\a \x01(\v2\x0f.keelson.v1.GetH\x00R\x03get\x12&\n" +
 	"\x04scan\x18\b \x01(\v2\x10.keelson.v1.ScanH\x00R\x04scan\x12/\n" +
 	"\achanges\x18\t \x01(\v2\x13.keelson.v1.ChangesH\x00R\achanges\x12&\n" +

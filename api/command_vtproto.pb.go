@@ -1536,13 +1536,6 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.ReserveMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReserveMs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.Partition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Partition))
 		i--
@@ -3650,9 +3643,6 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if m.Partition != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Partition))
-	}
-	if m.ReserveMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReserveMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8687,25 +8677,6 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_ListLeased{ListLeased: v}
 			}
 			iNdEx = postIndex
-		case 34:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReserveMs", wireType)
-			}
-			m.ReserveMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReserveMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitUpdate", wireType)
@@ -15032,25 +15003,6 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_ListLeased{ListLeased: v}
 			}
 			iNdEx = postIndex
-		case 34:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReserveMs", wireType)
-			}
-			m.ReserveMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReserveMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitUpdate", wireType)

@@ -68,6 +68,3 @@ func (kv *KeyValue) after(effect *Effect) *KeyValue {
 func (kv *KeyValue) matches(version *uint64, value []byte) bool {
 	return (version == nil || *version == kv.Version) && (value == nil || kv.Version != 0 && bytes.Equal(value, kv.Value))
 }
-
-// MaxReserveTime bounds Query.reserve_ms. The key's other writers wait that long if the reader dies.
-const MaxReserveTime = 5 * time.Second

@@ -4,13 +4,11 @@ A test of busy keys found it. One that took 400 ms lost all 57 attempts to a riv
 
 **Cause.** Every turn lasts 250 ms, and plain puts and adds take none.
 
-**A wrong fix.** The leader doubled the turn of a client that had outlasted one. It could not tell a slow function from a turn that is never
-ended, and `TestABurstOfRunsUnderALimitIsWorkedOff` no longer worked off its backlog.
+**Fix.** None yet. The leader was made to double the turn of a client that had outlasted one and come back after a conflict, up to 4 s. The slow function then won, but `TestABurstOfRunsUnderALimitIsWorkedOff` no longer worked off its backlog, so that was taken back. The likely reason is that the leader cannot tell a slow function from a turn that is never ended.
 
-**Fix.** After every eight conflicts, the client asks to reserve its keys for twice the time that it has needed (`Query.reserve_ms`). The leader lets the
-writes on their way finish, answers, and refuses other writes of the key as overloaded, which every SDK retries. A key is reserved for at most
-5 s, and then not for as long again or a second. So a crowd gets few reservations, and its other readers take turns as before.
+In a second try, a client that had lost eight times reserved its keys for up to 5 s, and the leader refused other writes of them as overloaded.
+Slow functions then ended, also beside plain puts, and that simulation passed. But an independent test (SX4) showed that 5,000 refused adds a second
+fill their client's room for the partition, so its writes of other keys missed their deadlines. That was taken back too, and is kept as
+[a patch](../alternatives/reserved-keys.patch). It needs refused writes to wait outside of that room.
 
-**Left.** A function that needs over 5 s, writes that come by the relay, TypeScript, and Python's transactions outside of steps.
-
-**Test.** `TestATransactionEndsBesidePlainPuts`, `TestASlowStepEndsBesideAQuickRival` and `TestAReservedKeyKeepsOtherWritersOutForAtMostHalfOfTheTime`.
+**Test.** `TestATransactionEndsBesidePlainPuts` is expected to fail.

@@ -219,3 +219,18 @@ func TestACopyOfAnotherStructDoesNotGetTheOldOnesFields(t *testing.T) {
 		t.Errorf("an edit was refused for %s", lost)
 	}
 }
+
+func TestAnEmbeddedStructAndAnotherCanBothChangeOnlyBehindAPointer(t *testing.T) {
+	type Haul olderHaul
+	type truck struct {
+		Haul
+		Next *Haul
+	}
+	const stored = `{"Load":"acid","Tons":2,"Hazard":1,"Next":{"Load":"milk","Tons":3}}`
+	shift := func(t *truck) { t.Tons, t.Next.Tons = 3, 2 }
+	_, atTop := rewrite(t, []byte(stored), shift)
+	_, inMap := rewrite(t, []byte(`{"a":`+stored+`}`), func(m *map[string]*truck) { shift((*m)["a"]) })
+	if atTop != "value.Hazard" || inMap != "" {
+		t.Errorf("lost %q at the top, and %q in a map", atTop, inMap)
+	}
+}

@@ -289,11 +289,8 @@ func (l *turnLine) dissolve() {
 
 // numberToEnd gives the number that the turn's command must carry: 0 if others will share the turn.
 func (t *Turn) numberToEnd() uint64 {
-	if t == nil || t.passed {
+	if t == nil || t.passed || t.set != nil {
 		return 0
-	}
-	if t.set != nil {
-		return t.set.reserved
 	}
 	t.line.lock()
 	defer t.line.unlock()

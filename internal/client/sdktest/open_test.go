@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -26,6 +27,24 @@ func TestARenamedFieldDoesNotReadAsZero(t *testing.T) {
 	f.gives(false)(err == nil && account.Cents == 0, nil)
 }
 
+func TestATransactionEndsBesidePlainPuts(t *testing.T) {
+	f, attempts := newFixture(t, nodetest.Options{}), 0
+	numbers := keelson.NewKeys[int]("")
+	f.ok(numbers.Put(f.ctx, f.client, "k", 0))
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		if attempts++; attempts > 20 {
+			return errors.New("it has lost every attempt")
+		}
+		n, err := numbers.GetTx(tx, "k")
+		_ = byRival(func() error { // The put may be made to wait.
+			brief, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+			defer cancel()
+			return numbers.Put(brief, f.client, "k", attempts)
+		})
+		return errors.Join(err, numbers.PutTx(tx, "k", -n))
+	}))
+}
+
 func TestNoCallActsAfterItsRunsTerminateHasReturned(t *testing.T) {
 	f, acted := newFixture(t, nodetest.Options{}), make(chan bool, 1)
 	worker := keelson.NewWorker(f.client)
@@ -40,17 +59,4 @@ func TestNoCallActsAfterItsRunsTerminateHasReturned(t *testing.T) {
 	f.background(worker.Run)
 	f.ok(errorOf(courier.Start(f.ctx, f.client, "r", "")))
 	f.gives(false)(received(f, acted), nil)
-}
-
-func TestATransactionOfOverFiveSecondsEndsBesidePlainPuts(t *testing.T) {
-	f, numbers, attempts := newFixture(t, nodetest.Options{}), keelson.NewKeys[int](""), 0
-	f.ok(numbers.Put(f.ctx, f.client, "k", 0))
-	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-		if attempts++; attempts > 20 {
-			return errors.New("it has lost every attempt")
-		}
-		n, err := numbers.GetTx(tx, "k")
-		f.ok(byRival(func() error { return numbers.Put(f.ctx, f.client, "k", attempts) })) // This outwaits any reservation.
-		return errors.Join(err, numbers.PutTx(tx, "k", -n))
-	}))
 }

@@ -223,12 +223,10 @@ func TestAPopInATransactionWithoutTheCodecsKeyCostsNoAttempt(t *testing.T) {
 	f.ok(errorOf(chores.Push(f.ctx, withKey, 7, keelson.PushOptions{Route: "r"})))
 	var popped keelson.Pending[keelson.Job[int]]
 	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) (err error) {
-		popped, err = chores.PopTx(tx, keelson.PopOptions{Route: "r", Lease: 500 * time.Millisecond})
+		popped, err = chores.PopTx(tx, keelson.PopOptions{Route: "r", Lease: time.Hour}) // The SDK ends it at once.
 		return err
 	}))
-	if _, err := popped.Get(); !errors.Is(err, keelson.ErrLeaseLost) {
-		f.fails(err, keelson.ErrCodec)
-	}
+	f.fails(errorOf(popped.Get()), keelson.ErrCodec)
 	job, err := chores.Pop(f.ctx, withKey)
 	f.gives([]int{7, 1})([]int{job.Payload, job.Attempt}, err)
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
@@ -16,9 +15,6 @@ import (
 
 // eagerReruns is how often a Tx may lose a conflict before it starts to back off.
 const eagerReruns = 4
-
-// After every lossesToReserve conflicts, an attempt asks to reserve its keys. Every leader knows of that from reserveSince on.
-const lossesToReserve, reserveSince = 8, 11
 
 // severalTurnsSince is the format from which every leader knows turns on several keys, and TURN_ONLY_LOOK.
 const severalTurnsSince = 9
@@ -54,8 +50,6 @@ type Reader struct {
 	inTurn []*api.KeyValue
 	// readLargeValue is set by a read that no claim would bring.
 	readLargeValue bool
-	// readAt is when a rerun got its first key.
-	readAt time.Time
 	// forgotten has the keys whose values have not been kept.
 	forgotten map[string]bool
 
@@ -99,8 +93,6 @@ type rerunState struct {
 	losses                 int
 	pause                  driver.Backoff
 	retryRight             *driver.RetryRight
-	// longest is the most that a rerun has taken from its first key to its conflict.
-	longest time.Duration
 }
 
 func (r *Reader) needsVersion(key string) bool { return r.noTurns || r.versioned[key] }
@@ -152,14 +144,9 @@ func (r *Reader) isRelayed(key string) bool {
 
 // fetchAmongBusy is for a function that has lost on several keys. Its first read takes a turn on each. It gives nil for any other key.
 func (r *Reader) fetchAmongBusy(key string) (_ *api.KeyValue, err error) {
-	if r.losses > 0 && r.keys.first == nil && !r.choseTurn {
-		if err := r.reserveIfStarved(); err != nil {
-			return nil, err
-		}
-	}
 	if len(r.lostOn) > 1 && !r.choseTurn && !r.isRelayed(r.lostOn[0]) && r.Driver.HasFormat(severalTurnsSince) {
 		r.choseTurn = true
-		r.inTurn, r.turn, err = r.Driver.TakeTurns(r.Ctx, r.Namespace, r.lostOn, 0)
+		r.inTurn, r.turn, err = r.Driver.TakeTurns(r.Ctx, r.Namespace, r.lostOn)
 	}
 	for _, kv := range r.inTurn {
 		if kv.Key == key && (kv.Version != api.Uncommitted || !r.needsVersion(key)) {
@@ -167,18 +154,6 @@ func (r *Reader) fetchAmongBusy(key string) (_ *api.KeyValue, err error) {
 		}
 	}
 	return nil, err
-}
-
-// reserveIfStarved keeps other writers away from the keys on which the function keeps losing, if the leader allows that now.
-func (r *Reader) reserveIfStarved() error {
-	if r.losses%lossesToReserve != 0 || len(r.lostOn) == 0 || r.isRelayed(r.lostOn[0]) || !r.Driver.HasFormat(reserveSince) {
-		return nil
-	}
-	values, turn, err := r.Driver.TakeTurns(r.Ctx, r.Namespace, r.lostOn, 2*r.longest+api.TurnTime)
-	if err == nil && turn.IsReserved() {
-		r.inTurn, r.turn, r.choseTurn = values, turn, true
-	}
-	return err
 }
 
 // GiveWay gives a conflict, and passes the turn, if the attempt would write a busy key that it has read out of turn. Sent as it is,
@@ -209,9 +184,6 @@ func (r *Reader) GiveWay(effects []*api.Effect) *api.Error {
 // AwaitRerun returns when it is time for another run, or ctx has ended. Every conflict calls for one, since
 // a Tx has no conditions but its reads.
 func (r *Reader) AwaitRerun(ctx context.Context, conflict *api.Error) {
-	if !r.readAt.IsZero() {
-		r.longest = max(r.longest, time.Since(r.readAt))
-	}
 	lostOn := conflict.Current.GetKey()
 	if conflict == driver.TurnTooLarge {
 		r.needsVersions, r.noTurns = true, true
@@ -284,9 +256,6 @@ func (r *Reader) Key(key string) (kv *api.KeyValue, err error) {
 	}
 	if kv, err = r.fetch(key); err != nil {
 		return nil, err
-	}
-	if r.losses > 0 && r.readAt.IsZero() {
-		r.readAt = time.Now()
 	}
 	kept := r.partToKeep(kv)
 	r.keys.put(kept)

@@ -48,8 +48,7 @@ type busyKey struct {
 	// exclusive is set if the holder will not hand its turn on to a claimed run.
 	exclusive bool
 	// favored is set if the last reader to be answered held turns on other keys.
-	favored  bool
-	reserved reservation
+	favored bool
 }
 
 func newTurns(p *Partition) *turns {
@@ -75,22 +74,14 @@ func (t *turns) join(r *Request) bool {
 	if lost || len(k.writes) > 0 {
 		k.busyUntil = t.host.Mono() + busyTime
 	}
-	if r.query.ReserveMs > 0 {
-		return t.reserve(k, r, t.host.Mono())
-	}
-	t.want(k, r)
-	k.line = append(k.line, r)
-	return true
-}
-
-// want comes before a reader joins a key's line.
-func (t *turns) want(k *busyKey, r *Request) {
 	if len(k.line) == 0 {
 		t.wanted = append(t.wanted, k)
 		if t.store.Cold() { // The line then waits until the key is in memory.
 			t.attempt(r, func() { t.views.Query(r.query) })
 		}
 	}
+	k.line = append(k.line, r)
+	return true
 }
 
 // noteLoss makes a key busy on which a relayed step has lost. Behind a slow relay its worker has let go of the run by now, and
@@ -191,9 +182,7 @@ func (t *turns) grant() {
 		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
 			t.answerFirst(k, 0)
 		}
-		if len(k.line) > 0 && k.line[0] == k.reserved.reader {
-			t.grantReserved(k, now)
-		} else if len(k.line) > 0 && !k.isHeld(now) && k.line[0].fetch.Over() && k.chooseNext(now) {
+		if len(k.line) > 0 && !k.isHeld(now) && k.line[0].fetch.Over() && k.chooseNext(now) {
 			t.answerFirst(k, t.give(k, k.line[0], now))
 		}
 		return len(k.line) == 0
@@ -222,7 +211,6 @@ func (t *turns) forgetIfQuiet(k *busyKey, now time.Duration) {
 func (t *turns) answerFirst(k *busyKey, turn uint64) {
 	r := k.line[0]
 	k.line, k.favored = slices.Delete(k.line, 0, 1), holdsOthers(r)
-	k.reserved.reader = nil
 	if t.answered >= readBytesPerRound {
 		t.end(k.namespace, turn)
 		t.refuse(r, errOverloaded)
@@ -255,9 +243,7 @@ func (t *turns) guess(k *busyKey, stored *api.KeyValue) *api.KeyValue {
 func (t *turns) end(namespace string, turn uint64) {
 	if k := t.held[turn]; k != nil && k.namespace == namespace {
 		delete(t.held, turn)
-		if k.turn = 0; k.reserved.turn == turn {
-			k.reserved.until = min(k.reserved.until, t.host.Mono())
-		}
+		k.turn = 0
 		t.forgetIfQuiet(k, t.sweptAt)
 	}
 }

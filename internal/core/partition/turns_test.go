@@ -66,35 +66,3 @@ func TestAReaderOfSeveralKeysGetsEveryOtherTurnAndACommittedValue(t *testing.T) 
 	d.commit()
 	want(t, "the key", string(d.reply(last).GetKey().GetValue()), "abc")
 }
-
-func TestAReservedKeyKeepsOtherWritersOutForAtMostHalfOfTheTime(t *testing.T) {
-	d := newDesk(t)
-	reserve := func() uint64 {
-		return d.ask(&api.Query{
-			Namespace: "test", Consistency: api.Consistency_CONSISTENCY_HINT, Turn: api.Turn_TURN_FIRST_OF_SEVERAL, ReserveMs: 1 << 30,
-			Kind: &api.Query_Get{Get: &api.Get{Key: "k"}},
-		})
-	}
-	isKeptOut := func() bool {
-		return d.overloaded(d.send(&api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: &api.Put{Key: "k", Value: []byte("p")}}}}}))
-	}
-	d.read(api.Turn_TURN_AFTER_CONFLICT)
-	want(t, "kept out by a plain turn", isKeptOut(), false)
-	first := reserve()
-	want(t, "kept out while earlier writes drain", isKeptOut(), true)
-	d.commit()
-	d.appendTo(first, 'a')
-	d.commit()
-	want(t, "the key", string(d.reply(d.read(0)).GetKey().Value), "pa")
-	want(t, "another reservation at once", d.reply(reserve()).Turn, 0)
-	want(t, "kept out afterwards", isKeptOut(), false)
-	d.commit()
-	d.pass(2 * time.Second)
-
-	want(t, "a later one", d.reply(reserve()).Turn != 0, true)
-	d.pass(api.MaxReserveTime - time.Second)
-	want(t, "kept out by a reader that has died", isKeptOut(), true)
-	d.pass(api.MaxReserveTime - time.Second)
-	want(t, "a reservation soon after that has run out", d.reply(reserve()).Turn, 0)
-	want(t, "kept out then", isKeptOut(), false)
-}

@@ -205,11 +205,8 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 		case 21<<3 | 0:
 			d.formats |= fieldFormats[21]
 			m.EndsTurn = v
-		case 34<<3 | 0:
-			d.formats |= fieldFormats[22]
-			m.ReserveMs = uint32(v)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[23]
+			d.formats |= fieldFormats[22]
 			inner := d.apiGet(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -217,7 +214,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_Get.Take(d.round)
 			choice.Get, m.Kind = inner, choice
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[24]
+			d.formats |= fieldFormats[23]
 			inner := d.apiScan(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -225,7 +222,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_Scan.Take(d.round)
 			choice.Scan, m.Kind = inner, choice
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[25]
+			d.formats |= fieldFormats[24]
 			inner := d.apiChanges(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -233,7 +230,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_Changes.Take(d.round)
 			choice.Changes, m.Kind = inner, choice
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[26]
+			d.formats |= fieldFormats[25]
 			inner := d.apiRead(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -241,7 +238,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_Read.Take(d.round)
 			choice.Read, m.Kind = inner, choice
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[27]
+			d.formats |= fieldFormats[26]
 			inner := d.apiAwaitStep(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -249,7 +246,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_AwaitStep.Take(d.round)
 			choice.AwaitStep, m.Kind = inner, choice
 		case 12<<3 | 2:
-			d.formats |= fieldFormats[28]
+			d.formats |= fieldFormats[27]
 			inner := d.apiDescribeRun(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -257,7 +254,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_DescribeRun.Take(d.round)
 			choice.DescribeRun, m.Kind = inner, choice
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[29]
+			d.formats |= fieldFormats[28]
 			inner := d.apiAwaitUpdate(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -265,7 +262,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_AwaitUpdate.Take(d.round)
 			choice.AwaitUpdate, m.Kind = inner, choice
 		case 13<<3 | 2:
-			d.formats |= fieldFormats[30]
+			d.formats |= fieldFormats[29]
 			inner := d.apiDescribeQueue(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -273,7 +270,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_DescribeQueue.Take(d.round)
 			choice.DescribeQueue, m.Kind = inner, choice
 		case 14<<3 | 2:
-			d.formats |= fieldFormats[31]
+			d.formats |= fieldFormats[30]
 			inner := d.apiDescribeStream(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -281,7 +278,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_DescribeStream.Take(d.round)
 			choice.DescribeStream, m.Kind = inner, choice
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[32]
+			d.formats |= fieldFormats[31]
 			inner := d.apiDescribeGroup(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -289,7 +286,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_DescribeGroup.Take(d.round)
 			choice.DescribeGroup, m.Kind = inner, choice
 		case 16<<3 | 2:
-			d.formats |= fieldFormats[33]
+			d.formats |= fieldFormats[32]
 			inner := d.apiListDead(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -297,7 +294,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListDead.Take(d.round)
 			choice.ListDead, m.Kind = inner, choice
 		case 33<<3 | 2:
-			d.formats |= fieldFormats[34]
+			d.formats |= fieldFormats[33]
 			inner := d.apiListLeased(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -305,7 +302,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListLeased.Take(d.round)
 			choice.ListLeased, m.Kind = inner, choice
 		case 17<<3 | 2:
-			d.formats |= fieldFormats[35]
+			d.formats |= fieldFormats[34]
 			inner := d.apiHistory(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -313,7 +310,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_History.Take(d.round)
 			choice.History, m.Kind = inner, choice
 		case 18<<3 | 2:
-			d.formats |= fieldFormats[36]
+			d.formats |= fieldFormats[35]
 			inner := d.apiListRuns(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -321,7 +318,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListRuns.Take(d.round)
 			choice.ListRuns, m.Kind = inner, choice
 		case 19<<3 | 2:
-			d.formats |= fieldFormats[37]
+			d.formats |= fieldFormats[36]
 			inner := d.apiListSchedules(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -329,7 +326,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListSchedules.Take(d.round)
 			choice.ListSchedules, m.Kind = inner, choice
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[38]
+			d.formats |= fieldFormats[37]
 			inner := d.apiListQueues(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -337,7 +334,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListQueues.Take(d.round)
 			choice.ListQueues, m.Kind = inner, choice
 		case 31<<3 | 2:
-			d.formats |= fieldFormats[39]
+			d.formats |= fieldFormats[38]
 			inner := d.apiListStreams(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -345,7 +342,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListStreams.Take(d.round)
 			choice.ListStreams, m.Kind = inner, choice
 		case 32<<3 | 2:
-			d.formats |= fieldFormats[40]
+			d.formats |= fieldFormats[39]
 			inner := d.apiListGroups(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -353,7 +350,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListGroups.Take(d.round)
 			choice.ListGroups, m.Kind = inner, choice
 		case 29<<3 | 2:
-			d.formats |= fieldFormats[41]
+			d.formats |= fieldFormats[40]
 			inner := d.apiCountRuns(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -361,7 +358,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_CountRuns.Take(d.round)
 			choice.CountRuns, m.Kind = inner, choice
 		case 23<<3 | 2:
-			d.formats |= fieldFormats[42]
+			d.formats |= fieldFormats[41]
 			inner := d.apiListLimits(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -369,7 +366,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListLimits.Take(d.round)
 			choice.ListLimits, m.Kind = inner, choice
 		case 24<<3 | 2:
-			d.formats |= fieldFormats[43]
+			d.formats |= fieldFormats[42]
 			inner := d.apiListUsage(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -377,7 +374,7 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 			choice := d.pools.api_Query_ListUsage.Take(d.round)
 			choice.ListUsage, m.Kind = inner, choice
 		case 160<<3 | 2:
-			d.formats |= fieldFormats[44]
+			d.formats |= fieldFormats[43]
 			inner := d.apiListBulks(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -411,17 +408,17 @@ func (d *Decoder) viewpbEntry(s string) *viewpb.Entry {
 		}
 		switch tag {
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[45]
+			d.formats |= fieldFormats[44]
 			inner := d.viewpbConfig(body)
 			if inner == nil || m.Config != nil {
 				return nil
 			}
 			m.Config = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[46]
+			d.formats |= fieldFormats[45]
 			m.Relayed = d.pools.bytes.Append(d.round, m.Relayed, raw(body))
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[47]
+			d.formats |= fieldFormats[46]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -429,23 +426,23 @@ func (d *Decoder) viewpbEntry(s string) *viewpb.Entry {
 				m.Delivered = d.pools.uint64.Append(d.round, m.Delivered, v)
 			}
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[48]
+			d.formats |= fieldFormats[47]
 			m.Commands = d.pools.bytes.Append(d.round, m.Commands, raw(body))
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[49]
+			d.formats |= fieldFormats[48]
 			m.Polls = d.pools.bytes.Append(d.round, m.Polls, raw(body))
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[50]
+			d.formats |= fieldFormats[49]
 			m.DeadlineRows = uint32(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[51]
+			d.formats |= fieldFormats[50]
 			inner := d.viewpbSplit(body)
 			if inner == nil || m.Split != nil {
 				return nil
 			}
 			m.Split = inner
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[52]
+			d.formats |= fieldFormats[51]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -453,29 +450,29 @@ func (d *Decoder) viewpbEntry(s string) *viewpb.Entry {
 				m.Claiming = d.pools.uint64.Append(d.round, m.Claiming, v)
 			}
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[53]
+			d.formats |= fieldFormats[52]
 			m.Refused = uint32(v)
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[54]
+			d.formats |= fieldFormats[53]
 			m.SettingsKnownUntilMs = int64(v)
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[55]
+			d.formats |= fieldFormats[54]
 			m.ConfirmedMs = int64(v)
 		case 14<<3 | 0:
-			d.formats |= fieldFormats[56]
+			d.formats |= fieldFormats[55]
 			m.CountedSinceTerm = v
 		case 120<<3 | 0:
-			d.formats |= fieldFormats[57]
+			d.formats |= fieldFormats[56]
 			m.MayHaveSlept = v != 0
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[58]
+			d.formats |= fieldFormats[57]
 			inner := d.viewpbDeductions(body)
 			if inner == nil || m.Deductions != nil {
 				return nil
 			}
 			m.Deductions = inner
 		case 61<<3 | 2:
-			d.formats |= fieldFormats[59]
+			d.formats |= fieldFormats[58]
 			m.SweepTo = raw(body)
 		default:
 			return nil
@@ -504,28 +501,28 @@ func (d *Decoder) viewpbRelayMessage(s string) *viewpb.RelayMessage {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[60]
+			d.formats |= fieldFormats[59]
 			m.Number = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[61]
+			d.formats |= fieldFormats[60]
 			m.Namespace = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[62]
+			d.formats |= fieldFormats[61]
 			m.Slot = uint32(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[63]
+			d.formats |= fieldFormats[62]
 			m.Body = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[64]
+			d.formats |= fieldFormats[63]
 			m.From = uint32(v)
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[65]
+			d.formats |= fieldFormats[64]
 			if !d.knows(enumFormats[2], v) {
 				return nil
 			}
 			m.View = viewpb.RelayMessage_View(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[66]
+			d.formats |= fieldFormats[65]
 			m.Term = v
 		default:
 			return nil
@@ -554,32 +551,32 @@ func (d *Decoder) viewpbRelayBatch(s string) *viewpb.RelayBatch {
 		}
 		switch tag {
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[67]
+			d.formats |= fieldFormats[66]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[68]
+			d.formats |= fieldFormats[67]
 			m.SlotEnd = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[69]
+			d.formats |= fieldFormats[68]
 			m.After = v
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[70]
+			d.formats |= fieldFormats[69]
 			m.AfterFrom = uint32(v)
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[71]
+			d.formats |= fieldFormats[70]
 			m.AfterTerm = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[72]
+			d.formats |= fieldFormats[71]
 			inner := d.viewpbRelayMessage(body)
 			if inner == nil {
 				return nil
 			}
 			m.Messages = d.pools.to_viewpb_RelayMessage.Append(d.round, m.Messages, inner)
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[73]
+			d.formats |= fieldFormats[72]
 			m.Format = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[74]
+			d.formats |= fieldFormats[73]
 			inner := d.viewpbSplitPoint(body)
 			if inner == nil {
 				return nil
@@ -612,7 +609,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[75]
+			d.formats |= fieldFormats[74]
 			inner := d.viewpbRule(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -620,7 +617,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Change.Take(d.round)
 			choice.Change, m.Kind = inner, choice
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[76]
+			d.formats |= fieldFormats[75]
 			inner := d.viewpbLimitMessage_Ask(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -628,7 +625,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Ask_.Take(d.round)
 			choice.Ask, m.Kind = inner, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[77]
+			d.formats |= fieldFormats[76]
 			inner := d.viewpbLimitMessage_Grant(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -636,7 +633,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Grant_.Take(d.round)
 			choice.Grant, m.Kind = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[78]
+			d.formats |= fieldFormats[77]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -644,7 +641,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Used.Take(d.round)
 			choice.Used, m.Kind = inner, choice
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[79]
+			d.formats |= fieldFormats[78]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -652,7 +649,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Returned.Take(d.round)
 			choice.Returned, m.Kind = inner, choice
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[80]
+			d.formats |= fieldFormats[79]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -660,7 +657,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Idle.Take(d.round)
 			choice.Idle, m.Kind = inner, choice
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[81]
+			d.formats |= fieldFormats[80]
 			inner := d.viewpbAsker(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -668,11 +665,11 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Recall.Take(d.round)
 			choice.Recall, m.Kind = inner, choice
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[82]
+			d.formats |= fieldFormats[81]
 			choice := d.pools.viewpb_LimitMessage_Afresh.Take(d.round)
 			choice.Afresh, m.Kind = v, choice
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[83]
+			d.formats |= fieldFormats[82]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -680,7 +677,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Kept.Take(d.round)
 			choice.Kept, m.Kind = inner, choice
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[84]
+			d.formats |= fieldFormats[83]
 			inner := d.viewpbLimitMessage_Count(body)
 			if inner == nil || m.Count != nil {
 				return nil
@@ -713,10 +710,10 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[85]
+			d.formats |= fieldFormats[84]
 			m.Origin = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[86]
+			d.formats |= fieldFormats[85]
 			inner := d.workflowpbRequest(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -724,7 +721,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Request.Take(d.round)
 			choice.Request, m.Kind = inner, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[87]
+			d.formats |= fieldFormats[86]
 			inner := d.workflowpbOutcome(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -732,7 +729,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Outcome.Take(d.round)
 			choice.Outcome, m.Kind = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[88]
+			d.formats |= fieldFormats[87]
 			inner := d.apiEffect(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -740,7 +737,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Sent.Take(d.round)
 			choice.Sent, m.Kind = inner, choice
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[89]
+			d.formats |= fieldFormats[88]
 			inner := d.workflowpbNotice(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -748,7 +745,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Notice.Take(d.round)
 			choice.Notice, m.Kind = inner, choice
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[90]
+			d.formats |= fieldFormats[89]
 			inner := d.workflowpbProbe(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -756,7 +753,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Probe.Take(d.round)
 			choice.Probe, m.Kind = inner, choice
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[91]
+			d.formats |= fieldFormats[90]
 			inner := d.viewpbOrderPlace(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -764,11 +761,11 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Vacated.Take(d.round)
 			choice.Vacated, m.Kind = inner, choice
 		case 31<<3 | 0:
-			d.formats |= fieldFormats[92]
+			d.formats |= fieldFormats[91]
 			choice := d.pools.workflowpb_Message_Recheck.Take(d.round)
 			choice.Recheck, m.Kind = v != 0, choice
 		case 160<<3 | 2:
-			d.formats |= fieldFormats[93]
+			d.formats |= fieldFormats[92]
 			inner := d.workflowpbBulkOrder(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -776,21 +773,21 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Bulk.Take(d.round)
 			choice.Bulk, m.Kind = inner, choice
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[94]
+			d.formats |= fieldFormats[93]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[95]
+			d.formats |= fieldFormats[94]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 125<<3 | 0:
-			d.formats |= fieldFormats[96]
+			d.formats |= fieldFormats[95]
 			m.SentMs = int64(v)
 		default:
 			return nil
@@ -819,16 +816,16 @@ func (d *Decoder) apiRequestId(s string) *api.RequestId {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[97]
+			d.formats |= fieldFormats[96]
 			m.Session = raw(body)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[98]
+			d.formats |= fieldFormats[97]
 			m.Number = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[99]
+			d.formats |= fieldFormats[98]
 			m.DoneBelow = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[100]
+			d.formats |= fieldFormats[99]
 			m.FirstSentMs = int64(v)
 		default:
 			return nil
@@ -857,7 +854,7 @@ func (d *Decoder) apiCondition(s string) *api.Condition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[101]
+			d.formats |= fieldFormats[100]
 			inner := d.apiKeyCondition(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -865,7 +862,7 @@ func (d *Decoder) apiCondition(s string) *api.Condition {
 			choice := d.pools.api_Condition_Key.Take(d.round)
 			choice.Key, m.Kind = inner, choice
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[102]
+			d.formats |= fieldFormats[101]
 			inner := d.apiStreamCondition(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -873,7 +870,7 @@ func (d *Decoder) apiCondition(s string) *api.Condition {
 			choice := d.pools.api_Condition_Stream.Take(d.round)
 			choice.Stream, m.Kind = inner, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[103]
+			d.formats |= fieldFormats[102]
 			inner := d.apiLeaseCondition(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -907,7 +904,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[104]
+			d.formats |= fieldFormats[103]
 			inner := d.apiPut(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -915,7 +912,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Put.Take(d.round)
 			choice.Put, m.Kind = inner, choice
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[105]
+			d.formats |= fieldFormats[104]
 			inner := d.apiDelete(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -923,7 +920,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Delete.Take(d.round)
 			choice.Delete, m.Kind = inner, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[106]
+			d.formats |= fieldFormats[105]
 			inner := d.apiAdd(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -931,7 +928,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Add.Take(d.round)
 			choice.Add, m.Kind = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[107]
+			d.formats |= fieldFormats[106]
 			inner := d.apiAppend(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -939,7 +936,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Append.Take(d.round)
 			choice.Append, m.Kind = inner, choice
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[108]
+			d.formats |= fieldFormats[107]
 			inner := d.apiPush(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -947,7 +944,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Push.Take(d.round)
 			choice.Push, m.Kind = inner, choice
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[109]
+			d.formats |= fieldFormats[108]
 			inner := d.apiPop(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -955,7 +952,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Pop.Take(d.round)
 			choice.Pop, m.Kind = inner, choice
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[110]
+			d.formats |= fieldFormats[109]
 			inner := d.apiAck(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -963,7 +960,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Ack.Take(d.round)
 			choice.Ack, m.Kind = inner, choice
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[111]
+			d.formats |= fieldFormats[110]
 			inner := d.apiExtend(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -971,7 +968,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Extend.Take(d.round)
 			choice.Extend, m.Kind = inner, choice
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[112]
+			d.formats |= fieldFormats[111]
 			inner := d.apiRelease(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -979,7 +976,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Release.Take(d.round)
 			choice.Release, m.Kind = inner, choice
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[113]
+			d.formats |= fieldFormats[112]
 			inner := d.apiStart(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -987,7 +984,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Start.Take(d.round)
 			choice.Start, m.Kind = inner, choice
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[114]
+			d.formats |= fieldFormats[113]
 			inner := d.apiSignal(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -995,7 +992,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Signal.Take(d.round)
 			choice.Signal, m.Kind = inner, choice
 		case 160<<3 | 2:
-			d.formats |= fieldFormats[115]
+			d.formats |= fieldFormats[114]
 			inner := d.apiTag(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1003,7 +1000,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Tag.Take(d.round)
 			choice.Tag, m.Kind = inner, choice
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[116]
+			d.formats |= fieldFormats[115]
 			inner := d.apiAnswerUpdate(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1011,7 +1008,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_AnswerUpdate.Take(d.round)
 			choice.AnswerUpdate, m.Kind = inner, choice
 		case 12<<3 | 2:
-			d.formats |= fieldFormats[117]
+			d.formats |= fieldFormats[116]
 			inner := d.apiClaim(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1019,7 +1016,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Claim.Take(d.round)
 			choice.Claim, m.Kind = inner, choice
 		case 13<<3 | 2:
-			d.formats |= fieldFormats[118]
+			d.formats |= fieldFormats[117]
 			inner := d.apiRenew(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1027,7 +1024,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Renew.Take(d.round)
 			choice.Renew, m.Kind = inner, choice
 		case 14<<3 | 2:
-			d.formats |= fieldFormats[119]
+			d.formats |= fieldFormats[118]
 			inner := d.apiYield(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1035,7 +1032,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Yield.Take(d.round)
 			choice.Yield, m.Kind = inner, choice
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[120]
+			d.formats |= fieldFormats[119]
 			inner := d.apiFinish(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1043,7 +1040,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Finish.Take(d.round)
 			choice.Finish, m.Kind = inner, choice
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[121]
+			d.formats |= fieldFormats[120]
 			inner := d.apiProbation(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1051,7 +1048,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Probation.Take(d.round)
 			choice.Probation, m.Kind = inner, choice
 		case 16<<3 | 2:
-			d.formats |= fieldFormats[122]
+			d.formats |= fieldFormats[121]
 			inner := d.apiRetain(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1059,7 +1056,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Retain.Take(d.round)
 			choice.Retain, m.Kind = inner, choice
 		case 17<<3 | 2:
-			d.formats |= fieldFormats[123]
+			d.formats |= fieldFormats[122]
 			inner := d.apiSyncGroup(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1067,7 +1064,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_SyncGroup.Take(d.round)
 			choice.SyncGroup, m.Kind = inner, choice
 		case 18<<3 | 2:
-			d.formats |= fieldFormats[124]
+			d.formats |= fieldFormats[123]
 			inner := d.apiRedrive(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1075,7 +1072,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Redrive.Take(d.round)
 			choice.Redrive, m.Kind = inner, choice
 		case 40<<3 | 2:
-			d.formats |= fieldFormats[125]
+			d.formats |= fieldFormats[124]
 			inner := d.apiEndLease(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1083,7 +1080,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_EndLease.Take(d.round)
 			choice.EndLease, m.Kind = inner, choice
 		case 19<<3 | 2:
-			d.formats |= fieldFormats[126]
+			d.formats |= fieldFormats[125]
 			inner := d.apiControl(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1091,7 +1088,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Control.Take(d.round)
 			choice.Control, m.Kind = inner, choice
 		case 150<<3 | 2:
-			d.formats |= fieldFormats[127]
+			d.formats |= fieldFormats[126]
 			inner := d.apiReleaseRuns(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1099,7 +1096,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_ReleaseRuns.Take(d.round)
 			choice.ReleaseRuns, m.Kind = inner, choice
 		case 20<<3 | 2:
-			d.formats |= fieldFormats[128]
+			d.formats |= fieldFormats[127]
 			inner := d.apiFork(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1107,7 +1104,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Fork.Take(d.round)
 			choice.Fork, m.Kind = inner, choice
 		case 21<<3 | 2:
-			d.formats |= fieldFormats[129]
+			d.formats |= fieldFormats[128]
 			inner := d.apiSchedule(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1115,7 +1112,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Schedule.Take(d.round)
 			choice.Schedule, m.Kind = inner, choice
 		case 22<<3 | 2:
-			d.formats |= fieldFormats[130]
+			d.formats |= fieldFormats[129]
 			inner := d.apiLimit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1123,7 +1120,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_SetLimit.Take(d.round)
 			choice.SetLimit, m.Kind = inner, choice
 		case 161<<3 | 2:
-			d.formats |= fieldFormats[131]
+			d.formats |= fieldFormats[130]
 			inner := d.apiBulk(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1131,7 +1128,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Bulk.Take(d.round)
 			choice.Bulk, m.Kind = inner, choice
 		case 162<<3 | 2:
-			d.formats |= fieldFormats[132]
+			d.formats |= fieldFormats[131]
 			inner := d.apiStopBulk(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1165,102 +1162,102 @@ func (d *Decoder) apiStep(s string) *api.Step {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[133]
+			d.formats |= fieldFormats[132]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[134]
+			d.formats |= fieldFormats[133]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[135]
+			d.formats |= fieldFormats[134]
 			m.Name = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[136]
+			d.formats |= fieldFormats[135]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[137]
+			d.formats |= fieldFormats[136]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[138]
+			d.formats |= fieldFormats[137]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[139]
+			d.formats |= fieldFormats[138]
 			inner := d.apiEffect(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sent = d.pools.to_api_Effect.Append(d.round, m.Sent, inner)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[140]
+			d.formats |= fieldFormats[139]
 			inner := d.apiWait(body)
 			if inner == nil || m.Wait != nil {
 				return nil
 			}
 			m.Wait = inner
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[141]
+			d.formats |= fieldFormats[140]
 			inner := d.apiRetry(body)
 			if inner == nil || m.Retry != nil {
 				return nil
 			}
 			m.Retry = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[142]
+			d.formats |= fieldFormats[141]
 			m.Yield = v != 0
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[143]
+			d.formats |= fieldFormats[142]
 			m.Compensating = v != 0
 		case 12<<3 | 0:
-			d.formats |= fieldFormats[144]
+			d.formats |= fieldFormats[143]
 			m.AtSite = v != 0
 		case 13<<3 | 2:
-			d.formats |= fieldFormats[145]
+			d.formats |= fieldFormats[144]
 			m.OpenAt = body
 		case 14<<3 | 2:
-			d.formats |= fieldFormats[146]
+			d.formats |= fieldFormats[145]
 			inner := d.apiFinish(body)
 			if inner == nil || m.Finish != nil {
 				return nil
 			}
 			m.Finish = inner
 		case 15<<3 | 0:
-			d.formats |= fieldFormats[147]
+			d.formats |= fieldFormats[146]
 			m.ReserveBytes = uint32(v)
 		case 16<<3 | 2:
-			d.formats |= fieldFormats[148]
+			d.formats |= fieldFormats[147]
 			m.CloseAt = body
 		case 17<<3 | 2:
-			d.formats |= fieldFormats[149]
+			d.formats |= fieldFormats[148]
 			inner := d.apiWait(body)
 			if inner == nil || m.ThenWait != nil {
 				return nil
 			}
 			m.ThenWait = inner
 		case 18<<3 | 2:
-			d.formats |= fieldFormats[150]
+			d.formats |= fieldFormats[149]
 			m.ThenName = body
 		case 19<<3 | 0:
-			d.formats |= fieldFormats[151]
+			d.formats |= fieldFormats[150]
 			m.Stay = v != 0
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[152]
+			d.formats |= fieldFormats[151]
 			m.NeedsVersion = uint32(v)
 		case 71<<3 | 2:
-			d.formats |= fieldFormats[153]
+			d.formats |= fieldFormats[152]
 			m.LateFor = raw(body)
 		default:
 			return nil
@@ -1289,10 +1286,10 @@ func (d *Decoder) apiTrace(s string) *api.Trace {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[154]
+			d.formats |= fieldFormats[153]
 			m.Traceparent = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[155]
+			d.formats |= fieldFormats[154]
 			m.Tracestate = body
 		default:
 			return nil
@@ -1321,7 +1318,7 @@ func (d *Decoder) apiGet(s string) *api.Get {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[156]
+			d.formats |= fieldFormats[155]
 			m.Key = body
 		default:
 			return nil
@@ -1350,13 +1347,13 @@ func (d *Decoder) apiScan(s string) *api.Scan {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[157]
+			d.formats |= fieldFormats[156]
 			m.Prefix = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[158]
+			d.formats |= fieldFormats[157]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[159]
+			d.formats |= fieldFormats[158]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1385,17 +1382,17 @@ func (d *Decoder) apiChanges(s string) *api.Changes {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[160]
+			d.formats |= fieldFormats[159]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[161]
+			d.formats |= fieldFormats[160]
 			m.Prefix = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[162]
+			d.formats |= fieldFormats[161]
 			m.After = d.pools.uint64.Take(d.round)
 			*m.After = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[163]
+			d.formats |= fieldFormats[162]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1424,25 +1421,25 @@ func (d *Decoder) apiRead(s string) *api.Read {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[164]
+			d.formats |= fieldFormats[163]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[165]
+			d.formats |= fieldFormats[164]
 			choice := d.pools.api_Read_Offset.Take(d.round)
 			choice.Offset, m.From = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[166]
+			d.formats |= fieldFormats[165]
 			choice := d.pools.api_Read_TimeMs.Take(d.round)
 			choice.TimeMs, m.From = int64(v), choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[167]
+			d.formats |= fieldFormats[166]
 			m.Limit = uint32(v)
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[168]
+			d.formats |= fieldFormats[167]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[169]
+			d.formats |= fieldFormats[168]
 			m.Provenance = body
 		default:
 			return nil
@@ -1471,27 +1468,27 @@ func (d *Decoder) apiAwaitStep(s string) *api.AwaitStep {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[170]
+			d.formats |= fieldFormats[169]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[171]
+			d.formats |= fieldFormats[170]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[172]
+			d.formats |= fieldFormats[171]
 			m.PastSite = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[173]
+			d.formats |= fieldFormats[172]
 			m.Early = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[174]
+			d.formats |= fieldFormats[173]
 			m.AtSite = v != 0
 		default:
 			return nil
@@ -1520,10 +1517,10 @@ func (d *Decoder) apiDescribeRun(s string) *api.DescribeRun {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[175]
+			d.formats |= fieldFormats[174]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[176]
+			d.formats |= fieldFormats[175]
 			m.Uid = body
 		default:
 			return nil
@@ -1552,13 +1549,13 @@ func (d *Decoder) apiAwaitUpdate(s string) *api.AwaitUpdate {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[177]
+			d.formats |= fieldFormats[176]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[178]
+			d.formats |= fieldFormats[177]
 			m.Name = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[179]
+			d.formats |= fieldFormats[178]
 			m.UpdateId = body
 		default:
 			return nil
@@ -1587,7 +1584,7 @@ func (d *Decoder) apiDescribeQueue(s string) *api.DescribeQueue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[180]
+			d.formats |= fieldFormats[179]
 			m.Queue = body
 		default:
 			return nil
@@ -1616,7 +1613,7 @@ func (d *Decoder) apiDescribeStream(s string) *api.DescribeStream {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[181]
+			d.formats |= fieldFormats[180]
 			m.Stream = body
 		default:
 			return nil
@@ -1645,7 +1642,7 @@ func (d *Decoder) apiDescribeGroup(s string) *api.DescribeGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[182]
+			d.formats |= fieldFormats[181]
 			m.Group = body
 		default:
 			return nil
@@ -1674,13 +1671,13 @@ func (d *Decoder) apiListDead(s string) *api.ListDead {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[183]
+			d.formats |= fieldFormats[182]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[184]
+			d.formats |= fieldFormats[183]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[185]
+			d.formats |= fieldFormats[184]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1709,13 +1706,13 @@ func (d *Decoder) apiListLeased(s string) *api.ListLeased {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[186]
+			d.formats |= fieldFormats[185]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[187]
+			d.formats |= fieldFormats[186]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[188]
+			d.formats |= fieldFormats[187]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1744,10 +1741,10 @@ func (d *Decoder) apiHistory(s string) *api.History {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[189]
+			d.formats |= fieldFormats[188]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[190]
+			d.formats |= fieldFormats[189]
 			m.Uid = body
 		default:
 			return nil
@@ -1776,59 +1773,59 @@ func (d *Decoder) apiListRuns(s string) *api.ListRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[191]
+			d.formats |= fieldFormats[190]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[192]
+			d.formats |= fieldFormats[191]
 			if !d.knows(enumFormats[4], v) {
 				return nil
 			}
 			m.Status = api.RunStatus(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[193]
+			d.formats |= fieldFormats[192]
 			m.CreatedAfterMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[194]
+			d.formats |= fieldFormats[193]
 			m.CreatedBeforeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[195]
+			d.formats |= fieldFormats[194]
 			m.Page = raw(body)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[196]
+			d.formats |= fieldFormats[195]
 			m.Limit = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[197]
+			d.formats |= fieldFormats[196]
 			m.Failing = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[198]
+			d.formats |= fieldFormats[197]
 			m.Stuck = v != 0
 		case 20<<3 | 2:
-			d.formats |= fieldFormats[199]
+			d.formats |= fieldFormats[198]
 			m.IdContains = body
 		case 21<<3 | 2:
-			d.formats |= fieldFormats[200]
+			d.formats |= fieldFormats[199]
 			m.IdPrefix = body
 		case 22<<3 | 2:
-			d.formats |= fieldFormats[201]
+			d.formats |= fieldFormats[200]
 			inner := d.apiTag(body)
 			if inner == nil {
 				return nil
 			}
 			m.Tags = d.pools.to_api_Tag.Append(d.round, m.Tags, inner)
 		case 23<<3 | 0:
-			d.formats |= fieldFormats[202]
+			d.formats |= fieldFormats[201]
 			if !d.knows(enumFormats[5], v) {
 				return nil
 			}
 			m.WaitingFor = api.WaitKind(v)
 		case 24<<3 | 2:
-			d.formats |= fieldFormats[203]
+			d.formats |= fieldFormats[202]
 			m.AwaitedSignal = body
 		case 25<<3 | 0:
-			d.formats |= fieldFormats[204]
+			d.formats |= fieldFormats[203]
 			m.Unfinished = v != 0
 		case 26<<3 | 0:
-			d.formats |= fieldFormats[205]
+			d.formats |= fieldFormats[204]
 			m.CountOnly = v != 0
 		default:
 			return nil
@@ -1857,10 +1854,10 @@ func (d *Decoder) apiListSchedules(s string) *api.ListSchedules {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[206]
+			d.formats |= fieldFormats[205]
 			m.After = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[207]
+			d.formats |= fieldFormats[206]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1889,13 +1886,13 @@ func (d *Decoder) apiListQueues(s string) *api.ListQueues {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[208]
+			d.formats |= fieldFormats[207]
 			m.Prefix = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[209]
+			d.formats |= fieldFormats[208]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[210]
+			d.formats |= fieldFormats[209]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1924,13 +1921,13 @@ func (d *Decoder) apiListStreams(s string) *api.ListStreams {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[211]
+			d.formats |= fieldFormats[210]
 			m.Prefix = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[212]
+			d.formats |= fieldFormats[211]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[213]
+			d.formats |= fieldFormats[212]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1959,16 +1956,16 @@ func (d *Decoder) apiListGroups(s string) *api.ListGroups {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[214]
+			d.formats |= fieldFormats[213]
 			m.Prefix = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[215]
+			d.formats |= fieldFormats[214]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[216]
+			d.formats |= fieldFormats[215]
 			m.Limit = uint32(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[217]
+			d.formats |= fieldFormats[216]
 			m.Stream = body
 		default:
 			return nil
@@ -1997,10 +1994,10 @@ func (d *Decoder) apiCountRuns(s string) *api.CountRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[218]
+			d.formats |= fieldFormats[217]
 			m.After = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[219]
+			d.formats |= fieldFormats[218]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -2029,17 +2026,17 @@ func (d *Decoder) apiListLimits(s string) *api.ListLimits {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[220]
+			d.formats |= fieldFormats[219]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.After != nil {
 				return nil
 			}
 			m.After = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[221]
+			d.formats |= fieldFormats[220]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[222]
+			d.formats |= fieldFormats[221]
 			m.MinVersion = v
 		default:
 			return nil
@@ -2068,23 +2065,23 @@ func (d *Decoder) apiListUsage(s string) *api.ListUsage {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[223]
+			d.formats |= fieldFormats[222]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[224]
+			d.formats |= fieldFormats[223]
 			m.Workflow = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[225]
+			d.formats |= fieldFormats[224]
 			m.Held = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[226]
+			d.formats |= fieldFormats[225]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.After != nil {
 				return nil
 			}
 			m.After = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[227]
+			d.formats |= fieldFormats[226]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -2113,13 +2110,13 @@ func (d *Decoder) apiListBulks(s string) *api.ListBulks {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[228]
+			d.formats |= fieldFormats[227]
 			m.After = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[229]
+			d.formats |= fieldFormats[228]
 			m.Limit = uint32(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[230]
+			d.formats |= fieldFormats[229]
 			m.Id = body
 		default:
 			return nil
@@ -2148,52 +2145,52 @@ func (d *Decoder) viewpbConfig(s string) *viewpb.Config {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[231]
+			d.formats |= fieldFormats[230]
 			m.LayoutVersion = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[232]
+			d.formats |= fieldFormats[231]
 			m.Partition = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[233]
+			d.formats |= fieldFormats[232]
 			m.Slot = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[234]
+			d.formats |= fieldFormats[233]
 			m.SlotEnd = uint32(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[235]
+			d.formats |= fieldFormats[234]
 			inner := d.apiSettings(body)
 			if inner == nil || m.Settings != nil {
 				return nil
 			}
 			m.Settings = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[236]
+			d.formats |= fieldFormats[235]
 			inner := d.viewpbSplit(body)
 			if inner == nil || m.Ceded != nil {
 				return nil
 			}
 			m.Ceded = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[237]
+			d.formats |= fieldFormats[236]
 			m.Recovered = v
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[238]
+			d.formats |= fieldFormats[237]
 			m.ClusterId = body
 		case 80<<3 | 0:
-			d.formats |= fieldFormats[239]
+			d.formats |= fieldFormats[238]
 			m.RestoredMs = int64(v)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[240]
+			d.formats |= fieldFormats[239]
 			inner := d.viewpbSplitPoint(body)
 			if inner == nil {
 				return nil
 			}
 			m.Splits = d.pools.to_viewpb_SplitPoint.Append(d.round, m.Splits, inner)
 		case 120<<3 | 0:
-			d.formats |= fieldFormats[241]
+			d.formats |= fieldFormats[240]
 			m.LoweredKeyRetentionMs = int64(v)
 		case 121<<3 | 0:
-			d.formats |= fieldFormats[242]
+			d.formats |= fieldFormats[241]
 			m.LoweredRunRetentionMs = int64(v)
 		default:
 			return nil
@@ -2214,13 +2211,13 @@ func (d *Decoder) viewpbSplit(s string) *viewpb.Split {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[243]
+			d.formats |= fieldFormats[242]
 			m.Partition = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[244]
+			d.formats |= fieldFormats[243]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[245]
+			d.formats |= fieldFormats[244]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -2249,21 +2246,21 @@ func (d *Decoder) viewpbDeductions(s string) *viewpb.Deductions {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[246]
+			d.formats |= fieldFormats[245]
 			inner := d.viewpbRecount(body)
 			if inner == nil || m.Of != nil {
 				return nil
 			}
 			m.Of = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[247]
+			d.formats |= fieldFormats[246]
 			inner := d.viewpbDeduction(body)
 			if inner == nil {
 				return nil
 			}
 			m.Counts = d.pools.to_viewpb_Deduction.Append(d.round, m.Counts, inner)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[248]
+			d.formats |= fieldFormats[247]
 			m.Next = raw(body)
 		default:
 			return nil
@@ -2284,13 +2281,13 @@ func (d *Decoder) viewpbSplitPoint(s string) *viewpb.SplitPoint {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[249]
+			d.formats |= fieldFormats[248]
 			m.Partition = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[250]
+			d.formats |= fieldFormats[249]
 			m.Term = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[251]
+			d.formats |= fieldFormats[250]
 			m.Number = v
 		default:
 			return nil
@@ -2319,14 +2316,14 @@ func (d *Decoder) viewpbRule(s string) *viewpb.Rule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[252]
+			d.formats |= fieldFormats[251]
 			inner := d.apiLimit(body)
 			if inner == nil || m.Limit != nil {
 				return nil
 			}
 			m.Limit = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[253]
+			d.formats |= fieldFormats[252]
 			m.Version = v
 		default:
 			return nil
@@ -2355,36 +2352,36 @@ func (d *Decoder) viewpbLimitMessage_Ask(s string) *viewpb.LimitMessage_Ask {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[254]
+			d.formats |= fieldFormats[253]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[255]
+			d.formats |= fieldFormats[254]
 			inner := d.viewpbAsker(body)
 			if inner == nil || m.Asker != nil {
 				return nil
 			}
 			m.Asker = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[256]
+			d.formats |= fieldFormats[255]
 			m.FairnessKey = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[257]
+			d.formats |= fieldFormats[256]
 			m.Priority = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[258]
+			d.formats |= fieldFormats[257]
 			m.Version = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[259]
+			d.formats |= fieldFormats[258]
 			m.Recovered = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[260]
+			d.formats |= fieldFormats[259]
 			m.Recalled = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[261]
+			d.formats |= fieldFormats[260]
 			m.Failures = uint32(v)
 		default:
 			return nil
@@ -2413,14 +2410,14 @@ func (d *Decoder) viewpbLimitMessage_Grant(s string) *viewpb.LimitMessage_Grant 
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[262]
+			d.formats |= fieldFormats[261]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Permit != nil {
 				return nil
 			}
 			m.Permit = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[263]
+			d.formats |= fieldFormats[262]
 			inner := d.viewpbAsker(body)
 			if inner == nil || m.Asker != nil {
 				return nil
@@ -2453,36 +2450,36 @@ func (d *Decoder) viewpbPermit(s string) *viewpb.Permit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[264]
+			d.formats |= fieldFormats[263]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[265]
+			d.formats |= fieldFormats[264]
 			m.Ask = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[266]
+			d.formats |= fieldFormats[265]
 			m.Unused = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[267]
+			d.formats |= fieldFormats[266]
 			m.Version = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[268]
+			d.formats |= fieldFormats[267]
 			m.Recovered = v
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[269]
+			d.formats |= fieldFormats[268]
 			inner := d.viewpbAsker(body)
 			if inner == nil || m.Idle != nil {
 				return nil
 			}
 			m.Idle = inner
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[270]
+			d.formats |= fieldFormats[269]
 			m.RecallingForMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[271]
+			d.formats |= fieldFormats[270]
 			m.Selective = v != 0
 		default:
 			return nil
@@ -2511,16 +2508,16 @@ func (d *Decoder) viewpbAsker(s string) *viewpb.Asker {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[272]
+			d.formats |= fieldFormats[271]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[273]
+			d.formats |= fieldFormats[272]
 			m.Job = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[274]
+			d.formats |= fieldFormats[273]
 			m.RunId = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[275]
+			d.formats |= fieldFormats[274]
 			m.Ask = v
 		default:
 			return nil
@@ -2541,16 +2538,16 @@ func (d *Decoder) viewpbLimitMessage_Count(s string) *viewpb.LimitMessage_Count 
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[276]
+			d.formats |= fieldFormats[275]
 			m.Partition = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[277]
+			d.formats |= fieldFormats[276]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[278]
+			d.formats |= fieldFormats[277]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[279]
+			d.formats |= fieldFormats[278]
 			m.Recovered = v
 		default:
 			return nil
@@ -2579,50 +2576,50 @@ func (d *Decoder) workflowpbRequest(s string) *workflowpb.Request {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[280]
+			d.formats |= fieldFormats[279]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[281]
+			d.formats |= fieldFormats[280]
 			inner := d.apiCondition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Conditions = d.pools.to_api_Condition.Append(d.round, m.Conditions, inner)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[282]
+			d.formats |= fieldFormats[281]
 			inner := d.apiEffect(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_Effect.Append(d.round, m.Effects, inner)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[283]
+			d.formats |= fieldFormats[282]
 			m.Room = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[284]
+			d.formats |= fieldFormats[283]
 			m.Recovered = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[285]
+			d.formats |= fieldFormats[284]
 			m.Number = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[286]
+			d.formats |= fieldFormats[285]
 			m.RefusedUnder = d.pools.uint64.Take(d.round)
 			*m.RefusedUnder = v
 		case 31<<3 | 0:
-			d.formats |= fieldFormats[287]
+			d.formats |= fieldFormats[286]
 			m.Skip = v != 0
 		case 32<<3 | 1:
-			d.formats |= fieldFormats[288]
+			d.formats |= fieldFormats[287]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Vouch = v
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[289]
+			d.formats |= fieldFormats[288]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -2656,50 +2653,50 @@ func (d *Decoder) workflowpbOutcome(s string) *workflowpb.Outcome {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[290]
+			d.formats |= fieldFormats[289]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[291]
+			d.formats |= fieldFormats[290]
 			inner := d.apiEvent(body)
 			if inner == nil || m.Event != nil {
 				return nil
 			}
 			m.Event = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[292]
+			d.formats |= fieldFormats[291]
 			inner := d.apiError(body)
 			if inner == nil || m.Refusal != nil {
 				return nil
 			}
 			m.Refusal = inner
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[293]
+			d.formats |= fieldFormats[292]
 			m.OpenAtSite = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[294]
+			d.formats |= fieldFormats[293]
 			m.ExcessBytes = uint32(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[295]
+			d.formats |= fieldFormats[294]
 			m.Skipped = v
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[296]
+			d.formats |= fieldFormats[295]
 			m.Origin = raw(body)
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[297]
+			d.formats |= fieldFormats[296]
 			m.Request = v
 		case 31<<3 | 2:
-			d.formats |= fieldFormats[298]
+			d.formats |= fieldFormats[297]
 			inner := d.viewpbVouch(body)
 			if inner == nil || m.Vouch != nil {
 				return nil
 			}
 			m.Vouch = inner
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[299]
+			d.formats |= fieldFormats[298]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed64(body, at); at == 0 {
 					return nil
@@ -2733,17 +2730,17 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[300]
+			d.formats |= fieldFormats[299]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[301]
+			d.formats |= fieldFormats[300]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
 			}
 			m.Follower = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[302]
+			d.formats |= fieldFormats[301]
 			inner := d.apiStart(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2751,11 +2748,11 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Start.Take(d.round)
 			choice.Start, m.Kind = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[303]
+			d.formats |= fieldFormats[302]
 			choice := d.pools.workflowpb_Notice_Follow.Take(d.round)
 			choice.Follow, m.Kind = v != 0, choice
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[304]
+			d.formats |= fieldFormats[303]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2763,7 +2760,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Cancel.Take(d.round)
 			choice.Cancel, m.Kind = inner, choice
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[305]
+			d.formats |= fieldFormats[304]
 			inner := d.workflowpbArrival(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2771,7 +2768,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Ended.Take(d.round)
 			choice.Ended, m.Kind = inner, choice
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[306]
+			d.formats |= fieldFormats[305]
 			inner := d.workflowpbCycleSearch(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2779,15 +2776,15 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Search.Take(d.round)
 			choice.Search, m.Kind = inner, choice
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[307]
+			d.formats |= fieldFormats[306]
 			choice := d.pools.workflowpb_Notice_Unfollow.Take(d.round)
 			choice.Unfollow, m.Kind = v != 0, choice
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[308]
+			d.formats |= fieldFormats[307]
 			choice := d.pools.workflowpb_Notice_RollCall.Take(d.round)
 			choice.RollCall, m.Kind = v != 0, choice
 		case 12<<3 | 2:
-			d.formats |= fieldFormats[309]
+			d.formats |= fieldFormats[308]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2795,11 +2792,11 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Order.Take(d.round)
 			choice.Order, m.Kind = inner, choice
 		case 13<<3 | 0:
-			d.formats |= fieldFormats[310]
+			d.formats |= fieldFormats[309]
 			choice := d.pools.workflowpb_Notice_Left.Take(d.round)
 			choice.Left, m.Kind = v != 0, choice
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[311]
+			d.formats |= fieldFormats[310]
 			inner := d.workflowpbMoreOrders(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2807,7 +2804,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_MoreOrders.Take(d.round)
 			choice.MoreOrders, m.Kind = inner, choice
 		case 16<<3 | 2:
-			d.formats |= fieldFormats[312]
+			d.formats |= fieldFormats[311]
 			inner := d.workflowpbRooms(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2815,15 +2812,15 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Needs.Take(d.round)
 			choice.Needs, m.Kind = inner, choice
 		case 17<<3 | 0:
-			d.formats |= fieldFormats[313]
+			d.formats |= fieldFormats[312]
 			choice := d.pools.workflowpb_Notice_Lingers.Take(d.round)
 			choice.Lingers, m.Kind = v != 0, choice
 		case 18<<3 | 0:
-			d.formats |= fieldFormats[314]
+			d.formats |= fieldFormats[313]
 			choice := d.pools.workflowpb_Notice_Adopt.Take(d.round)
 			choice.Adopt, m.Kind = v, choice
 		case 19<<3 | 2:
-			d.formats |= fieldFormats[315]
+			d.formats |= fieldFormats[314]
 			inner := d.workflowpbAdoption(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2831,7 +2828,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Adoption.Take(d.round)
 			choice.Adoption, m.Kind = inner, choice
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[316]
+			d.formats |= fieldFormats[315]
 			inner := d.workflowpbHeld(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2839,7 +2836,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Held.Take(d.round)
 			choice.Held, m.Kind = inner, choice
 		case 81<<3 | 2:
-			d.formats |= fieldFormats[317]
+			d.formats |= fieldFormats[316]
 			inner := d.workflowpbJam(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2847,7 +2844,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Jam.Take(d.round)
 			choice.Jam, m.Kind = inner, choice
 		case 82<<3 | 2:
-			d.formats |= fieldFormats[318]
+			d.formats |= fieldFormats[317]
 			inner := d.workflowpbAftermath(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -2855,41 +2852,41 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Aftermath.Take(d.round)
 			choice.Aftermath, m.Kind = inner, choice
 		case 83<<3 | 0:
-			d.formats |= fieldFormats[319]
+			d.formats |= fieldFormats[318]
 			choice := d.pools.workflowpb_Notice_HasRemnants.Take(d.round)
 			choice.HasRemnants, m.Kind = v != 0, choice
 		case 14<<3 | 2:
-			d.formats |= fieldFormats[320]
+			d.formats |= fieldFormats[319]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[321]
+			d.formats |= fieldFormats[320]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[322]
+			d.formats |= fieldFormats[321]
 			inner := d.viewpbPermit(body)
 			if inner == nil {
 				return nil
 			}
 			m.Permits = d.pools.to_viewpb_Permit.Append(d.round, m.Permits, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[323]
+			d.formats |= fieldFormats[322]
 			m.Queue = body
 		case 130<<3 | 2:
-			d.formats |= fieldFormats[324]
+			d.formats |= fieldFormats[323]
 			inner := d.viewpbOrderPlace(body)
 			if inner == nil || m.OrderPlace != nil {
 				return nil
 			}
 			m.OrderPlace = inner
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[325]
+			d.formats |= fieldFormats[324]
 			m.Predecessors = d.pools.bytes.Append(d.round, m.Predecessors, raw(body))
 		case 70<<3 | 2:
-			d.formats |= fieldFormats[326]
+			d.formats |= fieldFormats[325]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
@@ -2922,30 +2919,30 @@ func (d *Decoder) workflowpbProbe(s string) *workflowpb.Probe {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[327]
+			d.formats |= fieldFormats[326]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[328]
+			d.formats |= fieldFormats[327]
 			m.Number = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[329]
+			d.formats |= fieldFormats[328]
 			m.Site = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[330]
+			d.formats |= fieldFormats[329]
 			m.Returning = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[331]
+			d.formats |= fieldFormats[330]
 			inner := d.workflowpbVisit(body)
 			if inner == nil || m.Ended != nil {
 				return nil
 			}
 			m.Ended = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[332]
+			d.formats |= fieldFormats[331]
 			inner := d.viewpbVouch(body)
 			if inner == nil || m.Vouch != nil {
 				return nil
@@ -2970,13 +2967,13 @@ func (d *Decoder) viewpbOrderPlace(s string) *viewpb.OrderPlace {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[333]
+			d.formats |= fieldFormats[332]
 			m.Job = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[334]
+			d.formats |= fieldFormats[333]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[335]
+			d.formats |= fieldFormats[334]
 			m.Failures = uint32(v)
 		default:
 			return nil
@@ -3005,23 +3002,23 @@ func (d *Decoder) workflowpbBulkOrder(s string) *workflowpb.BulkOrder {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[336]
+			d.formats |= fieldFormats[335]
 			inner := d.apiBulk(body)
 			if inner == nil || m.Bulk != nil {
 				return nil
 			}
 			m.Bulk = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[337]
+			d.formats |= fieldFormats[336]
 			m.CreatedAtMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[338]
+			d.formats |= fieldFormats[337]
 			m.Stopped = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[339]
+			d.formats |= fieldFormats[338]
 			m.OverBelow = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[340]
+			d.formats |= fieldFormats[339]
 			m.Again = v != 0
 		default:
 			return nil
@@ -3050,20 +3047,20 @@ func (d *Decoder) viewpbRepetition(s string) *viewpb.Repetition {
 		}
 		switch tag {
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[341]
+			d.formats |= fieldFormats[340]
 			inner := d.viewpbLoss(body)
 			if inner == nil {
 				return nil
 			}
 			m.Losses = d.pools.to_viewpb_Loss.Append(d.round, m.Losses, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[342]
+			d.formats |= fieldFormats[341]
 			m.MayDiffer = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[343]
+			d.formats |= fieldFormats[342]
 			m.MayHaveMoved = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[344]
+			d.formats |= fieldFormats[343]
 			m.StartsSinceRelease = uint32(v)
 		default:
 			return nil
@@ -3092,21 +3089,21 @@ func (d *Decoder) apiKeyCondition(s string) *api.KeyCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[345]
+			d.formats |= fieldFormats[344]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[346]
+			d.formats |= fieldFormats[345]
 			m.Version = d.pools.uint64.Take(d.round)
 			*m.Version = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[347]
+			d.formats |= fieldFormats[346]
 			m.Value = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[348]
+			d.formats |= fieldFormats[347]
 			m.AtLeast = d.pools.int64.Take(d.round)
 			*m.AtLeast = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[349]
+			d.formats |= fieldFormats[348]
 			m.AtMost = d.pools.int64.Take(d.round)
 			*m.AtMost = int64(v)
 		default:
@@ -3136,10 +3133,10 @@ func (d *Decoder) apiStreamCondition(s string) *api.StreamCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[350]
+			d.formats |= fieldFormats[349]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[351]
+			d.formats |= fieldFormats[350]
 			m.End = v
 		default:
 			return nil
@@ -3168,7 +3165,7 @@ func (d *Decoder) apiLeaseCondition(s string) *api.LeaseCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[352]
+			d.formats |= fieldFormats[351]
 			m.Lease = body
 		default:
 			return nil
@@ -3197,20 +3194,20 @@ func (d *Decoder) apiPut(s string) *api.Put {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[353]
+			d.formats |= fieldFormats[352]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[354]
+			d.formats |= fieldFormats[353]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[355]
+			d.formats |= fieldFormats[354]
 			m.TtlMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[356]
+			d.formats |= fieldFormats[355]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[357]
+			d.formats |= fieldFormats[356]
 			m.IfValue = raw(body)
 		default:
 			return nil
@@ -3239,10 +3236,10 @@ func (d *Decoder) apiDelete(s string) *api.Delete {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[358]
+			d.formats |= fieldFormats[357]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[359]
+			d.formats |= fieldFormats[358]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		default:
@@ -3272,21 +3269,21 @@ func (d *Decoder) apiAdd(s string) *api.Add {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[360]
+			d.formats |= fieldFormats[359]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[361]
+			d.formats |= fieldFormats[360]
 			m.Delta = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[362]
+			d.formats |= fieldFormats[361]
 			m.Min = d.pools.int64.Take(d.round)
 			*m.Min = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[363]
+			d.formats |= fieldFormats[362]
 			m.Max = d.pools.int64.Take(d.round)
 			*m.Max = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[364]
+			d.formats |= fieldFormats[363]
 			m.TtlMs = int64(v)
 		default:
 			return nil
@@ -3315,13 +3312,13 @@ func (d *Decoder) apiAppend(s string) *api.Append {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[365]
+			d.formats |= fieldFormats[364]
 			m.Stream = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[366]
+			d.formats |= fieldFormats[365]
 			m.Records = d.pools.bytes.Append(d.round, m.Records, raw(body))
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[367]
+			d.formats |= fieldFormats[366]
 			m.IfEnd = d.pools.uint64.Take(d.round)
 			*m.IfEnd = v
 		default:
@@ -3351,34 +3348,34 @@ func (d *Decoder) apiPush(s string) *api.Push {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[368]
+			d.formats |= fieldFormats[367]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[369]
+			d.formats |= fieldFormats[368]
 			m.Payload = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[370]
+			d.formats |= fieldFormats[369]
 			m.Route = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[371]
+			d.formats |= fieldFormats[370]
 			m.DelayMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[372]
+			d.formats |= fieldFormats[371]
 			m.Priority = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[373]
+			d.formats |= fieldFormats[372]
 			m.OrderKey = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[374]
+			d.formats |= fieldFormats[373]
 			m.FairnessKey = body
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[375]
+			d.formats |= fieldFormats[374]
 			m.MaxAttempts = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[376]
+			d.formats |= fieldFormats[375]
 			m.RunId = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[377]
+			d.formats |= fieldFormats[376]
 			m.InputDigest = raw(body)
 		default:
 			return nil
@@ -3407,16 +3404,16 @@ func (d *Decoder) apiPop(s string) *api.Pop {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[378]
+			d.formats |= fieldFormats[377]
 			m.Queue = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[379]
+			d.formats |= fieldFormats[378]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[380]
+			d.formats |= fieldFormats[379]
 			m.LeaseMs = int64(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[381]
+			d.formats |= fieldFormats[380]
 			m.Route = body
 		default:
 			return nil
@@ -3445,7 +3442,7 @@ func (d *Decoder) apiAck(s string) *api.Ack {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[382]
+			d.formats |= fieldFormats[381]
 			m.Lease = body
 		default:
 			return nil
@@ -3474,13 +3471,13 @@ func (d *Decoder) apiExtend(s string) *api.Extend {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[383]
+			d.formats |= fieldFormats[382]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[384]
+			d.formats |= fieldFormats[383]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[385]
+			d.formats |= fieldFormats[384]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -3509,17 +3506,17 @@ func (d *Decoder) apiRelease(s string) *api.Release {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[386]
+			d.formats |= fieldFormats[385]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[387]
+			d.formats |= fieldFormats[386]
 			m.DelayMs = d.pools.int64.Take(d.round)
 			*m.DelayMs = int64(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[388]
+			d.formats |= fieldFormats[387]
 			m.Error = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[389]
+			d.formats |= fieldFormats[388]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -3548,40 +3545,40 @@ func (d *Decoder) apiStart(s string) *api.Start {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[390]
+			d.formats |= fieldFormats[389]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[391]
+			d.formats |= fieldFormats[390]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[392]
+			d.formats |= fieldFormats[391]
 			m.Input = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[393]
+			d.formats |= fieldFormats[392]
 			m.DelayMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[394]
+			d.formats |= fieldFormats[393]
 			m.FairnessKey = body
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[395]
+			d.formats |= fieldFormats[394]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfRunning = api.IdPolicy(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[396]
+			d.formats |= fieldFormats[395]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfEnded = api.IdPolicy(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[397]
+			d.formats |= fieldFormats[396]
 			m.InputDigest = raw(body)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[398]
+			d.formats |= fieldFormats[397]
 			m.Detached = v != 0
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[399]
+			d.formats |= fieldFormats[398]
 			inner := d.apiTag(body)
 			if inner == nil {
 				return nil
@@ -3614,35 +3611,35 @@ func (d *Decoder) apiSignal(s string) *api.Signal {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[400]
+			d.formats |= fieldFormats[399]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[401]
+			d.formats |= fieldFormats[400]
 			m.Name = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[402]
+			d.formats |= fieldFormats[401]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[403]
+			d.formats |= fieldFormats[402]
 			m.Key = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[404]
+			d.formats |= fieldFormats[403]
 			m.BeforeStart = v != 0
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[405]
+			d.formats |= fieldFormats[404]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[406]
+			d.formats |= fieldFormats[405]
 			inner := d.apiStart(body)
 			if inner == nil || m.Start != nil {
 				return nil
 			}
 			m.Start = inner
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[407]
+			d.formats |= fieldFormats[406]
 			m.UpdateId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[408]
+			d.formats |= fieldFormats[407]
 			m.PayloadDigest = raw(body)
 		default:
 			return nil
@@ -3671,10 +3668,10 @@ func (d *Decoder) apiTag(s string) *api.Tag {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[409]
+			d.formats |= fieldFormats[408]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[410]
+			d.formats |= fieldFormats[409]
 			m.Value = body
 		default:
 			return nil
@@ -3703,16 +3700,16 @@ func (d *Decoder) apiAnswerUpdate(s string) *api.AnswerUpdate {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[411]
+			d.formats |= fieldFormats[410]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[412]
+			d.formats |= fieldFormats[411]
 			m.UpdateId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[413]
+			d.formats |= fieldFormats[412]
 			m.Result = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[414]
+			d.formats |= fieldFormats[413]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
@@ -3745,30 +3742,30 @@ func (d *Decoder) apiClaim(s string) *api.Claim {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[415]
+			d.formats |= fieldFormats[414]
 			m.Lease = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[416]
+			d.formats |= fieldFormats[415]
 			inner := d.apiClaim_Source(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sources = d.pools.to_api_Claim_Source.Append(d.round, m.Sources, inner)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[417]
+			d.formats |= fieldFormats[416]
 			m.Limit = uint32(v)
 		case 20<<3 | 0:
-			d.formats |= fieldFormats[418]
+			d.formats |= fieldFormats[417]
 			m.Busy = v != 0
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[419]
+			d.formats |= fieldFormats[418]
 			inner := d.apiPrefetch(body)
 			if inner == nil {
 				return nil
 			}
 			m.Prefetch = d.pools.to_api_Prefetch.Append(d.round, m.Prefetch, inner)
 		case 12<<3 | 0:
-			d.formats |= fieldFormats[420]
+			d.formats |= fieldFormats[419]
 			m.OpensCalls = v != 0
 		default:
 			return nil
@@ -3797,37 +3794,37 @@ func (d *Decoder) apiRenew(s string) *api.Renew {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[421]
+			d.formats |= fieldFormats[420]
 			m.Lease = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[422]
+			d.formats |= fieldFormats[421]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[423]
+			d.formats |= fieldFormats[422]
 			m.GiveUp = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[424]
+			d.formats |= fieldFormats[423]
 			m.Worker = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[425]
+			d.formats |= fieldFormats[424]
 			m.Workflows = d.pools.string.Append(d.round, m.Workflows, body)
 		case 6<<3 | 1:
-			d.formats |= fieldFormats[426]
+			d.formats |= fieldFormats[425]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Crew = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[427]
+			d.formats |= fieldFormats[426]
 			m.Spare = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[428]
+			d.formats |= fieldFormats[427]
 			m.DozeMs = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[429]
+			d.formats |= fieldFormats[428]
 			m.RouseMs = int64(v)
 		case 70<<3 | 1:
-			d.formats |= fieldFormats[430]
+			d.formats |= fieldFormats[429]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -3859,22 +3856,22 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[431]
+			d.formats |= fieldFormats[430]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[432]
+			d.formats |= fieldFormats[431]
 			choice := d.pools.api_Yield_Waiting.Take(d.round)
 			choice.Waiting, m.Reason = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[433]
+			d.formats |= fieldFormats[432]
 			choice := d.pools.api_Yield_HandBack.Take(d.round)
 			choice.HandBack, m.Reason = v != 0, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[434]
+			d.formats |= fieldFormats[433]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Reason != nil {
 				return nil
@@ -3882,7 +3879,7 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 			choice := d.pools.api_Yield_Blocked.Take(d.round)
 			choice.Blocked, m.Reason = inner, choice
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[435]
+			d.formats |= fieldFormats[434]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -3911,18 +3908,18 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[436]
+			d.formats |= fieldFormats[435]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[437]
+			d.formats |= fieldFormats[436]
 			choice := d.pools.api_Finish_Result.Take(d.round)
 			choice.Result, m.Outcome = raw(body), choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[438]
+			d.formats |= fieldFormats[437]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Outcome != nil {
 				return nil
@@ -3930,14 +3927,14 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 			choice := d.pools.api_Finish_Failure.Take(d.round)
 			choice.Failure, m.Outcome = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[439]
+			d.formats |= fieldFormats[438]
 			choice := d.pools.api_Finish_ContinueAsNew.Take(d.round)
 			choice.ContinueAsNew, m.Outcome = raw(body), choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[439]
 			m.HasCompensations = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[440]
 			m.PassesOnFields = v != 0
 		default:
 			return nil
@@ -3966,18 +3963,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[441]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[442]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[443]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -3985,11 +3982,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[444]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[445]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -4018,19 +4015,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[446]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[447]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[448]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[449]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[450]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -4059,36 +4056,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[451]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[452]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[453]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[454]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[455]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[456]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[457]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[458]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -4117,26 +4114,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[459]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[460]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[461]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[462]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[463]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[464]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -4165,13 +4162,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[465]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[466]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[467]
 			m.FencingToken = v
 		default:
 			return nil
@@ -4200,19 +4197,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[468]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[469]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[470]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[471]
 			m.Uid = body
 		default:
 			return nil
@@ -4241,10 +4238,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[472]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[473]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -4277,13 +4274,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[474]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[475]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[476]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -4312,16 +4309,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[477]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[478]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[479]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[480]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -4350,32 +4347,32 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[481]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[482]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[483]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[484]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[485]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[486]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[487]
 			m.KeepBurst = v != 0
 		default:
 			return nil
@@ -4404,35 +4401,35 @@ func (d *Decoder) apiBulk(s string) *api.Bulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[488]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[489]
 			inner := d.apiListRuns(body)
 			if inner == nil || m.Filter != nil {
 				return nil
 			}
 			m.Filter = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[490]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Action = api.Bulk_Action(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[491]
 			m.Reason = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[492]
 			m.Signal = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[493]
 			m.Payload = raw(body)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[494]
 			m.PayloadDigest = raw(body)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[495]
 			m.Rate = uint32(v)
 		default:
 			return nil
@@ -4461,7 +4458,7 @@ func (d *Decoder) apiStopBulk(s string) *api.StopBulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[496]
 			m.Id = body
 		default:
 			return nil
@@ -4490,10 +4487,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[497]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[498]
 			m.Epoch = v
 		default:
 			return nil
@@ -4522,10 +4519,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[499]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[500]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -4554,19 +4551,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[501]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[502]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[503]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[504]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -4599,24 +4596,24 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[505]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[506]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[507]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[508]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[509]
 			m.ChildUid = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[510]
 			inner := d.apiSource(body)
 			if inner == nil {
 				return nil
@@ -4649,16 +4646,16 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[511]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[512]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[513]
 			m.Postponed = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[514]
 			m.NotBegun = v != 0
 		default:
 			return nil
@@ -4687,16 +4684,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[515]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[516]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[517]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[518]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -4725,34 +4722,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[519]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[520]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[521]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[522]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[523]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[524]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[525]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[526]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[527]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[528]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -4781,13 +4778,13 @@ func (d *Decoder) viewpbRecount(s string) *viewpb.Recount {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[529]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[530]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[531]
 			m.From = raw(body)
 		default:
 			return nil
@@ -4816,10 +4813,10 @@ func (d *Decoder) viewpbDeduction(s string) *viewpb.Deduction {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[532]
 			m.Key = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[533]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -4853,84 +4850,84 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[534]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[535]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[536]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[537]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[538]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[539]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[540]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[541]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[542]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[543]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[544]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[545]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[546]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[547]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[548]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[549]
 			m.ResultApart = uint32(v)
 		case 55<<3 | 2:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[550]
 			inner := d.apiSource(body)
 			if inner == nil || m.Source != nil {
 				return nil
 			}
 			m.Source = inner
 		case 56<<3 | 2:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[551]
 			m.UpdateId = body
 		case 65<<3 | 0:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[552]
 			m.NoSource = v != 0
 		default:
 			return nil
@@ -4959,47 +4956,47 @@ func (d *Decoder) apiError(s string) *api.Error {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[553]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Code = api.Code(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[554]
 			m.Message = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[555]
 			m.OutcomeUnknown = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[556]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Current != nil {
 				return nil
 			}
 			m.Current = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[557]
 			m.Offset = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[558]
 			m.TimeMs = int64(v)
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[559]
 			m.Epoch = v
 		case 41<<3 | 0:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[560]
 			m.ValueOmitted = v != 0
 		case 50<<3 | 0:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[561]
 			m.ClocksDisagree = v != 0
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[562]
 			m.NeedsFormat = uint32(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[563]
 			m.ConditionsHeld = v != 0
 		case 81<<3 | 0:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[564]
 			m.LeaderCommits = v != 0
 		default:
 			return nil
@@ -5020,13 +5017,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[565]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[566]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[567]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -5058,34 +5055,34 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[568]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[569]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[570]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[571]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[572]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[573]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[574]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[575]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[576]
 			m.KnownUid = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[577]
 			m.SharedUid = body
 		default:
 			return nil
@@ -5114,42 +5111,42 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[578]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[579]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[580]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[581]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[582]
 			m.Key = body
 		case 51<<3 | 2:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[583]
 			m.UpdateId = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[584]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[585]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[586]
 			m.NearLogTime = v != 0
 		case 63<<3 | 2:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[587]
 			inner := d.workflowpbAftermath(body)
 			if inner == nil || m.Aftermath != nil {
 				return nil
@@ -5182,20 +5179,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[588]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[589]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[590]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[591]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -5228,26 +5225,26 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[593]
+			d.formats |= fieldFormats[592]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[593]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[594]
 			m.End = v
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[595]
 			inner := d.workflowpbWinner(body)
 			if inner == nil || m.Winner != nil {
 				return nil
 			}
 			m.Winner = inner
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[596]
 			m.Incarnation = raw(body)
 		default:
 			return nil
@@ -5276,14 +5273,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[597]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[598]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -5312,14 +5309,14 @@ func (d *Decoder) workflowpbAdoption(s string) *workflowpb.Adoption {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[599]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[600]
 			m.TooLate = v != 0
 		default:
 			return nil
@@ -5348,23 +5345,23 @@ func (d *Decoder) workflowpbHeld(s string) *workflowpb.Held {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[601]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Room != nil {
 				return nil
 			}
 			m.Room = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[602]
 			m.ForMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[603]
 			m.Hops = uint32(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[604]
 			m.RunId = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[605]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
@@ -5396,21 +5393,21 @@ func (d *Decoder) workflowpbJam(s string) *workflowpb.Jam {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[606]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Kept != nil {
 				return nil
 			}
 			m.Kept = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[607]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Awaited != nil {
 				return nil
 			}
 			m.Awaited = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[608]
 			m.ForMs = int64(v)
 		default:
 			return nil
@@ -5431,16 +5428,16 @@ func (d *Decoder) workflowpbAftermath(s string) *workflowpb.Aftermath {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[609]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[610]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[611]
 			m.FirstMessage = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[612]
 			m.LastMessage = v
 		default:
 			return nil
@@ -5461,16 +5458,16 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[613]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[614]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[615]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[616]
 			m.Awaited = v != 0
 		default:
 			return nil
@@ -5499,36 +5496,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[617]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[618]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[619]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[620]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[621]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[622]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[623]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[624]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -5554,10 +5551,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[625]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[626]
 			m.Number = v
 		default:
 			return nil
@@ -5586,13 +5583,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[627]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[628]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[629]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -5621,22 +5618,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[630]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[631]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[632]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[633]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[634]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[635]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -5665,10 +5662,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[636]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[637]
 			m.Last = v != 0
 		default:
 			return nil
@@ -5697,20 +5694,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[638]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[639]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[640]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[641]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[642]
 			m.Provenance = body
 		default:
 			return nil
@@ -5731,10 +5728,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[643]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[644]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -5755,10 +5752,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[645]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[646]
 			m.UpTo = v
 		default:
 			return nil
@@ -5787,10 +5784,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[647]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[648]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5819,13 +5816,13 @@ func (d *Decoder) apiSource(s string) *api.Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[649]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[650]
 			m.ChildRunId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[651]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5854,29 +5851,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[652]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[654]
+			d.formats |= fieldFormats[653]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[655]
+			d.formats |= fieldFormats[654]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[656]
+			d.formats |= fieldFormats[655]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[657]
+			d.formats |= fieldFormats[656]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[658]
+			d.formats |= fieldFormats[657]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[659]
+			d.formats |= fieldFormats[658]
 			m.Uid = body
 		default:
 			return nil
@@ -5905,16 +5902,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[660]
+			d.formats |= fieldFormats[659]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[661]
+			d.formats |= fieldFormats[660]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[662]
+			d.formats |= fieldFormats[661]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[663]
+			d.formats |= fieldFormats[662]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5943,10 +5940,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[664]
+			d.formats |= fieldFormats[663]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[665]
+			d.formats |= fieldFormats[664]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5979,13 +5976,13 @@ func (d *Decoder) workflowpbWinner(s string) *workflowpb.Winner {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[666]
+			d.formats |= fieldFormats[665]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[667]
+			d.formats |= fieldFormats[666]
 			m.Compensating = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[668]
+			d.formats |= fieldFormats[667]
 			m.StoppedWaiting = v != 0
 		default:
 			return nil
@@ -6014,10 +6011,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[669]
+			d.formats |= fieldFormats[668]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[670]
+			d.formats |= fieldFormats[669]
 			m.Key = body
 		default:
 			return nil
@@ -6046,43 +6043,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[671]
+			d.formats |= fieldFormats[670]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[672]
+			d.formats |= fieldFormats[671]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[673]
+			d.formats |= fieldFormats[672]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[674]
+			d.formats |= fieldFormats[673]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[675]
+			d.formats |= fieldFormats[674]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[676]
+			d.formats |= fieldFormats[675]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[677]
+			d.formats |= fieldFormats[676]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[678]
+			d.formats |= fieldFormats[677]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[679]
+			d.formats |= fieldFormats[678]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[680]
+			d.formats |= fieldFormats[679]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[681]
+			d.formats |= fieldFormats[680]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[682]
+			d.formats |= fieldFormats[681]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[683]
+			d.formats |= fieldFormats[682]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -6115,28 +6112,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[684]
+			d.formats |= fieldFormats[683]
 			if !d.knows(enumFormats[12], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[685]
+			d.formats |= fieldFormats[684]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[686]
+			d.formats |= fieldFormats[685]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[687]
+			d.formats |= fieldFormats[686]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[688]
+			d.formats |= fieldFormats[687]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[689]
+			d.formats |= fieldFormats[688]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[690]
+			d.formats |= fieldFormats[689]
 			m.Queue = body
 		default:
 			return nil
@@ -6418,7 +6415,6 @@ var fieldNames = [...]string{
 	"keelson.v1.Query.wait_ms",
 	"keelson.v1.Query.turn",
 	"keelson.v1.Query.ends_turn",
-	"keelson.v1.Query.reserve_ms",
 	"keelson.v1.Query.get",
 	"keelson.v1.Query.scan",
 	"keelson.v1.Query.changes",
