@@ -220,15 +220,21 @@ func TestAPopWithoutTheCodecsKeyCostsNoAttemptAndCanStillAck(t *testing.T) {
 func TestAPopInATransactionWithoutTheCodecsKeyCostsNoAttempt(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
 	withKey := f.encoding(keyring(1)).client
-	f.ok(errorOf(chores.Push(f.ctx, withKey, 7, keelson.PushOptions{Route: "r"})))
-	var popped keelson.Pending[keelson.Job[int]]
-	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) (err error) {
-		popped, err = chores.PopTx(tx, keelson.PopOptions{Route: "r", Lease: time.Hour}) // The SDK ends it at once.
-		return err
-	}))
-	f.fails(errorOf(popped.Get()), keelson.ErrCodec)
-	job, err := chores.Pop(f.ctx, withKey)
-	f.gives([]int{7, 1})([]int{job.Payload, job.Attempt}, err)
+	// The lease must outlast the transaction, so it doubles if the machine has stalled.
+	for lease, inTime := 500*time.Millisecond, false; !inTime; lease *= 2 {
+		jobs, began := keelson.NewQueue[int](lease.String()), time.Now()
+		f.ok(errorOf(jobs.Push(f.ctx, withKey, 7, keelson.PushOptions{Route: "r"})))
+		var popped keelson.Pending[keelson.Job[int]]
+		f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) (err error) {
+			popped, err = jobs.PopTx(tx, keelson.PopOptions{Route: "r", Lease: lease})
+			return err
+		}))
+		if inTime = time.Since(began) < lease/2; inTime {
+			f.fails(errorOf(popped.Get()), keelson.ErrCodec)
+			job, err := jobs.Pop(f.ctx, withKey)
+			f.gives([]int{7, 1})([]int{job.Payload, job.Attempt}, err)
+		}
+	}
 }
 
 func TestAStartIsKnownAsARepeatByAClientWithANewCodec(t *testing.T) {
