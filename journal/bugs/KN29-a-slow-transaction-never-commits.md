@@ -10,5 +10,6 @@ In a second try, a client that had lost eight times reserved its keys for up to 
 Slow functions then ended, also beside plain puts, and that simulation passed. But an independent test (SX4) showed that 5,000 refused adds a second
 fill their client's room for the partition, so its writes of other keys missed their deadlines. That was taken back too, and is kept as
 [a patch](../alternatives/reserved-keys.patch). It needs refused writes to wait outside of that room.
+Another test (NX1) showed that a slow reader's reservation made a lock expire, though its holder renewed it in time. Both ended with the undoing.
 
 **Test.** `TestATransactionEndsBesidePlainPuts` is expected to fail.

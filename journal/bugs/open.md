@@ -1,108 +1,90 @@
 # Open bugs
 
 Each line says what is still wrong. An id with a star is fixed in part, and [its own file](README.md) says what was done or tried.
-[The verdicts](verdicts.md) also have the leads that nobody has tried, and the limits that have no fix.
+*No fix is possible* means that two stories look alike to the system, and need different answers. That is an argument, not a proof.
+[The verdicts](verdicts.md) also have the leads that are unsettled or concern only speed, and the documented limits that have no fix.
 
 ## With a check
 
 `make open-checks` shows each of these on real processes.
 
-- DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works
-- GB10: Under a limit for each key and one for all, a busy parent never gets its room back from its child, which is new in format 10
-- GO26\*: A call that kills its worker after its run was let go kills workers without end
-- KN9\*: With default options, a call of over five minutes is begun again beside itself. In a branch, its late success can still be dropped
-- KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 10, and after it if a middle generation started the child
-- KN21\*: At format 5, setting one bound silently drops the others
-- KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition
-- LF3: After a codec is turned on, the repeat of a keyed delete is refused
-- LF4: An update that is repeated with its fields in another order is refused
-- LF7: A signal that a race's loser has read is neither given back nor listed if another loser waits for the same name
-- LF8: A job that an ended branch has left to run out fails the run's later, unrelated call, which is new in format 10
-- SD3: Older Go code is refused an edit of two embedded statuses if one takes the text that the other had, which is new in format 10
-- TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run
-- UP7: After a restore, a wiped node whose `--join` names a removed node never takes up its place, which is new in format 10
+- DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
+- EV4: One large keyed append of JSON, or many refused starts, hold up a partition for seconds while it compares spellings, which is new in format 11
+- GO26\*: A call that kills its worker after its time-out kills workers without end, if it is in a branch or its run has started a child
+- KN9\*: With default options, a call of over five minutes is begun again beside itself. No fix is possible, since a slow call looks like one that hangs
+- KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 11 has reached it. No fix is possible before the raise, since entries must apply as in their release
+- KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one
+- KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
+- NX4\*: `stream consume` into a socket, as under Node.js, is about eight times slower, which is new in format 11
+- SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 11. No fix is possible, since an edit and a move can leave the same memory
+- SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 11. No fix is possible, for the same reason
+- TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
 
 ## With a test that is expected to fail
 
 `make open-bugs` shows these, and [the guarantees](../../docs/guarantees.md#known-issues) name the tests. A test shows only the first
 sentence of its line.
 
-- CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused. So is that of a write from before format 10
-- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. So does the replaced node of a cluster of one
-- GO2\*, CL2\*: In Go, a struct that replaces another and shares a value with it inherits its unknown fields. So does an embedded struct without a text, or of one field
-- KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted
+- CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, except by Go's `Start` and `Execute`. Those refuse it too once the run has continued as new. The repeat of a write from before format 11 is also refused
+- KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted. No fix is possible, since a loop that collects a batch has the same history
+- KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
 - KN11\*: After a restore and a release, a run more than four starts below a released one can have new keys with no pause. So can a generation that ends later than the lost one, and a lost run that a client starts again
-- KN16: In Go, a renamed field reads as zero. So does a misspelled one. A fix was taken back
-- KN24: After an outage, shown times are behind while one clock is slow and a third node is down. No fix is known
-- KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. A fix was taken back
-- KN27\*: Two quick kills quarantine a sound replica, which stays closed if it is alone or no peer has applied the entry
+- KN16: In Go, a renamed field reads as zero. So does a misspelled one. No fix is possible, since sound newer code writes the same bytes
+- KN24\*: After an outage, shown times are behind while one clock is slow and a third node is down. No fix is possible, since nothing says which clock is wrong
+- KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
+- KN27\*: Two quick kills quarantine a sound replica for up to five minutes. A quarantined directory, or four kills in one entry, need an operator
 - KN28\*: Parallel signals of over 9 MiB in all block their run. In a full history, so does any step of a branch but a child's start or its wait
-- KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. A fix was taken back
+- KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes
-- KN34: A sound run is paused if four of its workers in a row are cut off. The death of a Python worker's node counts too
+- KN31\*: Schedules go on starting runs on nearly full disks
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
-- KN36: A leader with lossy links keeps the lead
-- KN39: After a power cut, a sound partition can wait for another that has no majority
-- KN50\*: A limit does not count work from before it was set. After a recovery, popped jobs can come on top, and so can runs after some vouches
-- KN51: A call can act after a cancel, a pause or a terminate has returned. Only an order that waits for calls to end could close that
+- KN39: After a power cut, a sound partition can wait for another that has no majority. No fix is possible, since to go on could lose a write or repeat a step
+- KN50\*: A limit does not count work from before it was set. After a recovery or a vouch, popped jobs can come on top, and so can work that got its room in the lost time
+- KN51: A call can act after a cancel, a pause or a terminate has returned. No fix is possible but an order that waits for calls to end
 - KN53: One wrong clock can hold up all messages between two partitions
-- ND2\*: A wiped node waits if its `--join` has a removed node under a name that leads to no address of the layout, which is new in format 10
-- PR3: Under a full limit, a parent's time-out on its waiting child never strikes. A fix was taken back
-- TY7\*: Go refuses older code's edit if a map's entry gets just the data that another had, and their unknown fields differ, which is new in format 10
+- PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal. No fix is possible, as for KN26
+- ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. This id is a lead's, and not the bug ST1
+- TY3\*: Under a limit, a parent that must work before it stops a working child hangs with that child, which is new in format 11
+- TY7\*: Go refuses older code's put that changes two structs by value of one type, if their unknown fields differ, which is new in format 11. No fix is possible, as for SD3
+- UP4\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. No fix is possible, since nothing says which the lost history had
 
-Python's own tests have one more, `test_pings_go_on_while_many_threads_compute`.
+Python's own tests have three more.
 
-- PT5\*: A Python worker can lose leases to threads that the user's code starts. So it can to a thousand calls that compute at one instant
+- GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of a first input's inner objects. Before the raise it drops those at the top too. A fix was taken back (`test_an_unknown_field_of_an_inner_object_is_passed_on`)
+- PT5\*: On Python 3.11, a worker can lose leases to threads that the user's code starts. On any version it can to a thousand calls that compute at one instant (`test_pings_go_on_while_many_threads_compute`)
+- PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception. No fix is possible, since that can depend on the step's own outcome (`test_no_step_is_taken_by_an_exit_that_only_might_end_a_bug`)
 
 ## Without a test
 
-What is left of these bugs has no test.
+What is left of these bugs has no test. The checks with which some were found show only the part that is fixed.
 
-- CB2\*: In Go, a job that `PopTx` cannot open for want of the codec's key loses an attempt. So does one that is popped and released
-- CN7\*: Python refuses a value with a lazy cache that has a class default
-- DK1\*: After a pause of a second, a node's lone replicas wait while all other nodes are silent, which is new in format 10
-- FW7\*: A refund can overtake what a detached child's own children have sent
-- KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
-- KN7\*: An unseen job still loses an attempt if its client dies with the answer, or closes during an outage, and a dead letter with an order key stays dead. Python lacks the fix for long outages
-- KN23\*: That a deposed leader's versions and fencing tokens never meet its successor's after a recovery is not proved. A further fix was taken back
-- KN31\*: Placement ignores free room, so a move to a full node waits for `--replace-after`. Schedules go on starting runs on full disks
+- CN7\*: Python refuses a value with a lazy cache that only a method fills. To try the method could repeat an effect
+- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. In a cluster of three or more that lasts up to ten seconds. For one or two nodes no fix is possible, since a cut looks like the peer's death
+- CX4\*: Python blocks a sound cleanup if only running its helper would show that it fails the run
+- CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
+- DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 11. It is the price of CR1's fix
+- EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 11
+- KN4\*: `stream consume` skips records for its group on macOS, behind a filter, and under `--limit` if a socket's reader has not begun within 3 s. Behind a filter no fix is possible
+- KN7\*: An unseen job still loses an attempt if its client dies with the answer, or closes during an outage. No fix is possible, since that looks like a client that the job has killed. A dead letter with an order key stays dead
+- KN18\*: If old disks have gone on unnoticed, a former leader that wakes can send a refused step again, which then applies
+- KN25\*: The cluster collapses when its state outgrows memory
 - KN32\*: `--memory` is no hard bound, and no container's limit was tried
-- KN41\*: A starved TypeScript worker can lose leases
+- KN36\*: A leader with lossy links keeps the lead while its machine is starved
+- KN37\*: A second `stream consume --limit` can wait for a minute, and then gets the first one's unread lines too
+- KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
+- KN55\*: Priorities hold only within a partition, a node that freezes in a transfer holds up a backup for 30 s, and a branch's wait can lose its span
+- KN56: `cold.json` failed its audit, with 1,053,255 cases against "each job became exactly one booking". Only a smaller run without faults has passed since
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
-- LF6\*: If a run has popped a job, and the branches of a later parallel step pop too, no call after their join is refused over a lost lease
-- OT4\*, KN18\*: Old disks do not wait for a partition that is down, which may know of a later leader. A write can then be lost, or a refused step come back
-- PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal
-- PR5\*: The TypeScript SDK of format 9 blocks a run for a back-off at each race that waits for its loser's child, and repeats the calls beside it, which is new in format 10
+- OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut
+- PR3\*: Under a full limit, a parent's time-out on its child does not strike while a call or a commit of the parent is open, or a branch of it waits for room
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
-- PT10\*: A Python commit whose reads never fit the node's memory is put off for ever
-- PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception, as an exit that tests for it might
-- PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, over 64 KiB of JSON, or anything under a codec
-- TY3\*: Under a limit, a child that works until its parent stops it hangs with that parent, which is new in format 10
+- PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, or anything under a codec. No fix is possible for the first two, which may be other values
+- SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields, since an assignment looks like an edit. This is also what is left of GO2 and CL2
 - TY5\*: A compensation whose code has handled a failed step is still listed after a terminate, for a race's loser, under an older SDK's codec, and if the run's error is very long
-- UP3\*: A group that grows from one replica while a zone is away gets two replicas in one zone, whose loss then needs a recovery
-- UP4\*, UP5\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. A bulk resume ends every reason for a pause
-
-Nothing was mended of these.
-
-- CT2: After a restore, open pages of the console show lost steps and records. It was seen once
-- KN4: `stream consume` skips records for its group through a socket, on macOS, and behind a filter. The last has no fix
-- KN25: The cluster collapses when its state outgrows memory
-- KN37: A second `stream consume --limit` can hang for an hour
-- KN52: Takeover within five seconds does not hold for Python
-- KN54: One partition may disturb others on a shared link. It was never reproduced
-- KN55: Priorities hold only within a partition, `cluster init` fails while nodes are starting, a frozen node holds up a backup for 90 s, a branch's wait can lose its span, and `KeelsonNodeDown` can be silent
-- KN56: `cold.json` failed its audit, with 1,053,255 cases against "each job became exactly one booking"
 
 These would take new features.
 
 - KN45: A stolen operator's certificate is an admin for two years
 - KN46: Tokens that a stolen admin token has made survive its revocation
 - KN47: A payload codec accepts values that were never encoded
-
-These have shown, and have no id.
-
-- A cancel swallows a signal that its run has read and not acted on. [Listing it was taken back](KN1-TY4-signals-that-nobody-acted-on.md)
-- A move [deletes the folder of a rival history](a-rivals-folder-was-deleted-by-a-move.md) for one in 256 pairs of rival vouches
-- A second damage to a node's log deletes the first `damaged-log`, which a closed replica may still need
-- `examples/transfer` accepts a payee whose balance an add refuses, such as the largest integer, so the deposit would be undelivered

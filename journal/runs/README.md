@@ -21,3 +21,4 @@
 | [verification-of-format-9](verification-of-format-9.md) | The last check of format 9 |
 | [checks-of-format-10](checks-of-format-10.md) | The known bugs' checks, and the first tests of their fixes |
 | [costs-of-format-10](costs-of-format-10.md) | What the fixes of format 10 cost |
+| [checks-of-format-11](checks-of-format-11.md) | The check of every promise, and the tests of the fixes for format 11 |
