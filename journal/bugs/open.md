@@ -9,13 +9,12 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-checks` shows each of these on real processes.
 
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
-- EV4: One large keyed append of JSON, or many refused starts, hold up a partition for seconds while it compares spellings, which is new in format 11
+- EV4: Hundreds of starts that are refused over a run with a large JSON input hold up its partition for seconds, which is new in format 11. A keyed append of megabytes of JSON does so more briefly
 - GO26\*: A call that kills its worker after its time-out kills workers without end, if it is in a branch or its run has started a child
 - KN9\*: With default options, a call of over five minutes is begun again beside itself. No fix is possible, since a slow call looks like one that hangs
 - KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 11 has reached it. No fix is possible before the raise, since entries must apply as in their release
 - KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
-- NX4\*: `stream consume` into a socket, as under Node.js, is about eight times slower, which is new in format 11
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 11. No fix is possible, since an edit and a move can leave the same memory
 - SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 11. No fix is possible, for the same reason
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
@@ -76,6 +75,7 @@ What is left of these bugs has no test. The checks with which some were found sh
 - KN55\*: Priorities hold only within a partition, a node that freezes in a transfer holds up a backup for 30 s, and a branch's wait can lose its span
 - KN56: `cold.json` failed its audit, with 1,053,255 cases against "each job became exactly one booking". Only a smaller run without faults has passed since
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
+- NX4\*: `stream consume` into a socket, as under Node.js, is up to eight times slower on crowded cores, which is new in format 11. It is the price of KN4's fix
 - OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut
 - PR3\*: Under a full limit, a parent's time-out on its child does not strike while a call or a commit of the parent is open, or a branch of it waits for room
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
