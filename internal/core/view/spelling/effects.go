@@ -5,10 +5,17 @@ import (
 	"keelson.dev/keelson/internal/core/view/state"
 )
 
+// A larger command is left as it is, since respelling may take 100 ns for each byte, on the loop of every replica.
+const maxCommandBytes = 256 << 10
+
 // CanonicalCommand gives a copy with canonical payloads, which is valid for as long as the Tx's scratch.
 func CanonicalCommand(tx *state.Tx, cmd *api.Command) *api.Command {
+	encoded := tx.Encode(cmd)
+	if len(encoded) > maxCommandBytes {
+		return cmd
+	}
 	respelled := state.Borrow[api.Command](tx)
-	state.Decode(tx.Encode(cmd), respelled)
+	state.Decode(encoded, respelled)
 	payload := func(data []byte) []byte { return canonical(data, tx.Scratch) }
 	input := func(data []byte) []byte { return payload(orNothing(bareInput(data))) }
 	stored := func(data []byte) []byte {

@@ -26,6 +26,9 @@ func Canonical(payload []byte) []byte { return canonical(orNothing(payload), onH
 // CanonicalInput is Canonical for a run's input. There a text is the same with quotes and without.
 func CanonicalInput(input []byte) []byte { return Canonical(bareInput(input)) }
 
+// CouldRespell tells from their sizes whether a stored payload is worth comparing with a request's. So a small request costs little.
+func CouldRespell(stored, sent int) bool { return stored <= 8*sent+1<<10 }
+
 // orNothing is for signals and inputs. Other payloads may well be an empty text.
 func orNothing(payload []byte) []byte {
 	if len(payload) == 0 {

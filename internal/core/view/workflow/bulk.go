@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/spelling"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
@@ -71,7 +72,8 @@ func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
 		takeBulkOrder(tx, &pb.BulkOrder{Bulk: request, CreatedAtMs: tx.Now})
 		return nil
 	}
-	if sameDigest(known.PayloadDigest, request.PayloadDigest) || bytes.Equal(valueOf(tx, known.Payload), valueOf(tx, request.Payload)) {
+	if sameDigest(known.PayloadDigest, request.PayloadDigest) ||
+		spelling.CouldRespell(len(known.Payload), len(request.Payload)) && bytes.Equal(valueOf(tx, known.Payload), valueOf(tx, request.Payload)) {
 		known.Payload, known.PayloadDigest = request.Payload, request.PayloadDigest
 	}
 	if !bytes.Equal(api.Encode(known), api.Encode(request)) {

@@ -151,7 +151,8 @@ func (r *run) hasFirstValue(input []byte) bool {
 	if r.Generation > 0 {
 		return slices.ContainsFunc(append(otherSpellings(input), spelling.CanonicalInput(input)), r.hasFirstInput)
 	}
-	return bytes.Equal(spelling.CanonicalInput(r.readTape(r.Input)), spelling.CanonicalInput(input)) ||
+	return spelling.CouldRespell(tapeSize(r.Input), len(input)) &&
+		bytes.Equal(spelling.CanonicalInput(r.readTape(r.Input)), spelling.CanonicalInput(input)) ||
 		slices.ContainsFunc(otherSpellings(input), r.hasFirstInput)
 }
 
