@@ -9,15 +9,18 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-checks` shows each of these on real processes.
 
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
-- EV4: Hundreds of starts that are refused over a run with a large JSON input hold up its partition for seconds, which is new in format 11. A keyed append of megabytes of JSON does so more briefly
 - GO26\*: A call that kills its worker after its time-out kills workers without end, if it is in a branch or its run has started a child
-- KN9\*: With default options, a call of over five minutes is begun again beside itself. No fix is possible, since a slow call looks like one that hangs
+- KN9\*: With default options, a call of over five minutes is begun again beside itself, and its result is dropped if the second attempt ends first. No fix is possible, since a slow call looks like one that hangs
 - KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 11 has reached it. No fix is possible before the raise, since entries must apply as in their release
-- KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one
+- KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one. An old schedule that is set again keeps its old days until the raise to 11
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 11. No fix is possible, since an edit and a move can leave the same memory
 - SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 11. No fix is possible, for the same reason
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
+- ZX1: In Go, a job that one branch has left hides the loss of another's, so a call is made for a job that a rival has handled. In any SDK, so is one for a lost job that its branch has already made a call for
+- ZX2: Older Go code is refused an edit that makes a struct equal to another, even if their unknown fields are the same, which is new in format 11
+- ZX3: Beside four computing calls for each processor, a Go worker all but stops runs that only wait, which is new in format 11
+- ZX4: The removal of a dead node repairs nothing until `--replace-after` while the other node of its zone is nearly full, which is new in format 11
 
 ## With a test that is expected to fail
 
@@ -79,7 +82,7 @@ What is left of these bugs has no test. The checks with which some were found sh
 - OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut
 - PR3\*: Under a full limit, a parent's time-out on its child does not strike while a call or a commit of the parent is open, or a branch of it waits for room
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
-- PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, or anything under a codec. No fix is possible for the first two, which may be other values
+- PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
 - SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields, since an assignment looks like an edit. This is also what is left of GO2 and CL2
 - TY5\*: A compensation whose code has handled a failed step is still listed after a terminate, for a race's loser, under an older SDK's codec, and if the run's error is very long
 

@@ -12,10 +12,10 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | | fixed | refuted | no fix | a feature | open | not tried | all |
 |---|---|---|---|---|---|---|---|
 | known items | 23 | 5 | 14 | 7 | 38 | 5 | 92 |
-| leads | 92 | 24 | 4 | 5 | 28 | 7 | 160 |
+| leads | 92 | 24 | 4 | 5 | 30 | 5 | 160 |
 | from a review | 1 | 0 | 0 | 0 | 1 | 0 | 2 |
 | caveats | 8 | 1 | 7 | 5 | 7 | 0 | 28 |
-| all | 124 | 30 | 25 | 17 | 74 | 12 | 282 |
+| all | 124 | 30 | 25 | 17 | 76 | 10 | 282 |
 
 | item | what | verdict | evidence |
 |---|---|---|---|
@@ -159,7 +159,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | IF 3 | Crashes from replies of another shape | fixed | **Read:** the fix of IF1 checks every command's reply, a limit's too: `TestAUsedIdIsRefusedForOtherEffects`. |
 | IF 4 | Unconfirmed reads in Go and TypeScript | fixed | It showed in TypeScript. Go had no such fault: `TestAFailureOnAStaleReadAmongOver32MiBDoesNotCount`. |
 | IF 5 | A revoked token over a thin link or gRPC | not tried | |
-| IF 6 | Default memory, and a container's limit | not tried | |
+| IF 6 | Default memory, and a container's limit | not tried | No limit was set, and the default memory was not run. |
 | IF 7 | Canceled waits | fixed | Go as ST 2. **Read:** Python's go through the node's own driver, which IF5's fix covers. TypeScript withdraws none. |
 | IF 8 | `Keelson-Session` grows too long | fixed | [It showed](a-session-outgrew-its-header.md). |
 | IF 9 | Names accept control characters | no fix | To refuse U+0080 to U+009F would strand stored names. The limits now say which are refused. |
@@ -170,9 +170,9 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | LD 3 | A cancel ends other pauses | fixed | By the fix of LD6: `TestACancelDoesNotUndoAStepWhoseRecordIsInDoubt`. |
 | LD 4 | LD1 at a replay | fixed | By the fix of LD1. On a real node the replay blocked the run, and mended code completed it with one charge. |
 | LD 5 | Leads of the other tests | not tried | Each has its own row. |
-| LG 1 | A start under a container's limit | not tried | LG4 is fixed, but the test machine offers no limit to set. |
+| LG 1 | A start under a container's limit | not tried | LG4 is fixed, but no limit was set. |
 | LG 2 | LG1 spreads to other replicas | fixed | By LG1's fix. After its check, two nodes were wiped and rebuilt in turn, and a backup was restored. None lacked a key. |
-| LG 3 | State takes too many open files | not tried | |
+| LG 3 | State takes too many open files | open | With a limit of 1,024 and 40 partitions, no replica stopped in two runs of 100 s. But the node held 814 files with hardly any client, and clients may take 512. |
 | LG 4 | Two passing read errors | fixed | It showed as OT6. |
 | LG 5 | A stray name replaces the state | fixed | It showed as LD9. |
 | LG 6 | Partial segments pile up | fixed | `TestSegmentsThatAFullDiskCutShortDoNotPileUp`. |
@@ -231,7 +231,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | ST 6 | No follower after a power cut | refuted | One lighter run, of six nodes and 24 partitions on four crowded cores, passed its audit after a power cut of all leaders and a wipe. |
 | ST 7 | Elections without end on starved cores | open | Three overloaded nodes on one core had at most two elections for each partition in 150 s, with two splits, but had not drained. That concerns speed. Limits and counts were not played. |
 | ST 8 | Relay batches take a whole route | open | **Read:** `route.hasRoom` still keeps room back only from clients, so their calls can be refused as overloaded beside a slow partition. It was not run. |
-| ST 9 | Many small files | not tried | |
+| ST 9 | Many small files | open | As LG 3, whose runs had eight splits and 1.4 GB on a node of 512 MiB. |
 | ST 10 | Each write wakes each watch | open | It concerns speed. **Read:** a namespace's watches still share one topic. |
 | TS 1 | A long outage ends a consumer | fixed | [It showed](typescript-after-a-long-outage-and-typos-in-groups.md) with an injected error. No real outage was run. |
 | TS 2 | An election during a stop drops acks | refuted | With each of three nodes paused for 3 s during a stop, every SDK's ack applied. |

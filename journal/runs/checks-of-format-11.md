@@ -12,7 +12,7 @@ had an open bug that the test did not show, so they were probably broken too.
 | EV1 | B18, D34, D80 | fixed in part |
 | EV2 | D113, D217 | fixed |
 | EV3, LF7 | B19, D72 | fixed |
-| EV4 | D112 | open |
+| EV4 | D112 | fixed |
 | GB10, PR3 | B18, D55, D163 | fixed, PR3 in part |
 | KN13 | D121, D123 | open until the raise |
 | KN18 | B8, B11, D52, D96 | fixed in part |
@@ -32,12 +32,13 @@ judged again after the fixes.
 
 | an independent test of | found | left [open](../bugs/open.md) |
 |---|---|---|
-| every promise | EV1 to EV4 | EV4, and a part of EV1 |
+| every promise | EV1 to EV4 | a part of EV1 |
 | the SDKs and the console | CX1 to CX8 | parts of CX4 and CX6 |
 | the operator's tools | OX1 to OX5 | OX3 is EV1 |
 | the fixes in workflows and workers | WX1 to WX7 | none |
 | the fixes in nodes, disks and transactions | NX1 to NX5 | a part of NX4 |
 | the fixes in the SDKs | SX1 to SX7 | SX6, and a part of SX5 |
+| the last fixes | ZX1 to ZX4 | all |
 
 Most finds of the tests of fixes were regressions. Three fixes were taken back over them: that of DK3 (NX3), that of KN29 (NX1 and SX4),
 and GO6's for inner objects (SX1 and SX2). That of GO26 was narrowed (WX3 and WX4).
