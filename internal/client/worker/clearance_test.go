@@ -146,7 +146,7 @@ func TestCodeBeginsSinglyHoweverFarTheProcessorsAreBehind(t *testing.T) {
 		if !isClosed(quick) {
 			t.Fatalf("quick step %d did not get the place of the one before", i)
 		}
-		p.end(quick)
+		p.end(quick, p.batches.Load())
 	}
 }
 
@@ -199,4 +199,18 @@ func TestNoReplayBeginsWhileTheProcessorsAreBehind(t *testing.T) {
 			l.pace.noteDelay(0)
 		}
 	})
+}
+
+func TestQuickCodeMakesRoomInItsBatchBesideOlderCode(t *testing.T) {
+	p := pace{batch: 2, measuring: true}
+	p.join()
+	p.join()
+	p.noteDelay(0)
+	p.measuring = true
+	for i := range 10 {
+		if p.join() != nil {
+			t.Fatalf("quick code %d has to wait", i)
+		}
+		p.end(nil, p.batches.Load())
+	}
 }

@@ -204,11 +204,15 @@ func (s *step) extendJobs() (ended *api.Job) {
 	if i := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) && !slices.Contains(p.left, job) }); i >= 0 {
 		ended = p.jobs[i]
 	}
-	if slices.Contains(p.left, ranOut) {
-		ranOut = nil
-	}
-	p.jobs, p.ranOut = kept, cmp.Or(p.ranOut, ranOut)
+	p.noteExtension(kept, ranOut)
 	return ended
+}
+
+func (p *poppedJobs) noteExtension(kept, ranOut []*api.Job) {
+	p.jobs = kept
+	if lost := withoutJobs(ranOut, p.left); len(lost) > 0 {
+		p.ranOut = cmp.Or(p.ranOut, lost[len(lost)-1])
+	}
 }
 
 // mustDoWithout tells whether the loss of a job, if there is one, keeps the call from being made. One that may have begun is made again.
@@ -252,13 +256,13 @@ func (r *run) keepExtending(ctx context.Context, jobs []*api.Job) {
 	}
 }
 
-// extend gives the jobs whose leases are not known to have ended, and one of those whose leases have run out.
-func (r *run) extend(ctx context.Context, jobs []*api.Job) (kept []*api.Job, ranOut *api.Job, err error) {
+// extend gives the jobs whose leases are not known to have ended, and those whose leases have run out.
+func (r *run) extend(ctx context.Context, jobs []*api.Job) (kept, ranOut []*api.Job, err error) {
 	for i, failure := range r.worker.Driver.ExtendEach(ctx, r.worker.Namespace, jobs, api.DefaultJobLease.Milliseconds()) {
 		if refusal := driver.Refusal(failure); refusal.GetCode() != api.Code_CODE_LEASE_LOST {
 			kept, err = append(kept, jobs[i]), cmp.Or(err, failure)
 		} else if strings.HasSuffix(refusal.Message, "it has run out") { // The protocol fixes these words.
-			ranOut = jobs[i]
+			ranOut = append(ranOut, jobs[i])
 		}
 	}
 	return kept, ranOut, err

@@ -54,3 +54,13 @@ func TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatWasLeftHidesNoOthersLoss(t *testing.T) {
+	needed, left := &api.Job{Id: "needed"}, &api.Job{Id: "left"}
+	for _, jobs := range [][]*api.Job{{needed, left}, {left, needed}} {
+		p := poppedJobs{jobs: jobs, left: []*api.Job{left}}
+		if p.noteExtension(nil, jobs); p.ranOut != needed {
+			t.Errorf("of %v, the lost job is %v", jobs, p.ranOut)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,8 @@ const slowBatchEvery, dangerousDelay = time.Second, leaseTime / 8
 // code that waits. So code begins a batch at a time, and the next batch only once a goroutine has soon got a processor.
 type pace struct {
 	batch int
+	// batches counts those that have begun.
+	batches atomic.Uint32
 
 	mu sync.Mutex
 	// running counts the code that has begun and not returned, and recent the part of it that has begun since the last good measurement.
@@ -72,12 +75,16 @@ func (p *pace) join() (admitted chan struct{}) {
 	return admitted
 }
 
-func (p *pace) end(turn chan struct{}) {
+// end is told the count of batches as the code began. Code of the latest makes room in that, however much older code still runs.
+func (p *pace) end(turn chan struct{}, batches uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	i := slices.Index(p.singles, turn)
+	if i < 0 && batches == p.batches.Load() && p.recent > 0 {
+		p.recent--
+	}
 	p.running--
-	p.recent = min(p.recent, p.running)
-	if i := slices.Index(p.singles, turn); i >= 0 {
+	if p.recent = min(p.recent, p.running); i >= 0 {
 		p.singles = slices.Delete(p.singles, i, i+1)
 		p.admitSingleLocked()
 	}
@@ -115,6 +122,7 @@ func (p *pace) noteDelay(delay time.Duration) (waiting bool) {
 	p.recent, p.behindFor = min(p.recent, p.running), p.behindFor+2*delay
 	if delay <= maxSchedulingDelay || delay <= dangerousDelay && p.behindFor >= slowBatchEvery {
 		p.recent, p.behindFor, p.singles = 0, 0, nil
+		p.batches.Add(1)
 	} else if p.drained == nil {
 		p.drained = make(chan struct{})
 	}
@@ -152,7 +160,7 @@ func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) 
 	if !ok {
 		return Attempt{Late: true}
 	}
-	defer w.pace.end(turn)
+	defer w.pace.end(turn, w.pace.batches.Load())
 	// It keeps its turn while it renews its clearance, since a second wait in the line would outlast that too.
 	if !s.isCleared() && (s.awaitClearance() != cleared || s.run.mustStandDown() || !s.isCleared()) {
 		return Attempt{Late: true}
@@ -170,7 +178,7 @@ func (r *run) beginInTurn() {
 	if !ok {
 		r.leave(r.handBack())
 	}
-	r.turn = turn
+	r.turn, r.turnsBatches = turn, w.pace.batches.Load()
 	r.hasTurn.Store(true)
 	if turn != nil && r.mustMakeRoom() {
 		r.leave(r.handBack())
@@ -179,6 +187,6 @@ func (r *run) beginInTurn() {
 
 func (r *run) endTurn() {
 	if r.hasTurn.Swap(false) {
-		r.worker.pace.end(r.turn)
+		r.worker.pace.end(r.turn, r.turnsBatches)
 	}
 }

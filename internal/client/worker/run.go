@@ -46,8 +46,9 @@ type run struct {
 	probation  *probation
 	firstReads FirstReads
 	// turn is that of the replay at the worker's pace, while hasTurn is set.
-	turn    chan struct{}
-	hasTurn atomic.Bool
+	turn         chan struct{}
+	hasTurn      atomic.Bool
+	turnsBatches uint32
 
 	mu      sync.Mutex
 	stopped bool

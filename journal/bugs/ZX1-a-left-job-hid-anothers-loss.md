@@ -1,0 +1,9 @@
+# ZX1: in Go, a job that one branch had left hid the loss of another's
+
+An independent test of the fix of WX6 found it. The run charged for a job that a rival had acked.
+
+**Cause.** An extension reported only the last job whose lease had run out.
+
+**Fix.** It reports all, and any that was not left counts.
+
+**Test.** `TestAJobThatWasLeftHidesNoOthersLoss`.
