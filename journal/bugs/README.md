@@ -646,3 +646,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [NX2-drained-nodes-stopped-the-last-one](NX2-drained-nodes-stopped-the-last-one.md) | Switching off two drained machines stopped the node with all data |
 | [NX5-a-full-disk-made-a-drain-double-a-zone](NX5-a-full-disk-made-a-drain-double-a-zone.md) | A nearly full disk made a drain put two replicas into one zone |
 | [WX1-WX2-WX5-WX6-regressions-of-limits-crashes-and-jobs](WX1-WX2-WX5-WX6-regressions-of-limits-crashes-and-jobs.md) | Faults in the fixes of PR3, KN34 and LF8 |
+| [EV4-respelling-stalled-a-partition](EV4-respelling-stalled-a-partition.md) | Comparing JSON stalled a partition for seconds |
+| [ZX1-a-left-job-hid-anothers-loss](ZX1-a-left-job-hid-anothers-loss.md) | In Go, a job that one branch had left hid the loss of another's |
+| [ZX3-quick-code-waited-behind-long-calls](ZX3-quick-code-waited-behind-long-calls.md) | Beside computing calls, a Go worker all but stopped runs that only wait |
