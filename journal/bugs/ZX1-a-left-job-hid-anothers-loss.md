@@ -6,4 +6,6 @@ An independent test of the fix of WX6 found it. The run charged for a job that a
 
 **Fix.** It reports all, and any that was not left counts.
 
+**Left.** The loss of a job that its branch has made a call for fails no later call. `make open-checks` shows that.
+
 **Test.** `TestAJobThatWasLeftHidesNoOthersLoss`.

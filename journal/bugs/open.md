@@ -17,9 +17,8 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 11. No fix is possible, since an edit and a move can leave the same memory
 - SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 11. No fix is possible, for the same reason
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
-- ZX1: In Go, a job that one branch has left hides the loss of another's, so a call is made for a job that a rival has handled. In any SDK, so is one for a lost job that its branch has already made a call for
+- ZX1\*: After a parallel step, a call is made for a lost job if the branch that popped it has already made a call for it
 - ZX2: Older Go code is refused an edit that makes a struct equal to another, even if their unknown fields are the same, which is new in format 11
-- ZX3: Beside four computing calls for each processor, a Go worker all but stops runs that only wait, which is new in format 11
 - ZX4: The removal of a dead node repairs nothing until `--replace-after` while the other node of its zone is nearly full, which is new in format 11
 
 ## With a test that is expected to fail
@@ -76,7 +75,6 @@ What is left of these bugs has no test. The checks with which some were found sh
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
 - KN55\*: Priorities hold only within a partition, a node that freezes in a transfer holds up a backup for 30 s, and a branch's wait can lose its span
-- KN56: `cold.json` failed its audit, with 1,053,255 cases against "each job became exactly one booking". Only a smaller run without faults has passed since
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
 - NX4\*: `stream consume` into a socket, as under Node.js, is up to eight times slower on crowded cores, which is new in format 11. It is the price of KN4's fix
 - OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut

@@ -11,11 +11,11 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 
 | | fixed | refuted | no fix | a feature | open | not tried | all |
 |---|---|---|---|---|---|---|---|
-| known items | 23 | 5 | 14 | 7 | 38 | 5 | 92 |
+| known items | 23 | 6 | 14 | 7 | 37 | 5 | 92 |
 | leads | 92 | 24 | 4 | 5 | 30 | 5 | 160 |
 | from a review | 1 | 0 | 0 | 0 | 1 | 0 | 2 |
 | caveats | 8 | 1 | 7 | 5 | 7 | 0 | 28 |
-| all | 124 | 30 | 25 | 17 | 76 | 10 | 282 |
+| all | 124 | 31 | 25 | 17 | 75 | 10 | 282 |
 
 | item | what | verdict | evidence |
 |---|---|---|---|
@@ -74,7 +74,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN53 | One clock holds up a channel | open | `TestAKeyThatMayHaveExpiredHoldsUpNoWriteToAnother`. No fix was tried, since setting the write aside breaks an outbox's order. |
 | KN54 | One partition disturbs others on a link | refuted | In two runs on real processes, 24 writers to one key filled 20 Mbit/s for 20 s, and the other partitions kept their leaders. A few small writes took 2.4 s. |
 | KN55 | Smaller promises | open | [`cluster init`](KN55-a-founding-did-not-wait-for-its-nodes.md), [the alert](KN55-no-alert-for-a-node-without-a-target.md) and [a node that freezes in a backup's cut](L79-a-backup-waits-for-a-frozen-node.md) are fixed. Priorities and a branch's span are left. |
-| KN56 | `cold.json` failed its audit | open | [A scaled run](KN25-a-long-compaction-stalled-a-leader.md) without faults drained and passed its audit. The full load has not passed one. |
+| KN56 | `cold.json` failed its audit | refuted | [Left to drain](../runs/cold-left-to-drain.md), the full load ended after 1,180 s and passed. |
 | KN57 | Timers fired early on six machines | refuted | As far as one machine can: with one clock, none of 47,040 timers was early. The audit now gives its worst finding, and the first of each kind. |
 | KN58 | Seeds failed with bounded backlogs | open | They need the withdrawn feature, and were not played again. |
 | KN59 | A run began one step 90 times | open | Seed 53 passed once more, for 120 s on four crowded cores. The cause of the first failure is still unknown. |

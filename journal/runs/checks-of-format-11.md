@@ -38,7 +38,7 @@ judged again after the fixes.
 | the fixes in workflows and workers | WX1 to WX7 | none |
 | the fixes in nodes, disks and transactions | NX1 to NX5 | a part of NX4 |
 | the fixes in the SDKs | SX1 to SX7 | SX6, and a part of SX5 |
-| the last fixes | ZX1 to ZX4 | all |
+| the last fixes | ZX1 to ZX4 | ZX2, ZX4, and a part of ZX1 |
 
 Most finds of the tests of fixes were regressions. Three fixes were taken back over them: that of DK3 (NX3), that of KN29 (NX1 and SX4),
 and GO6's for inner objects (SX1 and SX2). That of GO26 was narrowed (WX3 and WX4).

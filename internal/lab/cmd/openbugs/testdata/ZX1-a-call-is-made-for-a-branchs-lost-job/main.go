@@ -21,10 +21,18 @@ func main() {
 	fetched := func(pop arm) arm { return func(r *Run) error { pop(r); return call(r, "fetch") } }
 	nap := func(r *Run) { keelson.Sleep(r, "nap", 40*time.Second) }
 	programs := map[string]func(r *Run, order, other arm){
-		"later-call":   func(r *Run, order, other arm) { keelson.Parallel(r, "p", order, fetched(other)); call(r, "quote"); nap(r) },
-		"swapped":      func(r *Run, order, other arm) { keelson.Parallel(r, "p", fetched(other), order); call(r, "quote"); nap(r) },
-		"first-call":   func(r *Run, order, other arm) { keelson.Parallel(r, "p", order, fetched(other)); nap(r) },
-		"fetched":      func(r *Run, order, other arm) { keelson.Parallel(r, "p", fetched(order), fetched(other)); nap(r) },
+		"later-call": func(r *Run, order, other arm) {
+			keelson.Parallel(r, "p", order, fetched(other))
+			call(r, "quote")
+			nap(r)
+		},
+		"swapped": func(r *Run, order, other arm) {
+			keelson.Parallel(r, "p", fetched(other), order)
+			call(r, "quote")
+			nap(r)
+		},
+		"first-call": func(r *Run, order, other arm) { keelson.Parallel(r, "p", order, fetched(other)); nap(r) },
+		"fetched":    func(r *Run, order, other arm) { keelson.Parallel(r, "p", fetched(order), fetched(other)); nap(r) },
 	}
 	if control {
 		delete(programs, "later-call")
@@ -47,7 +55,10 @@ func main() {
 			}
 			order, other := pop(orders), pop(others)
 			w, flow := keelson.NewWorker(client), keelson.NewWorkflow[int, string](name)
-			flow.Handle(w, func(r *Run, _ int) (string, error) { program(r, order, other); return fmt.Sprint(call(r, "charge")), nil })
+			flow.Handle(w, func(r *Run, _ int) (string, error) {
+				program(r, order, other)
+				return fmt.Sprint(call(r, "charge")), nil
+			})
 			go w.Run(ctx)
 			acked := make(chan bool, 1)
 			go func() {
