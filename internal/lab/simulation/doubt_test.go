@@ -219,6 +219,7 @@ func (n *nemesis) awaitServing(id uint32) {
 // A leader is frozen, and three others write. One of them forgets that and two die. Then the old leader wakes.
 func TestADeposedLeaderReadmitsNobody(t *testing.T) {
 	playStory(t, 5, func(n *nemesis) {
+		n.maxMessages = 750_000 // about five times what a seed needs
 		deposed := n.leader(1).s
 		order := without(n.candidates(), deposed.id)
 		old, ignorant, knowing := order[0], order[1], order[2:]
