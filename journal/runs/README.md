@@ -23,3 +23,4 @@
 | [costs-of-format-10](costs-of-format-10.md) | What the fixes of format 10 cost |
 | [checks-of-format-11](checks-of-format-11.md) | The check of every promise, and the tests of the fixes for format 11 |
 | [cold-left-to-drain](cold-left-to-drain.md) | `cold.json` at its full load, left to drain |
+| [costs-of-format-11](costs-of-format-11.md) | What the fixes of format 11 cost |
