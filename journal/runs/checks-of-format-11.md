@@ -45,8 +45,8 @@ and GO6's for inner objects (SX1 and SX2). That of GO26 was narrowed (WX3 and WX
 
 ## The known bugs' checks
 
-Of the 192 checks, 184 held in a run before the last fixes. Those of KN9, KN13, KN18, KN21 and TS8 were broken, and KN18's held eight
-times of eight after its last fix. BU11 and US2 [still cannot tell](checks-of-format-10.md).
+Of the 192 checks, 186 held at `bb274426`, which has all of these fixes. Those of KN9, KN13, KN21 and TS8 were broken.
+BU11 and US2 [still cannot tell](checks-of-format-10.md).
 
-- OP7's cannot tell, since no replica stops any more. Without that precondition, its drain ended in one run.
+- OP7's held, but could not tell in an earlier run, in which no replica had stopped. Without that precondition, its drain ended in one run.
 - NX5's cannot tell after the fix, since the drain now waits for room in its zone, and the check does not allow for that.
