@@ -13,7 +13,7 @@ import (
 func (g *globals) clusterUpgrade() *cobra.Command {
 	var force bool
 	cmd := g.bareVerb("upgrade FORMAT", cobra.ExactArgs(1), "Go on to a newer format, once every node runs a build that knows it",
-		"  keelson cluster upgrade 11 --force",
+		"  keelson cluster upgrade 12 --force",
 		func(s *session, args []string) error {
 			to, err := parseNumber("format", args[0])
 			if err != nil {

@@ -11,22 +11,22 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
 - GO26\*: A call that kills its worker after its time-out kills workers without end, if it is in a branch or its run has started a child
 - KN9\*: With default options, a call of over five minutes is begun again beside itself, and its result is dropped if the second attempt ends first. No fix is possible, since a slow call looks like one that hangs
-- KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 11 has reached it. No fix is possible before the raise, since entries must apply as in their release
-- KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one. An old schedule that is set again keeps its old days until the raise to 11
+- KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 12 has reached it. No fix is possible before the raise, since entries must apply as in their release
+- KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one. An old schedule that is set again keeps its old days until the raise to 12
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
-- SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 11. No fix is possible, since an edit and a move can leave the same memory
-- SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 11. No fix is possible, for the same reason
+- SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 12. No fix is possible, since an edit and a move can leave the same memory
+- SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 12. No fix is possible, for the same reason
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
 - ZX1\*: After a parallel step, a call is made for a lost job if the branch that popped it has already made a call for it
-- ZX2: Older Go code is refused an edit that makes a struct equal to another, even if their unknown fields are the same, which is new in format 11
-- ZX4: The removal of a dead node repairs nothing until `--replace-after` while the other node of its zone is nearly full, which is new in format 11
+- ZX2: Older Go code is refused an edit that makes a struct equal to another, even if their unknown fields are the same, which is new in format 12
+- ZX4: The removal of a dead node repairs nothing until `--replace-after` while the other node of its zone is nearly full, which is new in format 12
 
 ## With a test that is expected to fail
 
 `make open-bugs` shows these, and [the guarantees](../../docs/guarantees.md#known-issues) name the tests. A test shows only the first
 sentence of its line.
 
-- CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, except by Go's `Start` and `Execute`. Those refuse it too once the run has continued as new. The repeat of a write from before format 11 is also refused
+- CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, except by Go's `Start` and `Execute`. Those refuse it too once the run has continued as new. The repeat of a write from before format 12 is also refused
 - KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted. No fix is possible, since a loop that collects a batch has the same history
 - KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
 - KN11\*: After a restore and a release, a run more than four starts below a released one can have new keys with no pause. So can a generation that ends later than the lost one, and a lost run that a client starts again
@@ -45,8 +45,8 @@ sentence of its line.
 - KN53: One wrong clock can hold up all messages between two partitions
 - PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal. No fix is possible, as for KN26
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. This id is a lead's, and not the bug ST1
-- TY3\*: Under a limit, a parent that must work before it stops a working child hangs with that child, which is new in format 11
-- TY7\*: Go refuses older code's put that changes two structs by value of one type, if their unknown fields differ, which is new in format 11. No fix is possible, as for SD3
+- TY3\*: Under a limit, a parent that must work before it stops a working child hangs with that child, which is new in format 12
+- TY7\*: Go refuses older code's put that changes two structs by value of one type, if their unknown fields differ, which is new in format 12. No fix is possible, as for SD3
 - UP4\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. No fix is possible, since nothing says which the lost history had
 
 Python's own tests have three more.
@@ -63,8 +63,8 @@ What is left of these bugs has no test. The checks with which some were found sh
 - CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. In a cluster of three or more that lasts up to ten seconds. For one or two nodes no fix is possible, since a cut looks like the peer's death
 - CX4\*: Python blocks a sound cleanup if only running its helper would show that it fails the run
 - CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
-- DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 11. It is the price of CR1's fix
-- EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 11
+- DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
+- EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12
 - KN4\*: `stream consume` skips records for its group on macOS, behind a filter, and under `--limit` if a socket's reader has not begun within 3 s. Behind a filter no fix is possible
 - KN7\*: An unseen job still loses an attempt if its client dies with the answer, or closes during an outage. No fix is possible, since that looks like a client that the job has killed. A dead letter with an order key stays dead
 - KN18\*: If old disks have gone on unnoticed, a former leader that wakes can send a refused step again, which then applies
@@ -76,7 +76,7 @@ What is left of these bugs has no test. The checks with which some were found sh
 - KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
 - KN55\*: Priorities hold only within a partition, a node that freezes in a transfer holds up a backup for 30 s, and a branch's wait can lose its span
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
-- NX4\*: `stream consume` into a socket, as under Node.js, is up to eight times slower on crowded cores, which is new in format 11. It is the price of KN4's fix
+- NX4\*: `stream consume` into a socket, as under Node.js, is up to eight times slower on crowded cores, which is new in format 12. It is the price of KN4's fix
 - OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut
 - PR3\*: Under a full limit, a parent's time-out on its child does not strike while a call or a commit of the parent is open, or a branch of it waits for room
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared

@@ -115,7 +115,7 @@ func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {
 		switch {
 		case s.kind != awaitSignal || s.event == nil || s == r.setAside:
 		case s.event.Failure == nil:
-			// From format 11 on, it is listed too if a cancel has stopped the step that was to act on it.
+			// From format 12 on, it is listed too if a cancel has stopped the step that was to act on it.
 			if len(undelivered) > 0 && undelivered[0].Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT &&
 				r.canceled && i+1 < len(r.steps) && r.steps[i+1].wasKeptFromActing() {
 				c.counts["signals that a cancel left in doubt"]++

@@ -106,7 +106,9 @@ type Entry struct {
 	// After a split: the next part of what the leader has found the other half's rows to count for.
 	Deductions *Deductions `protobuf:"bytes,60,opt,name=deductions,proto3" json:"deductions,omitempty"`
 	// Likewise: the key up to which the entry may sweep, since the leader has found few rows before it, deleted ones included.
-	SweepTo       []byte `protobuf:"bytes,61,opt,name=sweep_to,json=sweepTo,proto3" json:"sweep_to,omitempty"`
+	SweepTo []byte `protobuf:"bytes,61,opt,name=sweep_to,json=sweepTo,proto3" json:"sweep_to,omitempty"`
+	// The disks of the group are nearly full, so schedules start no runs.
+	ShortOfRoom   bool `protobuf:"varint,62,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *Entry) GetSweepTo() []byte {
 		return x.SweepTo
 	}
 	return nil
+}
+
+func (x *Entry) GetShortOfRoom() bool {
+	if x != nil {
+		return x.ShortOfRoom
+	}
+	return false
 }
 
 // Split gives a partition's upper slots to a new one.
@@ -1810,7 +1819,7 @@ var File_internal_core_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xa8\x04\n" +
+	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xcc\x04\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1829,7 +1838,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"deductions\x18< \x01(\v2\x18.keelson.view.DeductionsR\n" +
 	"deductions\x12\x19\n" +
-	"\bsweep_to\x18= \x01(\fR\asweepTo\"T\n" +
+	"\bsweep_to\x18= \x01(\fR\asweepTo\x12\"\n" +
+	"\rshort_of_room\x18> \x01(\bR\vshortOfRoom\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
