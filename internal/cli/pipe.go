@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,13 +25,16 @@ const firstReadPatience = 3 * time.Second
 type pipeReader struct {
 	// pipe is nil if there is nobody to wait for.
 	pipe *os.File
-	// mayAwaitExit holds while the reader could be one that waits for the exit, and awaitingExit is its process once it seems to be.
-	mayAwaitExit bool
-	awaitingExit int
+	// mayAwaitExit holds while the reader could be one that waits for the exit, and awaitsExit once it seems to be.
+	mayAwaitExit, awaitsExit bool
+	// process is such a reader of a pipe. A socket does not tell who holds its other end.
+	process int
 
 	mu sync.Mutex
 	// unread has each stream's first record that may still be in the pipe.
 	unread map[string]*api.Position
+	// inDoubt holds during a write to a socket, and after one has failed. It may have taken the error that isDrained goes by.
+	inDoubt bool
 	// stay is what the member has sent in place of leave, if it has.
 	stay, leave *api.SyncGroup
 }
@@ -43,11 +47,15 @@ func readerOf(out io.Writer, ends bool) *pipeReader {
 	return new(pipeReader)
 }
 
-// await returns once a record that was printed has left the pipe, or is left there for a reader that waits for the exit.
-func (r *pipeReader) await(ctx context.Context, record *api.Position) error {
-	if r.pipe == nil {
-		return nil
+// deliver writes a record, and returns once that has left the pipe, or is left there for a reader that waits for the exit.
+func (r *pipeReader) deliver(ctx context.Context, record *api.Position, write func() error) error {
+	r.setInDoubt(r.awaitsExit && isLocalSocket(r.pipe))
+	if err := write(); r.pipe != nil && errors.Is(err, syscall.ECONNRESET) {
+		return syscall.EPIPE
+	} else if err != nil || r.pipe == nil {
+		return err
 	}
+	r.setInDoubt(false)
 	if r.mayAwaitExit {
 		r.mayAwaitExit = false
 		patience, cancel := context.WithTimeout(ctx, firstReadPatience)
@@ -55,13 +63,12 @@ func (r *pipeReader) await(ctx context.Context, record *api.Position) error {
 		if err := awaitDrained(patience, r.pipe); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return err
 		}
-		if isLocalSocket(r.pipe) { // A successor could not hold it without keeping its reader from the end.
-			r.pipe = nil
-			return nil
+		if r.awaitsExit = isLocalSocket(r.pipe); !r.awaitsExit {
+			r.process = readingAncestor(r.pipe) // The next command of a pipeline is only slow to start.
+			r.awaitsExit = r.process != 0
 		}
-		r.awaitingExit = readingAncestor(r.pipe) // The next command of a pipeline is only slow to start.
 	}
-	if r.awaitingExit == 0 {
+	if !r.awaitsExit {
 		return awaitDrained(ctx, r.pipe)
 	}
 	r.mu.Lock()
@@ -72,15 +79,21 @@ func (r *pipeReader) await(ctx context.Context, record *api.Position) error {
 	return nil
 }
 
+func (r *pipeReader) setInDoubt(is bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.inDoubt = is
+}
+
 // amend keeps a sync from moving the group past unread records, and from giving up their streams at the end.
 func (r *pipeReader) amend(request *api.SyncGroup) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.unread) == 0 || isDrained(r.pipe) {
+	if len(r.unread) == 0 || !r.inDoubt && isDrained(r.pipe) {
 		clear(r.unread)
 		return
 	}
-	if request.Leave {
+	if request.Leave && !r.inDoubt {
 		r.stay, r.leave = request, proto.CloneOf(request)
 		request.Leave, request.Stopping = false, true
 		request.Holding, request.Releasing = append(request.Holding, request.Releasing...), nil

@@ -72,10 +72,34 @@ func awaitReceived(ctx context.Context, socket int) error {
 	}
 }
 
-// isDrained tells whether a pipe is known to be empty.
+// isDrained tells whether all that was written to a pipe or a local socket is known to have been read.
 func isDrained(pipe *os.File) bool {
+	if isLocalSocket(pipe) {
+		unread, err := unix.IoctlGetUint32(int(pipe.Fd()), unix.SIOCOUTQ)
+		return err == nil && unread == 0 && isFreeOf(pipe, unix.POLLERR)
+	}
 	unread, err := unix.IoctlGetUint32(int(pipe.Fd()), unix.TIOCINQ)
 	return err == nil && unread == 0
+}
+
+// isFreeOf tells whether a socket is known not to have an event. It leaves the socket's error for the next look.
+func isFreeOf(socket *os.File, event int16) bool {
+	for {
+		polls := []unix.PollFd{{Fd: int32(socket.Fd())}}
+		if _, err := unix.Poll(polls, 0); !errors.Is(err, unix.EINTR) {
+			return err == nil && polls[0].Revents&event == 0
+		}
+	}
+}
+
+// isFullSocket tells whether a file is a socket to which a write would wait.
+func isFullSocket(file *os.File) bool {
+	room, err := unix.GetsockoptInt(int(file.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUF)
+	if err != nil {
+		return false
+	}
+	unread, err := unix.IoctlGetUint32(int(file.Fd()), unix.SIOCOUTQ)
+	return err == nil && int(unread) >= room
 }
 
 // readingAncestor gives a process that could be waiting for this one's exit and holds the pipe's reading end, or 0.
@@ -89,8 +113,11 @@ func readingAncestor(pipe *os.File) int {
 	return 0
 }
 
-// isReadBy tells whether a process is known to hold the pipe's reading end.
+// isReadBy tells whether a process is known to hold the pipe's reading end. For a local socket, any process counts.
 func isReadBy(pid int, pipe *os.File) bool {
+	if isLocalSocket(pipe) {
+		return isFreeOf(pipe, unix.POLLHUP)
+	}
 	own, err := pipe.Stat()
 	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is sound.
 	return err == nil && slices.ContainsFunc(links, func(path string) bool {

@@ -17,3 +17,5 @@ func readingAncestor(*os.File) int { return 0 }
 func isReadBy(int, *os.File) bool { return false }
 
 func isLocalSocket(*os.File) bool { return false }
+
+func isFullSocket(*os.File) bool { return false }

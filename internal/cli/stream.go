@@ -170,10 +170,8 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 		if err := ctx.Err(); err != nil {
 			return err // the record stays unread
 		}
-		err := s.printConsumed(r)
-		if err == nil {
-			err = reader.await(ctx, &api.Position{Stream: r.Stream, Offset: r.Offset, Begun: true, Epoch: &r.Epoch, Provenance: r.Provenance})
-		}
+		position := &api.Position{Stream: r.Stream, Offset: r.Offset, Begun: true, Epoch: &r.Epoch, Provenance: r.Provenance}
+		err := reader.deliver(ctx, position, func() error { return s.printConsumed(r) })
 		if errors.Is(err, syscall.EPIPE) {
 			stop() // The reader has had enough.
 		}

@@ -40,13 +40,17 @@ func (r *pipeReader) startSuccessor() error {
 	if r.stay == nil {
 		return nil
 	}
-	readingEnd, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", r.pipe.Fd()), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return err
+	held := r.pipe // A socket has no other end to open. Its reader sees the end when it has read all, and the successor has gone.
+	if !isLocalSocket(r.pipe) {
+		readingEnd, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", r.pipe.Fd()), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			return err
+		}
+		defer readingEnd.Close()
+		held = readingEnd
 	}
-	defer readingEnd.Close()
-	successor := &exec.Cmd{Path: "/proc/self/exe", Args: os.Args, Env: append(os.Environ(), successorVariable+"=1"), ExtraFiles: []*os.File{readingEnd}}
-	left, err := json.Marshal(legacy{r.awaitingExit, r.stay, r.leave})
+	successor := &exec.Cmd{Path: "/proc/self/exe", Args: os.Args, Env: append(os.Environ(), successorVariable+"=1"), ExtraFiles: []*os.File{held}}
+	left, err := json.Marshal(legacy{r.process, r.stay, r.leave})
 	if err != nil {
 		return err
 	}
@@ -89,10 +93,11 @@ func hasOverstayed(age time.Duration, group *api.GroupInfo) bool {
 
 // settle renews the membership until it can leave the group: after the lines if they are read in time, and otherwise before them.
 func (left legacy) settle(ctx context.Context, pipe *os.File, send func(*api.SyncGroup) error, mustGo func() bool) error {
-	late := false
+	late, wasFull := false, false
 	for renewals := time.Tick(time.Duration(left.Stay.LeaseMs) * time.Millisecond / 4); ; {
 		hasReader := isReadBy(left.Reader, pipe) // This comes first, since the reader may empty the pipe just before it goes.
-		if isDrained(pipe) {
+		// Another writer that waits for room takes the error by which a socket tells that its reader has left lines.
+		if wasFull = wasFull || isFullSocket(pipe); isDrained(pipe) && (!wasFull || isReadBy(left.Reader, pipe)) {
 			return send(left.Leave)
 		}
 		if !hasReader || late {
