@@ -28,6 +28,7 @@ sentence of its line.
 
 - CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, except by Go's `Start` and `Execute`. Those refuse it too once the run has continued as new. The repeat of a write from before format 12 is also refused
 - KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted. No fix is possible, since a loop that collects a batch has the same history
+- KN4\*: `stream consume` skips records for its group behind a filter. No fix is possible, since a filter that drops a line looks like one that loses it. On macOS it also does so into a pipe or a socket
 - KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
 - KN11\*: After a restore and a release, a run more than four starts below a released one can have new keys with no pause. So can a generation that ends later than the lost one, and a lost run that a client starts again
 - KN16: In Go, a renamed field reads as zero. So does a misspelled one. No fix is possible, since sound newer code writes the same bytes
@@ -65,7 +66,6 @@ What is left of these bugs has no test. The checks with which some were found sh
 - CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
 - DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
 - EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12
-- KN4\*: `stream consume` skips records for its group on macOS, behind a filter, and under `--limit` if a socket's reader has not begun within 3 s. Behind a filter no fix is possible
 - KN7\*: An unseen job still loses an attempt if its client dies with the answer, or closes during an outage. No fix is possible, since that looks like a client that the job has killed. A dead letter with an order key stays dead
 - KN18\*: If old disks have gone on unnoticed, a former leader that wakes can send a refused step again, which then applies
 - KN25\*: The cluster collapses when its state outgrows memory
@@ -74,7 +74,7 @@ What is left of these bugs has no test. The checks with which some were found sh
 - KN37\*: A second `stream consume --limit` can wait for a minute, and then gets the first one's unread lines too
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
-- KN55\*: Priorities hold only within a partition, a node that freezes in a transfer holds up a backup for 30 s, and a branch's wait can lose its span
+- KN55\*: Priorities hold only within a partition, a node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
 - NX4\*: `stream consume` into a socket, as under Node.js, is up to eight times slower on crowded cores, which is new in format 12. It is the price of KN4's fix
 - OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut

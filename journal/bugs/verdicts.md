@@ -22,7 +22,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN1 | A race swallows its losers' signals | open | Mostly fixed. The rest [has no fix](KN1-TY4-signals-that-nobody-acted-on.md), since a loop that collects a batch has the same history: `TestALoserListsTheFirstOfTwoPayments`. |
 | KN2 | A used key with another payload is dropped | fixed | [It is refused](KN2-a-used-key-with-another-payload.md). |
 | KN3 | An old manifest hides a log's end | fixed | `TestAnOldManifestIsNoticed`. |
-| KN4 | `stream consume` skips records | open | [Fixed for local sockets on Linux](KN4-consume-into-a-socket.md), but for a late reader under `--limit`. macOS was not tried. **Read:** there is no fix behind a filter, since one that drops a line looks like one that loses it. |
+| KN4 | `stream consume` skips records | open | [Fixed for local sockets on Linux](KN4-consume-into-a-socket.md). macOS was not tried. **Read:** there is no fix behind a filter, since one that drops a line looks like one that loses it. |
 | KN5 | Older code erases a zero field of an input | fixed | [The run is blocked](KN5-older-code-erases-a-zero-field.md). |
 | KN6 | One damaged record costs all busy replicas | fixed | `TestADamagedManifestCostsNoLog`, `TestADamagedEndTouchesOnlyTheLogsOfItsWrites`. A last write whose headers have all rotted has no fix. |
 | KN7 | Unseen jobs lose attempts | open | Fixed for outages in all three SDKs. **Read:** the cluster cannot tell a client that dies with the answer, or closes during an outage, from one that the job has killed. |
@@ -73,7 +73,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN52 | Python's takeover takes ten seconds | refuted | With its node cut off, another worker went on after 3.3 to 4.2 s in three runs. A lone worker must first move, which took up to 5.0 s. |
 | KN53 | One clock holds up a channel | open | `TestAKeyThatMayHaveExpiredHoldsUpNoWriteToAnother`. No fix was tried, since setting the write aside breaks an outbox's order. |
 | KN54 | One partition disturbs others on a link | refuted | In two runs on real processes, 24 writers to one key filled 20 Mbit/s for 20 s, and the other partitions kept their leaders. A few small writes took 2.4 s. |
-| KN55 | Smaller promises | open | [`cluster init`](KN55-a-founding-did-not-wait-for-its-nodes.md), [the alert](KN55-no-alert-for-a-node-without-a-target.md) and [a node that freezes in a backup's cut](L79-a-backup-waits-for-a-frozen-node.md) are fixed. Priorities and a branch's span are left. |
+| KN55 | Smaller promises | open | [`cluster init`](KN55-a-founding-did-not-wait-for-its-nodes.md), [the alert](KN55-no-alert-for-a-node-without-a-target.md) and [a node that freezes in a backup's cut](L79-a-backup-waits-for-a-frozen-node.md) or [early in a transfer](KN55-a-source-that-freezes.md) are fixed. Priorities and a branch's span are left. |
 | KN56 | `cold.json` failed its audit | refuted | [Left to drain](../runs/cold-left-to-drain.md), the full load ended after 1,180 s and passed. |
 | KN57 | Timers fired early on six machines | refuted | As far as one machine can: with one clock, none of 47,040 timers was early. The audit now gives its worst finding, and the first of each kind. |
 | KN58 | Seeds failed with bounded backlogs | open | They need the withdrawn feature, and were not played again. |
@@ -185,7 +185,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | OP 2 | A removed node exits with 1 | fixed | `TestARemovedNodeThatIsStartedAgainEndsWithoutAFailure`. |
 | OP 3 | Doubt after a power cut | refuted | In five rounds on real processes with 36 partitions, two of five nodes were killed just after `cluster wait`. No group stopped, and no such doubt was logged. |
 | OP 4 | Slow hand-overs around a cut link | fixed | `TestManyLeadsGoAroundACutLinkAtOnce`. |
-| OP 5 | A quarantine names the wrong item | fixed | **Read:** the description is now cleared before the item changes. No test can stop between the two. |
+| OP 5 | A quarantine names the wrong item | fixed | The description is now cleared before the item changes: `TestADeathBetweenTwoItemsLeavesNoDescriptionOfTheWrongOne`. |
 | OP 6 | A join goes through one host | fixed | It showed on real processes: `TestANodeJoinsThoughOnlyOneOfTheDirectorysHostsReachesIt`. |
 | OP 7 | No gossip without dials | open | **Read:** such a node still learns no layout. Since OP8's fix it loses its leads, so it holds up no move. |
 | OP 8 | Vouches and recoveries take no detour | fixed | `TestAVouchForAllGoesAroundACutLink`, `TestARecoveryReachesItsHeirAroundACutLink`. |
