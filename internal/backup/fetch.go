@@ -74,7 +74,11 @@ func (f *fetch) find(ctx context.Context) error {
 // run transfers the copy from its source, and from another each time that this fails.
 func (f *fetch) run(ctx context.Context) (err error) {
 	for transfers := 1; ; transfers++ {
-		if err = f.transfer(ctx); err == nil {
+		transfer := f.transfer
+		if transfers == 1 {
+			transfer = f.transferUnlessFrozen
+		}
+		if err = transfer(ctx); err == nil {
 			return f.describe()
 		}
 		switch {

@@ -36,6 +36,7 @@ type taking struct {
 	paces    map[string]*rate.Limiter // by address
 	copied   *meter
 	earlier  earlier
+	heard    *hearing
 }
 
 // Take makes Dir, which must not exist, or leaves nothing. It reads at most so many bytes a second from each node.
@@ -57,6 +58,7 @@ func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err 
 		return nil, err
 	}
 	t.manifest.Layout.FormerAddrs = nil // No restore needs them, and the builds of earlier formats would refuse them.
+	t.listen()
 	for _, node := range t.manifest.Layout.Nodes {
 		t.paces[node.Addr] = rate.NewLimiter(rate.Limit(bytesPerS), api.ChunkBytes)
 	}

@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"keelson.dev/keelson/api/apiconnect"
+)
+
+// transferUnlessFrozen leaves a source that has fallen silent while another host has its copy. It does so only for chunkTime,
+// since to begin an older transfer again would cost more than the wait for a chunk.
+func (f *fetch) transferUnlessFrozen(ctx context.Context) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer giveUp(nil)
+	watching.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, chunkTime)
+		defer cancel()
+		canStepIn := func(addr string) bool {
+			if addr == f.source {
+				return false
+			}
+			_, err := call(ctx, f.Job, addr, questionTime, apiconnect.BackupsClient.ListCopy, f.copy)
+			return err == nil
+		}
+		for heard := f.heard.bytes[f.source]; ctx.Err() == nil; {
+			f.awaitSilence(ctx, f.source)
+			// On a narrow link the answers only wait behind chunks.
+			if before := heard.Load(); !f.answers(ctx, f.source) && slices.ContainsFunc(f.hosts, canStepIn) && heard.Load() == before {
+				giveUp(&nodeError{f.source, errors.New("it has fallen silent")})
+			}
+		}
+	})
+	err := f.transfer(ctx)
+	if errors.Is(err, context.Canceled) {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return err
+}
+
+// hearing counts the bytes of each node's answers as they come.
+type hearing struct {
+	next  http.RoundTripper
+	bytes map[string]*atomic.Int64 // by address
+}
+
+func (t *taking) listen() {
+	t.heard = &hearing{t.Client.Transport, map[string]*atomic.Int64{}}
+	for _, node := range t.manifest.Layout.Nodes {
+		t.heard.bytes[node.Addr] = new(atomic.Int64)
+	}
+	t.Client = new(*t.Client)
+	t.Client.Transport = t.heard
+}
+
+func (h *hearing) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := h.next.RoundTrip(request)
+	if bytes := h.bytes[request.URL.Host]; err == nil && bytes != nil {
+		response.Body = countedBody{response.Body, bytes}
+	}
+	return response, err
+}
+
+type countedBody struct {
+	io.ReadCloser
+	bytes *atomic.Int64
+}
+
+func (b countedBody) Read(into []byte) (int, error) {
+	n, err := b.ReadCloser.Read(into)
+	b.bytes.Add(int64(n))
+	return n, err
+}
