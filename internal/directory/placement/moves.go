@@ -119,7 +119,9 @@ func (r *round) freeTarget(g *group, from *node) *node {
 	suits := func(n *node) bool { return !n.shunned && n.hasSpaceFor(g) }
 	// Full disks take no data, so a repair that nobody has asked for rather waits. The directory is small, and is never refused.
 	if unasked := from != nil && from.Lost && from.Duty == api.Duty_DUTY_HOST && g.Slot != api.DirectorySlot; !unasked && r.target(g, from, suits) == nil {
-		suits = func(n *node) bool { return !n.shunned }
+		if suits = func(n *node) bool { return !n.shunned && n.mayHaveSpaceFor(g) }; r.target(g, from, suits) == nil {
+			suits = func(n *node) bool { return !n.shunned }
+		}
 	}
 	ideal := r.target(g, from, suits)
 	if ideal == nil {

@@ -179,6 +179,11 @@ func (n *node) hasSpaceFor(g *group) bool {
 	return n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= n.arrivingBytes+int64(g.report.GetBytes())
 }
 
+// mayHaveSpaceFor leaves out the replicas that are on their way, since nothing says how much of them is on the disk already.
+func (n *node) mayHaveSpaceFor(g *group) bool {
+	return n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= int64(g.report.GetBytes())
+}
+
 func (n *node) replica(partition uint32) *api.ReplicaStatus {
 	for _, r := range n.status.GetReplicas() {
 		if r.Partition == partition {
