@@ -17,6 +17,9 @@ const (
 	quietCommandsPerS = commandsPerWeight / smallMoves
 )
 
+// restartMs is how long a node that is being emptied may fail before its replicas stop waiting for room in its zone.
+const restartMs = 20_000
+
 // markLost gives up on nodes that stay silent, or whose disks stay failed. If that is half of the cluster, the fault is more likely
 // to be in our own hearing, or to be one that new replicas cannot mend: then nobody's time runs.
 func (r *round) markLost() {
@@ -60,6 +63,9 @@ func (r *round) finishMoves() {
 
 // repair begins the moves that the layout calls for: first those that bring back redundancy.
 func (r *round) repair() {
+	for _, n := range r.nodes {
+		n.dead = !n.wanted() && n.failure() != "" && r.lasted(finding{what: "dead", node: n.Id}, restartMs)
+	}
 	for _, g := range r.groups {
 		// Until a split's new half has a leader, a silent node's log of the old one may be its only way to exist.
 		if from := g.broken(r.layout.Replicas); from != nil && (g.OtherHalf == 0 || r.group(g.OtherHalf).leader != nil) {
@@ -139,13 +145,14 @@ func (r *round) freeTarget(g *group, from *node) *node {
 }
 
 // awaitedTarget is a node that is full or away, though not lost, and whose zone holds fewer of g's replicas than that of the best
-// node at hand. It is nil if g has lost a replica for good, and so cannot wait. A drain or a removal makes no repair more urgent.
+// node at hand. It is nil if g has lost a replica for good, and so cannot wait.
 func (s *survey) awaitedTarget(g *group, from, atHand *node) *node {
 	if atHand == nil || g.isLoneHeir() || g.leader == nil || from != nil && from.Lost || slices.Contains(g.stalled, from) {
 		return nil
 	}
+	awaitsRoom := from == nil || !from.dead // Unlike a node that is away, room does not come by itself.
 	for _, n := range s.layout.Nodes {
-		if n := s.nodes[n.Id]; n.wanted() && (!n.isOpen() || !n.hasSpaceFor(g)) && !slices.Contains(g.members, n) && g.inZone(n.Zone, from) < g.inZone(atHand.Zone, from) {
+		if n := s.nodes[n.Id]; n.wanted() && (!n.isOpen() || awaitsRoom && !n.hasSpaceFor(g)) && !slices.Contains(g.members, n) && g.inZone(n.Zone, from) < g.inZone(atHand.Zone, from) {
 			return n
 		}
 	}

@@ -41,6 +41,8 @@ type node struct {
 	// ailing is set if a replica that it has had for some time is not well, or any has an ailment.
 	// Neither balance nor a preferred zone gives such a node anything.
 	ailing bool
+	// dead is set if it is not wanted, and has failed for longer than a restart takes.
+	dead bool
 	// shunned is set if a replica has lately stalled on it.
 	shunned bool
 	// arrivingBytes is the size of the replicas that are on their way to it.

@@ -136,3 +136,20 @@ func TestADrainWaitsForRoomInItsZone(t *testing.T) {
 	w.runSpread(patient)
 	w.requireDone()
 }
+
+func TestADeadNodeThatIsEmptiedWaitsForNoRoomInItsZone(t *testing.T) {
+	for _, duty := range []api.Duty{api.Duty_DUTY_DRAIN, api.Duty_DUTY_REMOVE} {
+		w := newWorld(t, 6, 3, inZones(6, 3)...)
+		w.spare, w.down[1], w.layout.Settings.ReplaceAfterMs = map[uint32]int64{2: -1}, true, 0
+		w.must(w.setDuty(1, duty))
+		w.runSpread(10) // It may only be restarting.
+		w.run(60)
+		if held := w.layout.PartitionsOn(1); len(held) > 0 {
+			t.Fatalf("under %v, the dead node still has %d replicas", duty, len(held))
+		}
+		clear(w.spare)
+		w.settle(patient)
+		w.runSpread(1)
+		w.requireDone()
+	}
+}
