@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,22 +29,58 @@ func (c severedConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-func TestALoneVoterThatIsReplacedWhileCutOffAcknowledgesNothing(t *testing.T) {
-	t.Parallel()
-	var cut atomic.Bool
-	b := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1, Replicas: 1, Configure: func(_ int, cfg *node.Config) {
+// loneCluster has one partition with one replica, which is on host.
+type loneCluster struct {
+	*blackout
+	client client
+	host   int
+	// cutTo has a flag for each address, which fails all writes to it.
+	cutTo sync.Map
+}
+
+func newLoneCluster(t *testing.T, nodes int) *loneCluster {
+	c := new(loneCluster)
+	c.blackout = &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: nodes, Partitions: 1, Replicas: 1, Configure: func(_ int, cfg *node.Config) {
 		cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 			if err != nil {
 				return nil, err
 			}
-			return severedConn{conn, &cut}, nil
+			return severedConn{conn, c.severed(addr)}, nil
 		}
 	}})}
-	host := int(b.Layout.Partition(1).Nodes[0] - 1)
-	client := connect(t, b.Addrs[host])
-	client.put("key", "before")
-	cut.Store(true)
+	c.host = int(c.Cluster.Layout.Partition(1).Nodes[0] - 1)
+	c.client = connect(t, c.Addrs[c.host])
+	c.client.put("key", "before")
+	return c
+}
+
+func (c *loneCluster) severed(addr string) *atomic.Bool {
+	flag, _ := c.cutTo.LoadOrStore(addr, new(atomic.Bool))
+	return flag.(*atomic.Bool)
+}
+
+func (c *loneCluster) cutAll(cut bool) {
+	for _, addr := range c.Addrs {
+		c.severed(addr).Store(cut)
+	}
+}
+
+func TestALoneVoterThatIsReplacedWhileCutOffAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	requirePauseWhileCutOff(t, newLoneCluster(t, 3))
+}
+
+func TestALoneVoterThatIsCutOffFromAHostAndADrainedNodeAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	b := newLoneCluster(t, 3)
+	setDuty(t, b.Cluster, b.host, uint32((b.host+1)%3+1), api.Duty_DUTY_DRAIN)
+	requirePauseWhileCutOff(t, b)
+}
+
+func requirePauseWhileCutOff(t *testing.T, b *loneCluster) {
+	client, host := b.client, b.host
+	b.cutAll(true)
 	b.Await("the node to wait", func() bool { return strings.Contains(b.replica(host, 1).GetProblem(), "may have been replaced") })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "other"}}}
@@ -54,6 +91,6 @@ func TestALoneVoterThatIsReplacedWhileCutOffAcknowledgesNothing(t *testing.T) {
 	if text := fetch(t, b.Addrs[host], "/metrics"); !strings.Contains(text, `_troubled{partition="1"} 1`) || !strings.Contains(text, `_leads{partition="1"} 0`) {
 		t.Error("the metrics show a replica that is well")
 	}
-	cut.Store(false)
+	b.cutAll(false)
 	client.put("key", "after")
 }

@@ -101,6 +101,8 @@ type Member struct {
 	cutOff  atomic.Bool
 	touch   atomic.Pointer[time.Time]
 	freezes freezes
+	// drainedAreOff is that of mayBeMinority. A restart sets it, as an operator's word that nothing has replaced the node.
+	drainedAreOff atomic.Bool
 
 	mesh    *mesh.Mesh
 	reach   reach
@@ -145,6 +147,8 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.savedVersion.Store(identity.Layout.Version)
 	m.halted.Store(&identity.Halted)
 	m.lone.current.Store(cfg.Founded)
+	_, drained := othersByDuty(identity.Layout, m.ID)
+	m.drainedAreOff.Store(len(drained) > 0)
 	if identity.MustBranch {
 		m.mustBranch.Store(true)
 		m.lone.vouched.Store(true)
@@ -187,7 +191,7 @@ func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
 		m.callUnheard, m.hearTails, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers, m.checkPlace, m.keepInTouch,
-		m.freezes.watch,
+		m.watchDrained, m.freezes.watch,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

@@ -82,7 +82,7 @@ func (m *Member) findPlace(ctx context.Context, serving bool, patience time.Dura
 		touch := m.touch.Load()
 		other, heard.answered = heard.succeeded, heard.answered || touch != nil && touch.After(began.Add(-3*checkPlaceEvery))
 	}
-	cutOff := !self && !other && !heard.answered && !heard.refused && mayBeMinority(layout, m.ID)
+	cutOff := !self && !other && !heard.answered && !heard.refused && mayBeMinority(layout, m.ID, m.drainedAreOff.Load())
 	if !self && !other && !heard.answered && !cutOff && !serving && !replaced {
 		self, other = m.callOwnAddress(ctx, []uint32{0}, patience)
 	}
@@ -92,15 +92,49 @@ func (m *Member) findPlace(ctx context.Context, serving bool, patience time.Dura
 	return place{inPlace: self && !other, cutOff: cutOff}
 }
 
-// mayBeMinority is false of one of two nodes, since the death of the other must not stop it. Drained nodes may well be switched off.
-func mayBeMinority(layout *api.Layout, own uint32) bool {
-	others := 0
+// mayBeMinority is false of one of two nodes, since the death of the other must not stop it. Drained nodes count until they are seen
+// to be off. They never count against the last host, which could not tell that from a cut.
+func mayBeMinority(layout *api.Layout, own uint32, drainedAreOff bool) bool {
+	hosts, drained := othersByDuty(layout, own)
+	return len(hosts) >= 2 || len(hosts) == 1 && len(drained) > 0 && !drainedAreOff
+}
+
+func othersByDuty(layout *api.Layout, own uint32) (hosts, drained []uint32) {
 	for _, n := range layout.Nodes {
-		if n.Id != own && n.Duty == api.Duty_DUTY_HOST {
-			others++
+		switch {
+		case n.Id == own:
+		case n.Duty == api.Duty_DUTY_HOST:
+			hosts = append(hosts, n.Id)
+		default:
+			drained = append(drained, n.Id)
 		}
 	}
-	return others >= 2
+	return hosts, drained
+}
+
+// watchDrained keeps drainedAreOff true to its name, where that matters.
+func (m *Member) watchDrained(ctx context.Context) {
+	client := m.cfg.Peers.HTTP(1)
+	defer client.CloseIdleConnections()
+	answers := func(node uint32) bool {
+		asking, cancel := context.WithTimeout(ctx, reachTime)
+		defer cancel()
+		return m.askAboutSelf(asking, client, node).answered
+	}
+	for sleep(ctx, checkPlaceEvery) {
+		if layout := m.Layout(); slices.ContainsFunc(layout.PartitionsOn(m.ID), m.mayBeOnlyVoter) {
+			m.drainedAreOff.Store(areDrainedOff(layout, m.ID, m.drainedAreOff.Load(), answers))
+		}
+	}
+}
+
+// areDrainedOff takes their silence for that only if the other host answers after it, and so shows that this node is not cut off.
+func areDrainedOff(layout *api.Layout, own uint32, were bool, answers func(node uint32) bool) bool {
+	hosts, drained := othersByDuty(layout, own)
+	if len(hosts) != 1 || len(drained) == 0 || slices.Contains(peers.Survey(drained, answers), true) {
+		return false
+	}
+	return were || answers(hosts[0])
 }
 
 // hearsay tells whether any node has answered, whether any has refused the connection,
@@ -134,7 +168,7 @@ func (m *Member) keepInTouch(ctx context.Context) {
 	peers.Survey([]int{1, 2}, func(distance int) bool {
 		for sleep(ctx, checkPlaceEvery) {
 			layout, began := m.Layout(), time.Now()
-			if !mayBeMinority(layout, m.ID) || !slices.ContainsFunc(layout.PartitionsOn(m.ID), m.mayBeOnlyVoter) {
+			if !mayBeMinority(layout, m.ID, m.drainedAreOff.Load()) || !slices.ContainsFunc(layout.PartitionsOn(m.ID), m.mayBeOnlyVoter) {
 				continue
 			}
 			next := layout.Nodes[(slices.Index(layout.Nodes, layout.Node(m.ID))+distance)%len(layout.Nodes)]
