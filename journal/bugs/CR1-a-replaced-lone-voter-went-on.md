@@ -18,3 +18,6 @@ connection. The cost: the last node that is up waits for another, or for a resta
 in the second story. To wait or refuse never ends in the first, though all of the partition's replicas are up and one kill may cost
 only time. A cluster of one has nobody to ask at all. And no rule on the old machine can save a write that it takes between the copying
 of its disk and the cut, since nothing tells it of the copy.
+
+**A successor that waits** for those ten seconds was weighed, and saves nothing. The writes that the old process acknowledges meanwhile
+are on the old disk, whenever the successor begins. It would also delay every reboot, which a successor cannot tell from its own start.

@@ -18,4 +18,7 @@ in a socket. Its log then ended in the later term, and so did not count as overt
 [does not answer](OT4-old-disks-served-despite-a-later-leader.md), or if the best log has several unconfirmed entries or a committed one
 that end in the successor's term.
 
+To count messages of the log's own last term was weighed. A log's counter is that of its applied state, which may be behind after any
+power cut. So sound groups would be held for a recovery. A fix needs the log's index in each message, and would not help while home is silent.
+
 **Test.** `TestALogWithOnlyTheEmptyEntryOfATermStandsBeforeIt`, `TestALogThatIsAllConfirmedIsHeldToo` and `TestARequestThatALeaderLogsAfterItWakesIsHeldToo`.

@@ -19,7 +19,6 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
 - ZX1\*: After a parallel step, a call is made for a lost job if the branch that popped it has already made a call for it
 - ZX2: Older Go code is refused an edit that makes a struct equal to another, even if their unknown fields are the same, which is new in format 12
-- ZX4: The removal of a dead node repairs nothing until `--replace-after` while the other node of its zone is nearly full, which is new in format 12
 
 ## With a test that is expected to fail
 
@@ -61,7 +60,7 @@ Python's own tests have three more.
 What is left of these bugs has no test. The checks with which some were found show only the part that is fixed.
 
 - CN7\*: Python refuses a value with a lazy cache that only a method fills. To try the method could repeat an effect
-- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. In a cluster of three or more that lasts up to ten seconds. For one or two nodes no fix is possible, since a cut looks like the peer's death
+- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends within ten seconds only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
 - CX4\*: Python blocks a sound cleanup if only running its helper would show that it fails the run
 - CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
 - DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
