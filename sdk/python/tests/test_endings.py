@@ -266,6 +266,23 @@ async def test_a_cleanup_may_take_a_step_and_then_fail_the_run_through_a_helper(
     assert (await client.runs.describe("r")).status == "failed"
 
 
+@pytest.mark.xfail(reason="CX4: only running the helper would show what it calls", strict=True, raises=AssertionError)
+async def test_a_cleanup_may_fail_the_run_through_a_function_that_a_helper_looks_up(client):
+    endings = {"reject": fail_with}
+
+    def end(how):
+        endings[how]("rejected")
+
+    async def code(run):
+        try:
+            run.uper()
+        finally:
+            await run.now()
+            end("reject")
+
+    await test_a_cleanup_may_take_a_step_and_then_fail_the_run_through_a_helper(client, code)
+
+
 async def translates(run):
     try:
         int("ten")

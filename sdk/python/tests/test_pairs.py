@@ -1,18 +1,19 @@
-"""Seeded pairs of an older and a newer type. Older code notices every field that it lacks, and passes on those at the top."""
+"""Seeded pairs of an older and a newer type. Older code notices every field that it lacks, and passes it on."""
 
 import dataclasses
 import itertools
 import json
 import random
+import typing
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 
 import pydantic
 import pytest
-from conftest import running
+from conftest import await_block, running
 
 import keelson
-from keelson._pass_on import pass_on
+from keelson._pass_on import pass_on, places_in
 from keelson._values import Values
 
 SCALARS = {
@@ -89,26 +90,50 @@ def test_older_code_notices_what_it_lacks_and_gives_no_object_the_fields_of_anot
         records = [pair for pair in side_by_side(old, new) if hasattr(pair[0], "id")]
         loses = any(part is not None and not hasattr(was, name) for was, now in records for name, part in vars(now).items())
         assert bool(older.unknown_fields(stored)) == loses, seed
+        before = places_in(old)
         for _ in range(rng.randrange(1, 4)):
             edit_both(rng, old, new)
         following = older.encode(old)
         if loses:
-            full = pass_on(older, stored, following)
-            assert json.loads(full or following) == json.loads(newer.encode(new)) | json.loads(following), seed
+            full = pass_on(older, stored, following, before, places_in(old))
+            assert json.loads(full or following) == json.loads(newer.encode(new)), seed
             carried += full is not None
     assert carried > 0
 
 
-@pytest.mark.xfail(reason="GO6: nothing tells which inner object has become which", strict=True)
-def test_an_unknown_field_of_an_inner_object_is_passed_on():
-    assert pass_on(Values(dict[str, Subscription]), b'{"ann":{"months":1,"discount":20}}', b'{"ann":{"months":2}}')
+def following(hint, first, change):
+    values = Values(hint)
+    before = places_in(value := values.decode(first))
+    own = values.encode(value := change(value))
+    return pass_on(values, first, own, before, places_in(value)) or own
+
+
+@pytest.mark.xfail(reason="GO6: nothing tells a copy of an inner object from a new one", strict=True, raises=AssertionError)
+def test_an_unknown_field_of_a_copied_inner_object_is_passed_on():
+    first = b'[{"months":1,"discount":20}]'
+    assert following(list[Subscription], first, lambda old: [dataclasses.replace(old[0], months=2)]) == b'[{"months":2,"discount":20}]'
+
+
+def test_a_new_row_gets_no_field_of_one_that_looks_the_same():
+    first = b'[{"months":1,"of":"ann"},{"Months":1,"of":"bob"}]'
+    assert following(list[Subscription], first, lambda old: [old[1], Subscription(1)]) == b'[{"months":1,"of":"bob"},{"months":1}]'
+
+
+@pytest.mark.parametrize("marks", [[], [pydantic.AfterValidator(lambda rows: sorted(rows, key=lambda row: row.n))]])
+def test_no_row_gets_the_fields_of_another_if_a_model_reorders_them(marks):
+    row = pydantic.create_model("Row", n=(int, ...))
+    table = pydantic.create_model("Table", rows=(typing.Annotated[list[row], None, *marks], ...))
+    first = b'{"rows":[{"n":2,"twice":4},{"n":1,"twice":2}]}'
+    assert following(table, first, lambda old: old) == (b'{"rows":[{"n":1},{"n":2}]}' if marks else first)
 
 
 def test_a_field_that_a_model_has_renamed_does_not_come_back_and_another_is_not_rounded():
     class Plan(pydantic.BaseModel):
         months: int = pydantic.Field(validation_alias=pydantic.AliasChoices("n", "months"))
 
-    assert pass_on(Values(Plan), b'{"n":1,"rate":0.1000000000000000001}', b'{"months":2}') == b'{"months":2,"rate":0.1000000000000000001}'
+    first = b'{"n":1,"rate":0.1000000000000000001}'
+    assert following(Plan, first, lambda _: Plan(months=2)) == b'{"months":2,"rate":0.1000000000000000001}'
+    assert following(list[Plan], b'[{"n":1}]', lambda old: old) == b'[{"months":1}]'
 
 
 @dataclasses.dataclass
@@ -128,3 +153,37 @@ async def test_older_code_passes_on_an_unknown_field_of_a_first_input(client, sp
     async with running(worker.run()):
         await newer.execute(client, "r", {spelling: 0, "discount": 20})
     assert (await client._connection.ask(history={"run_id": "r"})).history.input == b'{"months":2,"discount":20}'
+
+
+def going_round(client, hint, change):
+    """Has the run "r" continue as new until `change` gives nothing."""
+    older = keelson.Workflow("loop", hint, None)
+
+    async def loop(run, value):
+        if value := change(value):
+            raise older.continue_as_new(value)
+
+    (worker := keelson.Worker(client)).handle(older, loop)
+    return running(worker.run())
+
+
+async def last_input(client, first):
+    await keelson.Workflow("loop", bytes, None).execute(client, "r", first)
+    return (await client._connection.ask(history={"run_id": "r"})).history.input
+
+
+async def test_an_unknown_field_of_an_inner_object_is_passed_on(client):
+    async with going_round(client, list[Subscription], lambda rows: rows[1:]):
+        assert await last_input(client, b'[{"months":1,"of":"ann"},{"months":1},{"months":1,"of":"bob"}]') == b'[{"months":1,"of":"bob"}]'
+
+
+async def test_a_next_input_keeps_the_digits_of_a_number(client):
+    async with going_round(client, list[float], lambda rates: rates[1:]):
+        assert await last_input(client, b"[0.1000000000000000002,0.1,0.1000000000000000001]") == b"[0.1000000000000000001]"
+
+
+async def test_a_run_is_blocked_if_a_model_would_round_its_next_input(client):
+    model = pydantic.create_model("Loan", rate=(float, ...), n=(int, ...))
+    await keelson.Workflow("loop", bytes, None).start(client, "r", b'{"rate":0.1000000000000000001,"n":0}')
+    async with going_round(client, model, lambda loan: not loan.n and model(rate=loan.rate, n=1)):
+        await await_block(client, 'would round the number "rate"')

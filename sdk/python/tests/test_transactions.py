@@ -137,7 +137,9 @@ async def test_a_put_does_not_round_a_number_that_it_has_read(client):
     for allowed in {"rate": 2.5}, {"visits": 2, "dropping": "rate"}:
         await blobs.put(client, "k", b'{"rate":0.1234567890123456789,"fee":1.50,"id":12345678901234567891,"visits":1}')
         with refused("invalid", 'round its number "rate"'):
-            await change(visits=2)
+            await change(rate=0.1234567890123456789)
+        await change(visits=2)
+        assert await blobs.get(client, "k") == b'{"fee":1.5,"id":12345678901234567891,"rate":0.1234567890123456789,"visits":2}'
         await change(**allowed)
 
 

@@ -1,3 +1,4 @@
+import copy
 import enum
 import functools
 import json
@@ -16,7 +17,7 @@ import pydantic
 import pytest
 from conftest import refused
 
-from keelson import DecodeError
+from keelson import DecodeError, KeelsonError
 from keelson._attempt import results_of
 from keelson._values import Values
 
@@ -308,3 +309,58 @@ def test_the_lazy_cache_of_a_property_is_not_data():
     cart._total = 2
     with refused("invalid"):
         Values(Cart).encode(cart)
+
+
+@pytest.mark.xfail(reason="CN7: to try a method could repeat an effect", strict=True, raises=KeelsonError)
+def test_the_lazy_cache_of_a_method_is_not_data():
+    @dataclass
+    class Cart:
+        prices: list[int]
+        _total = None
+
+        def total(self):
+            if self._total is None:
+                self._total = sum(self.prices)
+            return self._total
+
+    (cart := Cart([1, 2])).total()
+    assert Values(Cart).encode(cart) == b'{"prices":[1,2]}'
+
+
+@pytest.mark.parametrize("number", [b"0.1234567890123456789012", b"1.00000000000000000001", b"-123456789012345678901234.5E3"])
+@pytest.mark.parametrize("hint", [Any, float, int | float, str | float | None])
+def test_a_number_that_is_only_passed_on_keeps_its_digits(hint, number):
+    read = Values(hint).decode(number)
+    assert read == float(number)
+    assert Values(dict[str, list[hint]]).encode({"é": [copy.deepcopy(read), 0.5]}) == '{"é":[%s,0.5]}'.encode() % number
+
+
+def test_a_model_reads_a_decimal_with_all_of_its_digits():
+    model = pydantic.create_model("Loan", rates=(list[Decimal], ...))
+    assert Values(model).decode(b'{"rates":[0.1234567890123456789012]}').rates == [Decimal("0.1234567890123456789012")]
+
+
+def test_a_class_and_its_base_may_give_one_variable_different_types():
+    @dataclass
+    class Dated(Generic[T]):
+        at: T
+
+    @dataclass
+    class Note(Dated[date], Generic[T]):
+        text: T
+
+    assert Values(Note[str]).decode(b'{"at":"2020-01-01","text":"2020-01-01"}') == Note(date(2020, 1, 1), "2020-01-01")
+
+
+@pytest.mark.parametrize("head", ["@dataclass\nclass Listing[T]", "class Listing[T](TypedDict)"])
+def test_a_hint_that_is_a_string_names_its_class_s_variable_and_not_the_module_s(head):
+    scope = dict(globals())
+    if sys.version_info >= (3, 12):
+        exec(f"{head}:\n    items: 'list[T]'", scope)
+    else:  # This is what that syntax makes.
+        scope["own"] = own = TypeVar("T")
+        exec(
+            f"{head.replace('[T](TypedDict)', '(TypedDict, Generic[own])').replace('[T]', '(Generic[own])')}:\n    items: 'list[T]'", scope
+        )
+        scope["Listing"].__type_params__ = (own,)
+    assert Values(scope["Listing"][date]).decode(b'{"items":["2020-01-01"]}') == scope["Listing"](items=[date(2020, 1, 1)])

@@ -70,3 +70,17 @@ async def test_a_result_that_does_not_decode_says_that_its_run_may_have_applied(
         with pytest.raises(keelson.DecodeError) as caught:
             await keelson.Workflow("flow", None, int).execute(client, "r", None)
     assert caught.value.outcome_unknown
+
+
+class Reversing:
+    encode = decode = digest = staticmethod(lambda data: data[::-1])
+
+
+async def test_a_start_is_known_as_a_repeat_by_a_client_with_a_new_codec(client):
+    courier = keelson.Workflow("courier", str, None)
+    first = await courier.start(client, "r", "pears")
+    async with keelson.connect(codec=Reversing()) as with_key:
+        assert await courier.start(with_key, "r", "pears") == keelson.Started(first.uid, False)
+        for input, policy in ("plums", None), ("pears", "fail"):
+            with refused("already_exists"):
+                await courier.start(with_key, "r", input, if_running=policy)

@@ -16,6 +16,7 @@ import { invalid, KeelsonError, messageOf } from "./errors.js";
 import { isExpected } from "./expected.js";
 import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
+import type { Start } from "./gen/api/runs_pb.js";
 import { Limits } from "./limits.js";
 import { checkOptions, refuseIdempotencyKey } from "./options.js";
 import { Sealer, type PayloadCodec } from "./payload.js";
@@ -251,17 +252,32 @@ export class Client {
         throw invalid("with a payload codec, a put with ifValue can have no idempotency key: use ifVersion or transactOnce");
       return this.transact((tx) => tx.write(copy), { signal });
     }
+    const start = sealer.codec && effect.kind.case === "start" ? { ...effect.kind.value } : undefined;
     const requestDigest = plain ? undefined : sealer.requestDigest(idempotencyKey, effect);
     const effects = [plain ? effect : sealer.sealEffect(effect)];
     try {
       return answerOf((await this.apply({ idempotencyKey, requestDigest, effects }, signal)).results[0]!, sealer);
     } catch (error) {
+      const uid = start && (await this.#runWithInput(start, error, signal));
+      if (uid) return { uid, created: false };
       const current =
         error instanceof KeelsonError && error.code === "conflict" && !error.outcomeUnknown ? error.refusal.current : undefined;
       if (!expected || !current?.version || !isExpected(expected, current.value)) throw error;
       // The key has the expected value in another spelling.
       if (idempotencyKey) throw invalid(`the key "${current.key}" has that value in another spelling: use ifVersion or transactOnce`);
       return this.transact((tx) => tx.write(copy, { plain }), { signal });
+    }
+  }
+
+  /** Gives the uid of the run that a refused start repeats. The cluster cannot compare an input from before the codec with it. */
+  async #runWithInput({ runId, workflow, input }: Start, refusal: unknown, signal?: AbortSignal): Promise<string | undefined> {
+    if (!(refusal instanceof KeelsonError) || refusal.code !== "already_exists" || !refusal.message.includes(" that has another input: "))
+      return undefined;
+    try {
+      const { run, input: stored } = partOf(await this.driver.ask({ kind: { case: "history", value: { runId } } }, signal), "history");
+      return run?.workflow === workflow && !run.generation && Buffer.compare(this.sealer.open(stored), input) === 0 ? run.uid : undefined;
+    } catch {
+      return undefined;
     }
   }
 

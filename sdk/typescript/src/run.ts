@@ -17,7 +17,7 @@ import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
 import type { EffectRecord, Event, Finish } from "./gen/api/workers_pb.js";
 import { checkOptions } from "./options.js";
-import { passOn } from "./pass-on.js";
+import { passOn, placesIn } from "./pass-on.js";
 import { isSealed, type Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
@@ -505,10 +505,17 @@ export class Run<In = never> {
       const next = encode(this.#input, input);
       const number = reading.hasRounded && roundedNumber(this.#sealer.open(this.#branch.run.activation.input), next);
       if (number) throw invalid(`the next input would round the ${number} of this one: have that written as a string, or give a codec`);
-      const { activation, lease } = this.#branch.run;
+      const { activation, lease, inputPlaces } = this.#branch.run;
       const mayPassOn =
         activation.inputVersion === undefined && !keepsAll(this.#input) && lease?.config.driver.hasFormat(OPENED_CALLS_SINCE);
-      const full = mayPassOn && !this.#branch.run.canceled && passOn(this.#input, this.#sealer.open(activation.input), next);
+      const full =
+        mayPassOn &&
+        !this.#branch.run.canceled &&
+        passOn(
+          this.#input,
+          { data: this.#sealer.open(activation.input), places: inputPlaces ?? [] },
+          { data: next, places: placesIn(input) },
+        );
       return { value: this.#sealer.seal(full || next), passesOnFields: !!full };
     });
     return sealed ? this.#continueWith({ ...sealed, value: withinLimit(sealed.value) }) : never();

@@ -1,7 +1,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
 import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
-import { droppedPart } from "./dropped.js";
+import { droppedPart, mayDropParts } from "./dropped.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
@@ -11,6 +11,7 @@ import { Code } from "./gen/api/errors_pb.js";
 import { IdPolicy as Policy, RunStatus, type RunInfo, type StartSchema } from "./gen/api/runs_pb.js";
 import type { Finish } from "./gen/api/workers_pb.js";
 import { checkOptions } from "./options.js";
+import { placesIn } from "./pass-on.js";
 import type { Sealer } from "./payload.js";
 import type { Queue } from "./queue.js";
 import { Run, type ChildOptions } from "./run.js";
@@ -251,6 +252,7 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
       const advice = "deploy code that has it, or if it is no longer wanted, code with a higher version";
       return main.run.mismatch(`version ${inputVersion} has made its input, of which this code would drop "${part}": ${advice}`);
     }
+    if (inputVersion === undefined && mayDropParts(this.input, data)) main.run.inputPlaces = placesIn(decoded);
     return Run.play(client, sealer, main, this.input, async (run) => encode(this.output, await this.#code(run, decoded)));
   }
 }

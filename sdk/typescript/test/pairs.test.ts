@@ -1,10 +1,10 @@
-// Seeded pairs of an older and a newer schema. Older code notices every field that it lacks, and passes on those at the top.
+// Seeded pairs of an older and a newer schema. Older code notices every field that it lacks, and passes it on.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checked, json, workflow } from "keelson";
+import { checked, json, workflow, type Codec } from "keelson";
 import { droppedPart } from "../src/dropped.js";
-import { passOn } from "../src/pass-on.js";
+import { passOn, placesIn } from "../src/pass-on.js";
 import { serve } from "./fixture.js";
 
 /** `make` gives a value of the newer schema, and `strip` is the older one's `parse`. */
@@ -78,19 +78,47 @@ test("older code notices what it lacks, and gives no object the fields of anothe
     const old = older.decode(stored);
     const loses = sideBySide(old, now).some(([was, is]) => Object.keys(is).some((name) => is[name] !== null && !(name in was)));
     assert.equal(droppedPart(older, stored) !== undefined, loses, `seed ${seed}`);
+    const first = { data: stored, places: placesIn(old) };
     some(1, () => editBoth(old, now));
     if (!loses) continue;
-    const full = passOn(older, stored, older.encode(old));
-    assert.deepEqual(json.decode(full ?? older.encode(old)), { ...now, ...old }, `seed ${seed}`);
+    const full = passOn(older, first, { data: older.encode(old), places: placesIn(old) });
+    assert.deepEqual(json.decode(full ?? older.encode(old)), now, `seed ${seed}`);
     if (full) carried++;
   }
   assert.ok(carried > 0);
 });
 
+function following<T>(codec: Codec<T>, first: string, change: (old: T) => T): string {
+  const old = codec.decode(Buffer.from(first));
+  const [places, next] = [placesIn(old), change(old)];
+  const data = codec.encode(next);
+  return String(passOn(codec, { data: Buffer.from(first), places }, { data, places: placesIn(next) }) ?? data);
+}
+
+const parseRows = (rows: unknown) => (rows as { n: number }[]).map(({ n }) => ({ n }));
+
+test("a new row gets no field of one that looks the same", () => {
+  const next = following(checked(parseRows), '[{"n":1,"of":"ann"},{"n":1.0,"of":"bob"}]', (old) => [old[1]!, { n: 1 }]);
+  assert.equal(next, '[{"n":1,"of":"bob"},{"n":1}]');
+});
+
+test("no row gets the fields of another if a codec reorders them", () => {
+  const sorting = checked((rows) => parseRows(rows).sort((a, b) => a.n - b.n));
+  const backwards: typeof sorting = {
+    decode: (data) => parseRows(json.decode(data)).reverse(),
+    encode: (rows) => json.encode([...rows].reverse()),
+  };
+  for (const codec of [sorting, backwards])
+    assert.equal(
+      following(codec, '[{"n":2,"twice":4},{"n":1,"twice":2}]', (old) => old.slice(1)),
+      '[{"n":2}]',
+    );
+});
+
 test("a field that a schema has renamed does not come back, and another is not rounded", () => {
   const plan = checked((value: any) => ({ months: (value.n ?? value.months) as number }));
-  const next = passOn(plan, Buffer.from('{"n":1,"rate":0.1000000000000000001}'), json.encode({ months: 2 }));
-  assert.equal(String(next), '{"months":2,"rate":0.1000000000000000001}');
+  const next = following(plan, '{"n":1,"rate":0.1000000000000000001}', () => ({ months: 2 }));
+  assert.equal(next, '{"months":2,"rate":0.1000000000000000001}');
 });
 
 test("older code passes on an unknown field of a first input", async (t) => {
@@ -101,4 +129,13 @@ test("older code passes on an unknown field of a first input", async (t) => {
   const client = await serve(t, [older]);
   await workflow<object>("bill").execute(client, "r", { months: 0, discount: 20 });
   assert.deepEqual(json.decode((await client.runs.history("r")).input), { months: 2, discount: 20 });
+});
+
+test("and one of an inner object", async (t) => {
+  const older = workflow("bill", { input: checked(parseRows) }).implement(async (run, rows) =>
+    rows.shift() && rows.length > 0 ? run.continueAsNew(rows) : undefined,
+  );
+  const client = await serve(t, [older]);
+  await workflow<object>("bill").execute(client, "r", [{ n: 1, of: "ann" }, { n: 1 }, { n: 1, of: "bob" }]);
+  assert.deepEqual(json.decode((await client.runs.history("r")).input), [{ n: 1, of: "bob" }]);
 });

@@ -65,3 +65,20 @@ test("a swap under a codec stores the value as it was at the call", async (t) =>
   await swapping;
   assert.deepEqual(await carts.get(client, "ann"), { items: 2 });
 });
+
+test("a start is known as a repeat by a client with a new codec", async (t) => {
+  const reversed = (data: Uint8Array) => Uint8Array.from(data).reverse();
+  const [client, courier] = [await open(t), workflow<number>("courier")];
+  const withKey = await open(t, { namespace: client.namespace, codec: { encode: reversed, decode: reversed, digest: reversed } });
+  const { uid } = await courier.start(client, "r", 12);
+  assert.deepEqual(await courier.start(withKey, "r", 12), { uid, created: false });
+  await assert.rejects(courier.start(withKey, "r", 21), { code: "already_exists" });
+  await assert.rejects(courier.start(withKey, "r", 12, { ifRunning: "fail" }), { code: "already_exists" });
+});
+
+test("a decimal that is copied elsewhere keeps its digits", { todo: "journal/bugs/CB1-typescript-rounds-a-decimal.md" }, async (t) => {
+  const client = await open(t);
+  await raw.put(client, "t", precise);
+  await plain.put(client, "copy", await plain.get(client, "t"));
+  assert.equal(String(Buffer.from((await raw.get(client, "copy"))!)), String(precise));
+});

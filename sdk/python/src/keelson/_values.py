@@ -7,6 +7,7 @@ import inspect
 import json
 import math
 import re
+import sys
 import types
 import typing
 from collections import Counter, abc, deque
@@ -39,8 +40,39 @@ def _finite(text: str) -> float:
     return number
 
 
-_to_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), check_circular=False).encode
-_from_json = json.JSONDecoder(parse_constant=_finite, parse_float=_finite).decode
+class _FineFloat(float):
+    """A number may have more digits than a float holds. One that is passed on unchanged keeps them."""
+
+    stored: str
+    is_in_use = False
+
+
+def _read_float(text: str) -> float:
+    number = _finite(text)
+    if len(text) > sys.float_info.dig and repr(number) != text and not _is_exact(Decimal(text)):
+        number = _FineFloat(number)
+        number.stored, _FineFloat.is_in_use = text, True
+    return number
+
+
+def _kind_of(value: Any) -> type:
+    return float if type(value) is _FineFloat else type(value)
+
+
+_write_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), check_circular=False).encode
+_from_json = json.JSONDecoder(parse_constant=_finite, parse_float=_read_float).decode
+
+
+def _to_json(data: Any) -> str:
+    """The module json cannot be told how to spell a number."""
+    if _FineFloat.is_in_use:
+        if type(data) is _FineFloat:
+            return data.stored
+        if type(data) is list:
+            return "[" + ",".join(map(_to_json, data)) + "]"
+        if type(data) is dict:
+            return "{" + ",".join(map("{}:{}".format, map(_write_json, data), map(_to_json, data.values()))) + "}"
+    return _write_json(data)
 
 
 class _Plan(NamedTuple):
@@ -52,25 +84,27 @@ class _Plan(NamedTuple):
 
 def _need(value: Any, *kinds: type) -> Any:
     """A subclass does not do, since it would come back as its base."""
-    if type(value) not in kinds:
-        raise TypeError(f"it has the type {type(value).__name__}, and needs {kinds[0].__name__}")
+    if type(value) not in kinds and _kind_of(value) not in kinds:
+        raise TypeError(f"it has the type {_kind_of(value).__name__}, and needs {kinds[0].__name__}")
     return value
 
 
 def _as_float(value: Any) -> float:
     if float(_need(value, float, int)) != value:
         raise ValueError(f"a float cannot hold {value}" if value == value else "JSON has no NaN")
-    return float(value)
+    return value if type(value) is _FineFloat else float(value)
 
 
 def _dump_float(value: Any) -> float:
     """Go and TypeScript write a whole number without a point, and a repeat from those must have the same bytes."""
+    if type(value) is _FineFloat:
+        return value
     number = _as_float(float(value) if isinstance(value, float) else value)
     return int(number) if number.is_integer() and abs(number) < _EXACT_FLOATS and repr(number) != "-0.0" else number
 
 
 def _load_int(data: Any) -> Any:
-    return int(data) if type(data) is float and data.is_integer() and abs(data) < _EXACT_FLOATS else _need(data, int)
+    return int(data) if _kind_of(data) is float and data.is_integer() and abs(data) < _EXACT_FLOATS else _need(data, int)
 
 
 def _dump_any(value: Any) -> Any:
@@ -78,7 +112,7 @@ def _dump_any(value: Any) -> Any:
         return {_need(name, str): _dump_any(value[name]) for name in sorted(value)}
     if type(value) is list:
         return [_dump_any(item) for item in value]
-    if value is not None and type(value) not in (str, int, float, bool):
+    if value is not None and type(value) not in (str, int, float, bool, _FineFloat):
         raise TypeError(f"a {type(value).__name__} would not come back as one without a type hint")
     return value
 
@@ -148,7 +182,7 @@ _SCALARS: dict[Any, _Plan] = {
 
 def _load_large(data: float) -> float:
     """Go and TypeScript write a large float as its shortest digits and then zeros, which is not its exact value."""
-    return float(data) if Decimal(repr(float(data))) == data else _as_float(data)
+    return float(data) if type(data) is int and Decimal(repr(float(data))) == data else _as_float(data)
 
 
 def _within(name: object, convert: Callable[[Any], Any], value: Any) -> Any:
@@ -221,10 +255,51 @@ def _read_back(value: Any, data: Any, load: Callable[[Any], Any]) -> Any:
     return data
 
 
+def _quote_decimals(data: Any, kept: Any) -> Any:
+    """Pydantic reads a number as a float, even for a Decimal. What it has kept shows where it wants one, and a text is not rounded."""
+    if type(data) is type(kept) is dict:
+        return {name: _quote_decimals(part, kept.get(name)) for name, part in data.items()}
+    if type(data) is type(kept) is list and len(data) == len(kept):
+        return list(map(_quote_decimals, data, kept))
+    return data.stored if type(data) is _FineFloat and type(kept) is str and float(kept) == data else data
+
+
+def _bases(kind: Any) -> list[Any]:
+    """Gives them with their type arguments."""
+    return list(vars(kind).get("__orig_bases__", kind.__bases__))
+
+
+def _lineage(kind: Any) -> list[Any]:
+    """Gives a class and its ancestors, each before its bases. A TypedDict's are not in its __mro__."""
+    if dataclasses.is_dataclass(kind):
+        return list(inspect.getmro(kind))  # type: ignore[arg-type,unused-ignore]
+    bases = (typing.get_origin(base) or base for base in _bases(kind))
+    return [kind, *(each for base in bases if hasattr(base, "__required_keys__") for each in _lineage(base))]
+
+
+def _hints(kind: Any, *, include_extras: bool = False) -> dict[str, tuple[Any, Any]]:
+    """Gives each field's hint, and the class that declares it, whose type variables those in the hint are."""
+    declared: dict[str, tuple[Any, Any]] = {}
+    for owner in reversed(_lineage(kind)):
+        for name, hint in inspect.get_annotations(owner).items():
+            # A TypedDict repeats the hints of its bases.
+            if dataclasses.is_dataclass(kind) or name not in declared or declared[name][0] != hint:
+                declared[name] = hint, owner
+    hints = {}
+    for name in declared if dataclasses.is_dataclass(kind) else inspect.get_annotations(kind):
+        hint, owner = declared[name]
+        # By itself, `typing` may look for the T of `class Page[T]` in the module.
+        names = getattr(sys.modules.get(owner.__module__), "__dict__", {})
+        variables = {each.__name__: each for each in getattr(owner, "__type_params__", ())}
+        holder = type("Field", (), {"__annotations__": {name: hint}})
+        hints[name] = typing.get_type_hints(holder, dict(vars(owner)), names | variables, include_extras)[name], owner
+    return hints
+
+
 def _required_keys(kind: Any) -> set[str]:
     """A TypedDict's own list overlooks the marks in hints that are strings."""
     required = set(kind.__required_keys__)
-    for name, hint in typing.get_type_hints(kind, include_extras=True).items():
+    for name, (hint, _) in _hints(kind, include_extras=True).items():
         while (mark := typing.get_origin(hint)) in (typing.Annotated, getattr(typing, "ReadOnly", typing.Annotated)):
             hint = typing.get_args(hint)[0]
         if mark is typing.Required:
@@ -296,7 +371,12 @@ class _Planner:
             return _read_back(value, _from_json(adapter.dump_json(value, by_alias=True, round_trip=True, warnings=False).decode()), load)
 
         def load(data: Any) -> Any:
-            return _construct(adapter.validate_json, _to_json(data))
+            value = _construct(adapter.validate_json, text := _to_json(data))
+            if _FineFloat.is_in_use and text != _write_json(data):
+                with suppress(*_MISFITS):
+                    kept = adapter.dump_python(value, mode="json", by_alias=True, warnings=False)
+                    return _construct(adapter.validate_json, _to_json(_quote_decimals(data, kept)))
+            return value
 
         return _Plan(dump, load)
 
@@ -311,7 +391,7 @@ class _Planner:
             if data is None and optional:
                 return None
             # A plain value stays what it is in JSON, if the union allows that.
-            for option in sorted(options, key=lambda option: option is not _SCALARS.get(type(data)))[:-1] if len(options) > 1 else ():
+            for option in sorted(options, key=lambda option: option is not _SCALARS.get(_kind_of(data)))[:-1] if len(options) > 1 else ():
                 try:
                     return load_as(option, data)
                 except _MISFITS:
@@ -364,15 +444,17 @@ class _Planner:
         return _Plan(dump, lambda data: whole({load_name(n): _within(n, item.load, v) for n, v in _or_empty(data, dict).items()}, data))
 
     def _record(self, kind: Any, bound: dict[Any, _Plan]) -> _Plan:
-        for base in (base for ancestor in kind.__mro__ for base in vars(ancestor).get("__orig_bases__", ())):
-            variables = getattr(typing.get_origin(base), "__parameters__", ())
-            bound = {name: self.plan(arg, bound) for name, arg in zip(variables, typing.get_args(base), strict=False)} | bound
-        hints, is_class = typing.get_type_hints(kind), dataclasses.is_dataclass(kind)
+        bound_in = {kind: bound}  # A class and its base may use one variable for different types.
+        for heir in _lineage(kind):
+            for base in _bases(heir):
+                arguments = zip(getattr(origin := typing.get_origin(base), "__parameters__", ()), typing.get_args(base), strict=False)
+                bound_in.setdefault(origin, {name: self.plan(arg, bound_in.get(heir, {})) for name, arg in arguments})
+        hints, is_class = _hints(kind), dataclasses.is_dataclass(kind)
         declared = dataclasses.fields(kind) if is_class else ()
         stored = {f.name: f.metadata.get("json", f.name) for f in declared} if is_class else {name: name for name in hints}
         if len(set(stored.values())) < len(stored):
             raise TypeError(f"two fields of {kind.__name__} have one name in JSON")
-        fields = [(name, stored[name], self.plan(hints[name], bound)) for name in stored]
+        fields = [(name, stored[name], self.plan(hints[name][0], bound_in.get(hints[name][1], {}))) for name in stored]
         required = {f.name for f in declared if f.init and f.default is f.default_factory} if is_class else _required_keys(kind)
         set_later = [f.name for f in declared if not f.init]
         has_own_code = is_class and (hasattr(kind, "__post_init__") or kind.__init__.__code__.co_filename != "<string>")
@@ -537,8 +619,8 @@ class Values(Generic[T]):
             kept = _OPAQUE
         return list(_missing(old, kept, ""))
 
-    def rounded_fields(self, old: bytes, new: bytes) -> list[str]:
-        """The paths of the numbers that `old` has with more digits than a float holds, and `new` has rounded."""
+    def rounded_fields(self, old: bytes, new: bytes, *, anywhere: bool = True) -> list[str]:
+        """The paths of the numbers that `old` has with more digits than a float holds, and `new` has rounded, there or anywhere."""
         try:
             long = {(path, Decimal(text)) for path, text in _numbers(old) if not _is_exact(Decimal(text))}
             if not long:
@@ -546,6 +628,7 @@ class Values(Generic[T]):
             before, after = (Counter((path, Decimal(text)) for path, text in _numbers(data)) for data in (old, new))
         except _MISFITS:
             return []
-        gained = {float(number) for _, number in after - before if _is_exact(number)}
+        gained = {(anywhere or path, float(number)) for path, number in after - before if _is_exact(number)}
         whole = {Decimal(text) for _, text in _numbers(old) if text.lstrip("-").isdigit()}  # Those are read exactly, or not at all.
-        return sorted({path for path, number in long & (before - after).keys() if number not in whole and float(number) in gained})
+        lost = long & (before - after).keys()
+        return sorted({path for path, number in lost if number not in whole and (anywhere or path, float(number)) in gained})

@@ -14,7 +14,7 @@ from ._services import Services, wait_on_thread
 from ._values import spelled_as_go
 from ._wire import Effect, Message, Request, build, named
 from .bulks import Bulks
-from .errors import KeelsonError, invalid
+from .errors import CodecError, KeelsonError, invalid
 from .limits import Limits
 from .payload import PayloadCodec, Sealer
 from .runs import Runs
@@ -57,6 +57,12 @@ def connect(
     credentials = Credentials(namespace, token, os.fspath(ca or env("KEELSON_CA") or (os.path.join(certs, "ca.crt") if certs else "")))
     credentials.tls()
     return Client(Connection(addrs, credentials), Sealer(codec))
+
+
+def _as_go(write: Write) -> Message:
+    context = contextvars.copy_context()
+    context.run(spelled_as_go.set, True)
+    return context.run(write.into, Effect())
 
 
 class Client(Scope):
@@ -165,9 +171,24 @@ class Client(Scope):
             write.into(request.command.effects.add())
             return await self._send(connection, write, request)
         except KeelsonError as error:
+            if uid := await self._run_with_input(write, error):
+                return Started(uid, False)
             if error.outcome_unknown or not (again := await self._respelled(write, error.code)):
                 raise
         return await self._send(connection, write, Request(command={"effects": [again]}))
+
+    async def _run_with_input(self, write: Write, refusal: KeelsonError) -> str | None:
+        """Gives the uid of the run that a refused start repeats. The cluster cannot compare an input from before the codec with it."""
+        if self._sealer.codec is None or refusal.code != "already_exists" or " that has another input: " not in str(refusal):
+            return None
+        if not (own := write.into(Effect())).HasField("start"):
+            return None
+        try:
+            found = (await self._connection.ask(history={"run_id": own.start.run_id})).history
+            is_same = self._sealer.open(found.input) in (own.start.input, _as_go(write).start.input)
+        except (KeelsonError, CodecError):
+            return None
+        return found.run.uid if is_same and found.run.workflow == own.start.workflow and not found.run.generation else None
 
     async def _respelled(self, write: Write, refusal: str) -> Message:
         """The cluster compares bytes. This gives the effect with those of another SDK, if the refusal may be due to only that."""
@@ -182,10 +203,7 @@ class Client(Scope):
                 return None
             own.put.if_value = stored.value
             return own
-        context = contextvars.copy_context()
-        context.run(spelled_as_go.set, True)
-        other = context.run(write.into, Effect())
-        return None if other == own else other
+        return None if (other := _as_go(write)) == own else other
 
     async def _send(self, connection: Connection, write: Write, request: Message) -> Any:
         effect = request.command.effects[0]

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, Generic, ParamSpec, TypeAlias, TypedDict,
 from . import _failures
 from ._attempt import Attempt, StepCode, results_of
 from ._branch import Branch
-from ._pass_on import pass_on
+from ._pass_on import pass_on, places_in
 from ._values import Values
 from ._wire import MAX_SECONDS, Duration, Effect, Message, StepKind, millis, time_ms, time_of
 from .errors import ApplicationError, DecodeError, Failure, KeelsonError, invalid
@@ -438,6 +438,7 @@ class Run:
         """Runs a main line, and gives the fields of its finish."""
         branch = self._branch
         input, full = self._input(workflow._inputs, version, begin), None
+        places = [] if begin.HasField("input_version") else places_in(input)
         try:
             try:
                 field, data = "result", workflow._results.encode(await code(self, input))
@@ -446,9 +447,13 @@ class Run:
                     raise invalid(f'a run of "{workflow.name}" cannot continue as "{again.workflow}": start that as a child') from None
                 if self._undo and branch.canceled:  # The next generation could no longer undo the steps of this one.
                     raise Failure("canceled", "the run was canceled", {"keelson.canceled": b""}) from None
+                first = branch.open(begin.input)
                 if not begin.HasField("input_version") and not branch.canceled and branch.dispatcher.link.format >= _PASSES_ON_SINCE:
-                    full = pass_on(workflow._inputs, branch.open(begin.input), again.input)
+                    full = pass_on(workflow._inputs, first, again.input, places, again._places)
                 field, data = "continue_as_new", full or again.input
+                if not branch.canceled and (rounded := workflow._inputs.rounded_fields(first, data, anywhere=False)):
+                    advice = "pass it on as it came, outside of a pydantic model, or have it written as a string"
+                    raise invalid(f'the next input would round the number "{rounded[0]}" of this one: {advice}') from None
             if len(data := branch.sealer.seal(data)) > _MAX_VALUE_BYTES:
                 why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
                 raise _failures.as_failure([KeelsonError("too_large", why)])

@@ -6,6 +6,7 @@ import { invalid } from "../errors.js";
 import { newFailure } from "../failure.js";
 import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
 import type { Activation, Event, Finish, Yield } from "../gen/api/workers_pb.js";
+import type { Place } from "../pass-on.js";
 import { Branch } from "./branch.js";
 import { STUCK_MS, type Handler } from "./config.js";
 import { describeStep, History } from "./history.js";
@@ -64,6 +65,8 @@ export class Execution {
   /** Those of its steps, which never return once it has stopped. */
   seats?: Set<Seat>;
   firstReads?: FirstReads;
+  /** The inner objects of a first input, before the code has touched them. */
+  inputPlaces?: Place[];
   #exit: Exit;
   /** The attempts whose code is running. */
   #attempts?: Set<{ abort(reason: Error): void }>;
