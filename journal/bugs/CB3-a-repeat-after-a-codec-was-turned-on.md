@@ -8,7 +8,8 @@ Found by an independent test of codecs. The refusal advised a new key, under whi
 A key that is misused for another payload across that change now passes for a repeat, as a signal's does.
 
 **Left.** Nobody may get the result of another's input, so for a start without a key only a holder of the codec can decide. Go's `Start` reads the
-stored input after a refusal, and compares (`TestAStartIsKnownAsARepeatByAClientWithANewCodec`). Other starts are still refused.
+stored input after a refusal, and compares (`TestAStartIsKnownAsARepeatByAClientWithANewCodec`).
+So do Python's and TypeScript's, with tests of the same name. Other starts are still refused.
 So is a repeat of a write from format 9, whose record has only a hash.
 
 **Test.** `TestARepeatIsKnownAfterACodecIsTurnedOn`.

@@ -9,5 +9,6 @@ an exit on the stack as a function and its object, where only bound methods were
 To count every call as a doubt would have undone PT15's fix for any cleanup with two steps or a line of logging. Both forms of an exit are found.
 
 **Left.** A sound cleanup is still blocked if only running a helper would show what that calls, as when it looks a function up in a dict.
+`test_a_cleanup_may_fail_the_run_through_a_function_that_a_helper_looks_up` is expected to fail.
 
 **Test.** `test_a_cleanup_may_take_a_step_and_then_fail_the_run_through_a_helper`, and `test_a_bug_leaves_nothing_in_the_history` on Python 3.14.

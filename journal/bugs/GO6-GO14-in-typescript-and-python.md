@@ -11,7 +11,11 @@ does not decode says that the outcome is unknown.
 **Wrong guess.** The first fix also passed on the fields of inner objects, which it matched by content, and blocked the run where it could not.
 An independent test showed that it gave one row another's fields (SX1), and blocked a sound run that replaced a list (SX2). That part was taken back.
 
-**Left.** Unknown fields of inner objects are still dropped (`test_an_unknown_field_of_an_inner_object_is_passed_on` is expected to fail).
+**Second fix.** The SDK notes where each inner object is before the code runs, and again at its end. An object's unknown fields follow its identity,
+so nothing is matched by content, and no run is blocked. An object that the code fills with another's content keeps its own.
+
+**Left.** A copy gets none, since it looks like a new object (`test_an_unknown_field_of_a_copied_inner_object_is_passed_on` is expected to fail).
+They are also dropped if the type renames inner fields, or reorders or rewrites what it reads, which hides where an object came from.
 So are all before the raise, since the next generation would be blocked for them.
 
 **Test.** `sdk/typescript/test/pairs.test.ts` and `sdk/python/tests/test_pairs.py` play seeded edits with pairs of older and newer types.

@@ -653,3 +653,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OY1-a-drain-let-a-cut-off-lone-voter-go-on](OY1-a-drain-let-a-cut-off-lone-voter-go-on.md) | With one of three nodes drained, a cut-off lone voter went on |
 | [KN55-a-source-that-freezes](KN55-a-source-that-freezes.md) | A node that froze in a transfer held up a backup for 30 s |
 | [an-arriving-replica-counted-twice](an-arriving-replica-counted-twice.md) | A drain took a full disk though another had room |
+| [python-confused-type-variables](python-confused-type-variables.md) | Python read a field of a generic class as another type |

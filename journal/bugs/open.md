@@ -25,7 +25,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-bugs` shows these, and [the guarantees](../../docs/guarantees.md#known-issues) name the tests. A test shows only the first
 sentence of its line.
 
-- CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, except by Go's `Start` and `Execute`. Those refuse it too once the run has continued as new. The repeat of a write from before format 12 is also refused
+- CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, unless it is an SDK's request of its own. That is refused too once the run has continued as new. The repeat of a write from before format 12 is also refused
 - KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted. No fix is possible, since a loop that collects a batch has the same history
 - KN4\*: `stream consume` skips records for its group behind a filter. No fix is possible, since a filter that drops a line looks like one that loses it. On macOS it also does so into a pipe or a socket
 - KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
@@ -49,9 +49,12 @@ sentence of its line.
 - TY7\*: Go refuses older code's put that changes two structs by value of one type, if their unknown fields differ, which is new in format 12. No fix is possible, as for SD3
 - UP4\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. No fix is possible, since nothing says which the lost history had
 
-Python's own tests have three more.
+Python's and TypeScript's own tests have more.
 
-- GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of a first input's inner objects. Before the raise it drops those at the top too. A fix was taken back (`test_an_unknown_field_of_an_inner_object_is_passed_on`)
+- CB1\*: TypeScript rounds a long decimal that it copies to another key, a job or a result. A number there cannot carry its digits, and to refuse the read would block code that only computes ("a decimal that is copied elsewhere keeps its digits")
+- CN7\*: Python refuses a value with a lazy cache that only a method fills. To try the method could repeat an effect (`test_the_lazy_cache_of_a_method_is_not_data`)
+- CX4\*: Python blocks a sound cleanup if only running its helper would show that it fails the run (`test_a_cleanup_may_fail_the_run_through_a_function_that_a_helper_looks_up`)
+- GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of an inner object that it has copied. No fix is possible, since a copy looks like a new object. It also drops them if its type rewrites what it reads, and all before the raise (`test_an_unknown_field_of_a_copied_inner_object_is_passed_on`)
 - PT5\*: On Python 3.11, a worker can lose leases to threads that the user's code starts. On any version it can to a thousand calls that compute at one instant (`test_pings_go_on_while_many_threads_compute`)
 - PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception. No fix is possible, since that can depend on the step's own outcome (`test_no_step_is_taken_by_an_exit_that_only_might_end_a_bug`)
 
@@ -59,9 +62,7 @@ Python's own tests have three more.
 
 What is left of these bugs has no test. The checks with which some were found show only the part that is fixed.
 
-- CN7\*: Python refuses a value with a lazy cache that only a method fills. To try the method could repeat an effect
 - CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends within ten seconds only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
-- CX4\*: Python blocks a sound cleanup if only running its helper would show that it fails the run
 - CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
 - DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
 - EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12

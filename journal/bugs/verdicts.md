@@ -243,7 +243,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | TS 8 | A bug inside another error ends the run | fixed | [For an `AggregateError`](typescript-after-a-long-outage-and-typos-in-groups.md). A `cause` counts as wrapped on purpose. |
 | TS 9 | A stale sync gives up a stream | refuted | **Read:** only a stopping member's sync frees a stream that it does not list, and such a member begins no record. |
 | TS 10 | A swap encodes its value again | fixed | [It showed](a-typescript-swap-stored-a-later-value.md) after an injected conflict. |
-| TS 11 | Twins of GO6, GO14, GO17 and PT19 | open | [The first two showed](GO6-GO14-in-typescript-and-python.md), and are fixed but for the unknown fields of inner objects. GO17's was fixed before. **Read:** the cluster now knows a repeat with other escapes. |
+| TS 11 | Twins of GO6, GO14, GO17 and PT19 | open | [The first two showed](GO6-GO14-in-typescript-and-python.md), and are fixed but for the unknown fields of inner objects that are copied. GO17's was fixed before. **Read:** the cluster now knows a repeat with other escapes. |
 | TS 12 | Secured clusters, versions and recoveries | open | The conformance suite has tokens, mixed versions, restores and recoveries for TypeScript. A trial with a codec and with one route under lost replies was cut short, and has no verdict. |
 | US 1 | A codec that is turned on later | open | It showed as CB3, and is fixed in part: `TestAStartsRepeatIsKnownAfterACodecIsTurnedOn`. |
 | US 2 | A delayed run's fork begins at once | fixed | For a paused source: `TestTheForkOfADelayedRunKeepsTheDelay`. A terminate ends the delay. |
