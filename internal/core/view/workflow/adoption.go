@@ -97,6 +97,11 @@ func findParent(tx *state.Tx, parent *pb.Follower, scope uint64) *run {
 	r := load(tx, parent.RunId)
 	isParent := bytes.Equal(r.Incarnation, parent.Incarnation) || bytes.Equal(r.FirstIncarnation, parent.Incarnation) ||
 		(scope == 0 || r.Scope != scope) && r.hasContinuedFrom(parent.Incarnation)
+	if !isParent { // Its id may be another's by now, or its retention over.
+		if heir := r.heirOf(parent.Incarnation); heir != nil {
+			r, isParent = heir, true
+		}
+	}
 	for depth := 0; r.Heir != "" && depth < api.MaxForkDepth; depth++ {
 		source := r
 		if r = r.heirOf(r.Incarnation); r == nil || r.id == source.id {

@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"strconv"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -126,4 +127,35 @@ func TestTheRaiseReachesTheChildOfAMiddleGeneration(t *testing.T) {
 	c.letHeldRunsTell()
 	c.control(in(home, "parent"), cancel)
 	c.wantFate(kid, "cancel")
+}
+
+// cancelOlderFork forks a parent at format 5, has more happen, raises the format, and expects the fork's cancel to reach the child.
+func cancelOlderFork(t *testing.T, then func(*cluster, *worker)) {
+	c, kid, fork := newCluster(t), in(site, "payment"), in(home, "fork")
+	newest := c.at.Format
+	c.at.Format = format.Last
+	c.beforeTheRaise(func() {
+		w := c.worker(home, longLease)
+		parent := w.begin("parent")
+		parent.step("0", child(kid))
+		parent.step("1", yielding(wait("go", &api.Wait{Signal: "go"})))
+		c.settle()
+		c.control(parent.id(), pause)
+		c.do(&api.Fork{RunId: parent.id(), NewRunId: fork, FromStep: 1})
+		c.settle()
+		then(c, w)
+		c.settle()
+	})
+	c.at.Format = newest
+	c.letHeldRunsTell()
+	c.control(fork, cancel)
+	c.wantFate(kid, "cancel")
+	want(t, "the refund is put off", c.takeAt(fork).step(strconv.Itoa(int(c.describe(fork).Steps)), refund()).Yielded, true)
+}
+
+func TestTheRaiseReachesTheChildOfAForkWhoseSourceIsGone(t *testing.T) {
+	cancelOlderFork(t, func(c *cluster, _ *worker) {
+		c.do(&api.Start{RunId: in(home, "parent"), Workflow: "other", IfEnded: replace})
+	})
+	cancelOlderFork(t, func(c *cluster, _ *worker) { c.pass(48 * 60 * minute) })
 }

@@ -98,11 +98,13 @@ func (r *run) lastingOpenSteps() []*api.OpenStep {
 	for i, step := range steps {
 		// The row keeps why a step was put off, for isShown.
 		stale := step.LastError != "" && step.Attempts == 0 && step.WakeAtMs == 0 && !r.AwaitsChildren
-		if stale || step == &r.parts.step {
+		if stale || awaitsRoom(step) || step == &r.parts.step {
 			steps[i] = proto.CloneOf(step)
 		}
 		if stale {
 			steps[i].LastError = ""
+		} else if awaitsRoom(step) {
+			steps[i].WakeAtMs = 0
 		}
 	}
 	return steps

@@ -3,6 +3,7 @@ package workflow
 import (
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/queue"
@@ -48,8 +49,7 @@ func (r *run) listUndoneWork() {
 func (r *run) listFailedStep() {
 	events, why := r.events(), r.Ending.Failure
 	r.tx.Spend(len(events) * eventWork)
-	// An SDK from before format 10 adds no cause to a message that its codec hides. A long message may have been cut before the words.
-	hidden := strings.HasPrefix(why.GetMessage(), sealedTextPrefix) && !r.HolderOpensCalls || len(why.GetMessage()) >= api.MaxTextBytes/4
+	hidden := r.mayHideCompensation(why)
 	// A loser's errors go to the code around its race, and not into the run's failure.
 	told := len(events)
 	if why != nil && r.Ending.Status != api.RunStatus_RUN_STATUS_TERMINATED {
@@ -61,6 +61,20 @@ func (r *run) listFailedStep() {
 			return
 		}
 	}
+}
+
+// mayHideCompensation tells whether the run's failure could be silent about a compensation that has returned an error.
+func (r *run) mayHideCompensation(why *api.Failure) bool {
+	text := why.GetMessage()
+	// An SDK from before format 10 adds no cause to a message that its codec hides, and a later one needs room for it.
+	if strings.HasPrefix(text, sealedTextPrefix) && (!r.HolderOpensCalls || len(why.Causes) >= api.MaxCauses) {
+		return true
+	}
+	// The message may have been cut before the words. One that is sealed, or passes on a sealed one, is cut sooner.
+	if strings.HasPrefix(strings.TrimPrefix(text, " "), sealedTextPrefix) {
+		return len(text) >= api.MaxTextBytes/4
+	}
+	return len(text) > api.MaxTextBytes-utf8.UTFMax
 }
 
 func (r *run) listFailedCompensation(which string, why *api.Failure) {

@@ -31,7 +31,7 @@ func (r *run) flowName() flowName {
 	name := timers
 	for _, o := range r.Open {
 		switch step := o.Step; {
-		case step.WakeAtMs == 0, isHeldBack(o):
+		case step.WakeAtMs == 0, isHeldBack(o), awaitsRoom(step):
 		case step.Kind == api.StepKind_STEP_KIND_WAIT, name != timers && name.step != step.Name:
 			return timers
 		default:

@@ -460,3 +460,13 @@ func TestAForkRefusesACopiedKeyWithAnotherPayload(t *testing.T) {
 	want(t, "a repeat is accepted", c.pay(fork, "k"), false)
 	c.refused(c.tryEffect(&api.Signal{RunId: fork, Name: "pay", Key: "k", Payload: []byte("250")}), api.Code_CODE_IDEMPOTENCY_MISMATCH)
 }
+
+func TestAHandledFailureIsListedOnlyIfTheRunsErrorMayHaveBeenCut(t *testing.T) {
+	for length, letters := range map[int]string{api.MaxTextBytes - 4: "", api.MaxTextBytes - 3: "compensation_failed:order"} {
+		c, _, h := anotherStory(t)
+		h.step("0", declinedRefund())
+		h.step("1", compensating(call("transfer", "")))
+		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Message: largest[:length]}}})
+		want(t, "letters", c.letters(), letters)
+	}
+}

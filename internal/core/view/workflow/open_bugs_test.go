@@ -3,6 +3,7 @@
 package workflow_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -95,4 +96,39 @@ func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
 		c.letHeldRunsTell()
 		c.wantStatus(parent.id(), ready)
 	}
+}
+
+func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
+	c, parent, kid := timedOutBeside(t, sleep(30*second))
+	if parent.step("0.2/1", sleep(30*second)).Yielded {
+		c.letHeldRunsTell()
+		c.wantStatus(parent.id(), ready)
+		parent = c.takeAt(parent.id())
+	}
+	parent.step("0.1/1", win())
+	c.wantFate(kid, "cancel")
+}
+
+func TestAHandledFailureOfACompensationIsNotListedAfterATerminate(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0", declinedRefund())
+	h.step("1", compensating(call("transfer", "")))
+	c.control(h.id(), terminate)
+	want(t, "letters", c.letters(), "")
+}
+
+func TestAnotherSendersFirstCopyDoesNotApplyAfterItsRepeatFoundNoRun(t *testing.T) {
+	c, id := newCluster(t), in(home, "run")
+	s := &api.Signal{RunId: id, Name: "paid", Key: "k"}
+	first := &api.Command{Effects: effects(s)}
+	c.prepare(first)
+	first.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
+	c.pass(second)
+	c.refused(c.tryEffect(s), api.Code_CODE_NOT_FOUND)
+	c.do(&api.Start{RunId: id, Workflow: flow})
+	c.refused(c.try(first), api.Code_CODE_RUN_ENDED)
+}
+
+func TestTheRaiseReachesTheChildOfAForkThatHasContinuedAsNew(t *testing.T) {
+	cancelOlderFork(t, func(_ *cluster, w *worker) { w.take().continueAsNew("") })
 }

@@ -27,7 +27,11 @@ func (r *run) settlePermits() {
 	if r.OwesRoom && r.Lease == 0 {
 		r.giveWay()
 	}
+	stoodAside := r.StandsAside
 	r.StandsAside = r.Roomless || r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
+	if r.wantRoomForSteps(); stoodAside && !r.StandsAside {
+		r.giveStepsRoom()
+	}
 	r.AwaitsRoomBack = r.AwaitsRoomBack && !r.StandsAside && !r.ended()
 	switch {
 	case r.ended():
@@ -41,7 +45,9 @@ func (r *run) settlePermits() {
 	case r.Roomless && r.Lease != 0:
 		if r.askForPermit(0); !limit.Asking(r.Permits) {
 			r.Roomless, r.StandsAside = false, false
-			limit.Use(r.tx, r.Permits)
+			if limit.Use(r.tx, r.Permits); r.giveStepsRoom() {
+				r.addNews()
+			}
 		}
 	case r.needsWorker() && len(r.LentTo) > 0:
 		r.askForPermit(borrowerPriority)

@@ -99,8 +99,7 @@ func (r *run) loseLease() {
 	}
 	losses.Interrupted = nil
 	for _, o := range r.Open {
-		hasCode := o.Step.Kind == api.StepKind_STEP_KIND_CALL || o.Step.Kind == api.StepKind_STEP_KIND_COMMIT
-		if hasCode && !pending(o) {
+		if hasCode(o.Step.Kind) && !pending(o) {
 			losses.Interrupted = append(losses.Interrupted, o.Step.Place)
 		}
 	}

@@ -11,20 +11,54 @@ import (
 // A parent that has stood aside needs room to go on, and the child that has the room may be waiting to be stopped by it. The child
 // cannot hand the room over, since the limit may be what keeps their work apart. So a parent that stays held is claimed without room,
 // once for each piece of news. It may take the steps that do no work: decide a race that has begun, wait, signal its children, and end.
-// At any other step it leaves its worker again.
+// At any other step it leaves its worker again, unless that step can be put off for the sake of another branch.
+
+const (
+	// untilRoom is the WakeAtMs of a call or a commit whose next attempt waits only for room. It is on no agenda.
+	untilRoom = heldBack - 1
+	whyNoRoom = "the step waits for room under a limit"
+)
+
+func hasCode(kind api.StepKind) bool {
+	return kind == api.StepKind_STEP_KIND_CALL || kind == api.StepKind_STEP_KIND_COMMIT
+}
+
+func awaitsRoom(step *api.OpenStep) bool { return step.WakeAtMs == untilRoom && hasCode(step.Kind) }
+
+// endBackOff lets a step's next attempt begin. A worker need not ask before that, so without room the step stays put off.
+func (r *run) endBackOff(step *api.OpenStep) {
+	if step.WakeAtMs = 0; r.StandsAside && hasCode(step.Kind) && r.tx.Mended() {
+		step.WakeAtMs = untilRoom
+	}
+}
+
+// wantRoomForSteps keeps a run asking for room, though its worker has left it as one that only waits.
+func (r *run) wantRoomForSteps() {
+	if r.StandsAside && r.Lease == 0 && !r.Wanted && slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return awaitsRoom(o.Step) }) {
+		r.Wanted, r.RoomlessNews = true, r.News+1
+	}
+}
+
+// giveStepsRoom is for a run that no longer stands aside.
+func (r *run) giveStepsRoom() (some bool) {
+	for _, o := range r.Open {
+		if awaitsRoom(o.Step) {
+			o.Step.WakeAtMs, some = 0, true
+		}
+	}
+	return some
+}
 
 // tryWithoutRoom is for a run that has been held for a while. The caller saves it.
 func (r *run) tryWithoutRoom() {
 	r.Roomless = r.Roomless || r.mayTryWithoutRoom()
 }
 
-// mayTryWithoutRoom is false while a call or a commit is open, since a worker need not ask before it tries one again.
+// mayTryWithoutRoom is false while a call or a commit is open and not in a back-off, since a worker could try that again unasked.
 func (r *run) mayTryWithoutRoom() bool {
-	hasCode := func(o *pb.Open) bool {
-		return o.Step.Kind == api.StepKind_STEP_KIND_CALL || o.Step.Kind == api.StepKind_STEP_KIND_COMMIT
-	}
+	mayRun := func(o *pb.Open) bool { return hasCode(o.Step.Kind) && (o.Step.WakeAtMs == 0 || isHeldBack(o)) }
 	return r.StandsAside && r.Begun && r.RoomlessNews != r.News+1 && r.needsWorker() && !r.Unsettled && r.Blocks == 0 &&
-		!slices.ContainsFunc(r.Open, hasCode) && r.hasUnfinishedChild()
+		!slices.ContainsFunc(r.Open, mayRun) && r.hasUnfinishedChild()
 }
 
 // hasUnfinishedChild looks at only a few of the detached ones.
@@ -40,10 +74,28 @@ func (r *run) yieldIfNeedsRoom(cmd *api.Command) *api.StepOutcome {
 	if !r.Roomless || !r.needsRoomFor(cmd) {
 		return nil
 	}
+	if step := cmd.Step; r.canPutOff(step) && r.mayGoOnBeside(step.Place.Branch) {
+		o := r.open(step)
+		o.Step.WakeAtMs, o.Step.LastError = untilRoom, whyNoRoom
+		return r.leaveOpen(step)
+	}
 	r.RoomlessNews = r.News + 1
 	r.release(true)
 	r.save()
 	return &api.StepOutcome{Yielded: true}
+}
+
+// canPutOff is false for a branch's first step, since no new race may begin.
+func (r *run) canPutOff(step *api.Step) bool {
+	return hasCode(step.Kind) && step.Place.Number > 0 && step.Failure == nil && r.openAt(step.Place) == nil &&
+		(onlyOpens(step) || step.Kind == api.StepKind_STEP_KIND_COMMIT && step.Retry == nil)
+}
+
+// mayGoOnBeside tells whether another branch is between two steps, and so may be about to stop a child.
+func (r *run) mayGoOnBeside(branch string) bool {
+	return slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool {
+		return areSideBySide(b.Name, branch) && r.openAt(&api.Place{Branch: b.Name, Number: b.Next}) == nil
+	})
 }
 
 func (r *run) needsRoomFor(cmd *api.Command) bool {

@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"slices"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -113,4 +114,70 @@ func TestATimeOutOnADetachedChildStrikesWithoutRoom(t *testing.T) {
 	c.pass(minute)
 	c.letHeldRunsTell()
 	c.wantStatus(parent.id(), ready)
+}
+
+// timedOutBeside is timedOutOnChild with a third branch, whose first step has a timer that ends before the time-out.
+func timedOutBeside(t *testing.T, first *api.Command) (c *cluster, parent *held, kid string) {
+	c, kid = newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	parent = c.beginWithKey(in(home, "parent"), "a")
+	parent.startAndAwait(0, childWithKey(kid, "a"))
+	parent.step("0.2/0", first)
+	parent.step("0.1/0", yielding(sleep(minute)))
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.pass(minute)
+	c.letHeldRunsTell()
+	c.wantStatus(parent.id(), ready)
+	return c, c.takeAt(parent.id()), kid
+}
+
+// eachStepWithoutRoom has a call or a commit of the third branch wait for room at a place.
+func eachStepWithoutRoom(t *testing.T, test func(c *cluster, parent *held, kid, place string)) {
+	t.Run("after a back-off", func(t *testing.T) {
+		c, parent, kid := timedOutBeside(t, retry("report", 30*second))
+		want(t, "the worker may try again", parent.mayTry("report"), false)
+		test(c, parent, kid, "0.2/0")
+	})
+	for _, work := range []*api.Command{opening("report"), commit("report", add(in(home, "n"))), commit("report", add(in(site, "n")))} {
+		t.Run(work.Step.Kind.String(), func(t *testing.T) {
+			c, parent, kid := timedOutBeside(t, sleep(30*second))
+			got := parent.step("0.2/1", work)
+			want(t, "the step has an answer", got.Yielded || got.RetryNow || got.Event != nil, false)
+			test(c, parent, kid, "0.2/1")
+		})
+	}
+}
+
+func (h *held) mayTry(name string) bool {
+	return !slices.ContainsFunc(h.OpenSteps, func(o *api.OpenStep) bool { return o.Name == name && o.WakeAtMs != 0 })
+}
+
+func TestATimeOutStrikesBesideAStepThatWaitsForRoom(t *testing.T) {
+	eachStepWithoutRoom(t, func(c *cluster, parent *held, kid, place string) {
+		want(c.t, "the parent is taken away", parent.step("0.1/1", win()).Yielded, false)
+		c.wantFate(kid, "cancel")
+		want(c.t, "the step's failure", parent.step(place, opening("report")).Event.GetFailure().GetKind(), api.Failure_KIND_CANCELED)
+	})
+}
+
+func TestAStepThatWaitsForRoomGoesOnInItsWorker(t *testing.T) {
+	eachStepWithoutRoom(t, func(c *cluster, parent *held, kid, place string) {
+		c.letHeldRunsTell()
+		want(c.t, "it begins without room", parent.step(place, opening("report")).RetryNow, false)
+		c.control(kid, terminate)
+		c.settle()
+		want(c.t, "it begins with room", parent.step(place, opening("report")).RetryNow, true)
+	})
+}
+
+func TestAParentAsksForRoomForAStepThatItsWorkerHasLeft(t *testing.T) {
+	eachStepWithoutRoom(t, func(c *cluster, parent *held, _, _ string) {
+		parent.yield(parent.News)
+		c.letHeldRunsTell()
+		c.wantStatus(parent.id(), waiting)
+		c.limitKey("a", 2)
+		c.letHeldRunsTell()
+		want(c.t, "the next worker may try the step", c.takeAt(parent.id()).mayTry("report"), true)
+	})
 }

@@ -285,7 +285,7 @@ func (r *run) nextDue() int64 {
 		due = r.TellHeldAtMs
 	}
 	for _, o := range r.Open {
-		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && !isHeldBack(o) && (due == 0 || at < due) {
+		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && !isHeldBack(o) && !awaitsRoom(o.Step) && (due == 0 || at < due) {
 			due = at
 		}
 	}

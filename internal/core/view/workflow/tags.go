@@ -94,7 +94,7 @@ func (r *run) waits() iter.Seq2[api.WaitKind, string] {
 			add(step.Signal != "", api.WaitKind_WAIT_KIND_SIGNAL, step.Signal)
 			add(step.ChildRunId != "", api.WaitKind_WAIT_KIND_CHILD, "")
 			add(isWait && step.Signal == "" && step.ChildRunId == "" && len(step.Sources) == 0, api.WaitKind_WAIT_KIND_TIMER, "")
-			add(!isWait && step.Attempts > 0 && step.WakeAtMs != 0, api.WaitKind_WAIT_KIND_RETRY, "")
+			add(!isWait && step.Attempts > 0 && step.WakeAtMs != 0 && !awaitsRoom(step), api.WaitKind_WAIT_KIND_RETRY, "")
 			for _, source := range step.Sources {
 				add(source.Signal != "", api.WaitKind_WAIT_KIND_SIGNAL, source.Signal)
 				add(source.ChildRunId != "", api.WaitKind_WAIT_KIND_CHILD, "")

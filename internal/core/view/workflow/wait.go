@@ -241,7 +241,7 @@ func (r *run) fireTimers() {
 		if o.Step.Kind == api.StepKind_STEP_KIND_WAIT {
 			r.recordWinner(o, timedOut, nil)
 		} else {
-			o.Step.WakeAtMs = 0
+			r.endBackOff(o.Step)
 		}
 		r.addNews()
 	}
