@@ -9,12 +9,22 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-func TestAScheduleStartsNoRunOnANearlyFullDisk(t *testing.T) {
-	d := newDesk(t)
-	d.do(&api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: "s", Cron: "* * * * *", Workflow: "w"}}})
-	d.fillDisk(0)
-	d.pass(3 * time.Minute)
-	tag := d.ask(&api.Query{Namespace: "test", SlotEnd: api.Slots, Kind: &api.Query_ListRuns{ListRuns: &api.ListRuns{}}})
-	d.commit()
-	want(t, "runs", len(d.reply(tag).GetListRuns().GetRuns()), 0)
+func TestADeleteReachesANearlyFullDiskBehindData(t *testing.T) {
+	p := newTrip(t)
+	p.site.fillDisk(0)
+	old := "{" + p.key + "}/old"
+	for i, effect := range []*api.Effect{putLarge(p.key), {Kind: &api.Effect_Delete{Delete: &api.Delete{Key: old}}}} {
+		p.home.send(&api.Command{Step: &api.Step{
+			Hold: p.hold, Place: &api.Place{Number: uint32(i)}, Name: "send", Kind: api.StepKind_STEP_KIND_COMMIT, Sent: []*api.Effect{effect},
+		}})
+		p.home.commit()
+	}
+	taken := false
+	for _, batch := range p.home.relayed {
+		tag := p.site.submit(&api.Call{Relay: batch})
+		p.site.pass(time.Second)
+		taken = taken || p.site.refusal(tag) == nil
+	}
+	want(t, "batches were sent", len(p.home.relayed) > 0, true)
+	want(t, "the delete is taken", taken, true)
 }

@@ -68,3 +68,26 @@ func TestANearlyFullDiskTakesOnlyALittleDataInMessages(t *testing.T) {
 		want(t, "the batch's code", p.site.refusal(tag).GetCode(), code)
 	}
 }
+
+func TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom(t *testing.T) {
+	for _, later := range []string{"@every 1m", "@every 1h"} {
+		d := newDesk(t)
+		set := func(cron string) {
+			d.do(&api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: "s", Cron: cron, Workflow: "w"}}})
+		}
+		runsAfter := func(seconds int) int {
+			for range seconds {
+				d.pass(time.Second)
+			}
+			tag := d.ask(&api.Query{Namespace: "test", SlotEnd: api.Slots, Kind: &api.Query_ListRuns{ListRuns: &api.ListRuns{}}})
+			d.commit()
+			return len(d.reply(tag).GetListRuns().GetRuns())
+		}
+		set("@every 1m")
+		d.fillDisk(0)
+		want(t, "runs without room", runsAfter(190), 0)
+		d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64})
+		set(later)
+		want(t, "runs with room", runsAfter(80), map[string]int{"@every 1m": 4, "@every 1h": 3}[later])
+	}
+}

@@ -184,7 +184,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	tx.Confirm(entry.ConfirmedMs)
 	tx.HoldRetention(entry.SettingsKnownUntilMs)
-	tx.Claiming = entry.Claiming
+	tx.Claiming, tx.ShortOfRoom = entry.Claiming, entry.ShortOfRoom
 	out.Split = entry.Split != nil
 	if out.Split {
 		tx.Cede(entry.Split)

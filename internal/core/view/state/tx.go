@@ -44,8 +44,9 @@ type Tx struct {
 	Contended []KeyName
 	// Tally is of the present entry.
 	Tally Tally
-	// Claiming is the present entry's: see viewpb.Entry.
-	Claiming []uint64
+	// Claiming and ShortOfRoom are the present entry's: see viewpb.Entry.
+	Claiming    []uint64
+	ShortOfRoom bool
 
 	store      *store.Store
 	config     viewpb.Config

@@ -126,12 +126,32 @@ const (
 	madeUpRestMs int64  = 1000
 )
 
+// firstInTurn gives the expression whose time comes next.
+func firstInTurn(row *pb.Schedule) *pb.Schedule {
+	if len(row.Replaced) > 0 {
+		return row.Replaced[0]
+	}
+	return row
+}
+
 // onAgendaAt is 0 for a schedule that has no row.
 func onAgendaAt(row *pb.Schedule) int64 {
-	if len(row.Replaced) > 0 {
-		row = row.Replaced[0]
-	}
+	row = firstInTurn(row)
 	return cmp.Or(row.RestsUntilMs, row.NextAtMs)
+}
+
+// On nearly full disks a schedule looks again ever more seldom, since each look writes its row.
+const (
+	firstRoomRestMs   = 5000
+	longestRoomRestMs = 60_000
+)
+
+// restForRoom keeps the schedule's time, which it then makes up for as after an outage.
+func restForRoom(tx *state.Tx, key state.Key, row *pb.Schedule) {
+	due := firstInTurn(row)
+	due.RestsUntilMs = tx.Now + min(max(tx.Now-due.NextAtMs, firstRoomRestMs), longestRoomRestMs)
+	tx.Reschedule(state.Deadlines, key, 0, due.RestsUntilMs)
+	tx.Save(key, row)
 }
 
 // scheduleDue counts the next time from this one, so the times in an outage come due in turn.
@@ -139,6 +159,8 @@ func scheduleDue(tx *state.Tx, name string, due int64) {
 	key, row := scheduleKey(tx, name), new(pb.Schedule)
 	switch {
 	case !tx.Load(key, row) || onAgendaAt(row) != due:
+	case tx.ShortOfRoom && tx.Mended() && (len(row.Replaced) > 0 || row.UncertainUpToMs == 0):
+		restForRoom(tx, key, row)
 	case len(row.Replaced) > 0:
 		makeUpForReplaced(tx, key, row)
 	case row.UncertainUpToMs != 0:

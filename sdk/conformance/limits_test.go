@@ -1,0 +1,56 @@
+package conformance
+
+import (
+	"slices"
+	"testing"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+)
+
+func TestABranchsStepWaitsForRoomWhileOtherBranchesGoOn(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		s := startSubject(t, sdk)
+		for _, op := range []string{"race", "parallel"} {
+			for _, kind := range []string{"call", "add"} {
+				t.Run(op+" "+kind, func(t *testing.T) { stepBesideAChildWithTheRoom(t, c, client{s, t, newPlace(c)}, op, kind) })
+			}
+		}
+	})
+}
+
+// stepBesideAChildWithTheRoom wakes two branches at once while a child has the only room. One ends, and the other comes to a step.
+func stepBesideAChildWithTheRoom(t *testing.T, c *cluster.Cluster, user client, op, kind string) {
+	operator, err := keelson.Connect(t.Context(), keelson.Options{Addr: c.Nodes[0].Addr, Namespace: user.options["namespace"].(string)})
+	check(t, err)
+	defer operator.Close()
+	check(t, keelson.NewWorkflow[any, any]("script").SetLimit(t.Context(), operator, keelson.Limit{Concurrency: 1}))
+	awaitWaits := func(id string, waits int) {
+		eventually(t, "the waits of "+id, func() bool {
+			run, _ := operator.DescribeRun(t.Context(), id)
+			return run.Status == keelson.RunWaiting && len(run.OpenSteps) == waits
+		})
+	}
+	worker := user.begin("work")
+	user.begin(`start {"run": "r", "steps": [{"op": %q, "name": "all", "branches": [[{"op": "wait"}], `+
+		`[{"op": "wait"}, {"op": %q, "name": "report", "key": "n", "by": 1}, {"op": "wait"}], `+
+		`[{"op": "child", "name": "kid", "run": "kid", "steps": [{"op": "wait"}]}]]}]}`, op, kind).value()
+	awaitWaits("r", 3)
+	awaitWaits("kid", 1)
+	worker.stop()
+	user.begin(`signal {"run": "r", "value": "go"}`).value()
+	user.begin(`signal {"run": "r", "value": "go"}`).value()
+	worker = user.begin("work")
+	defer worker.stop()
+	if op == "parallel" {
+		awaitRun(t, c, user, "the step's wait for room", func(run *keelson.RunInfo) bool {
+			return run.Status == keelson.RunWaiting && slices.ContainsFunc(run.OpenSteps, func(o keelson.OpenStep) bool { return o.Name == "report" })
+		})
+		user.begin(`signal {"run": "r", "value": "go"}`).value()
+		user.begin(`signal {"run": "kid", "value": "go"}`).value()
+	}
+	awaitRun(t, c, user, "the parent's end", func(run *keelson.RunInfo) bool { return run.Status == keelson.RunCompleted })
+}
