@@ -15,3 +15,6 @@ These cases stay open under KN11:
 - A generation that ends later than the lost one makes its last calls under new keys before the pause.
 - After a release, a run is not paused if it lies more than four starts below one that was in doubt.
 - A client starts a lost run again with a new request.
+
+No safe fix is in sight for these. Only the lost history knows where its generation ended, or that it had the client's run. Without the bound of four,
+an endless chain of runs would have each loop that it starts paused for ever, and any other bound leaves the same gap further down.

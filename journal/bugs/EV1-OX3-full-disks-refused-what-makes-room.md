@@ -11,3 +11,9 @@ Found by two independent tests of the fix for full disks (EV1 and OX3). Removing
 **A repeat** of a keyed write, a signal, an update or a start was told `overloaded` and "not applied", though its first copy had applied. It now gets its true answer.
 
 **Tests.** `TestANearlyFullDiskTakesMessagesWithoutData`, `TestANearlyFullDiskTakesOnlyALittleDataInMessages` and `TestARepeatIsAnsweredOnANearlyFullDisk`.
+
+**Why the rest stays.** Cancels, probes and a limit's counts rely on the order of messages, so none may overtake. A sender could refuse the steps that send
+data to a full partition, but one full disk would then stop runs everywhere. That was not built. `TestADeleteReachesANearlyFullDiskBehindData` is expected to fail.
+
+**Limits.** By the code, one full partition can stop a limit everywhere, in two ways. Asks wait behind data if it has the gate. And its runs take no steps
+but keep their permits, as those of a partition that is down do. Neither was run.

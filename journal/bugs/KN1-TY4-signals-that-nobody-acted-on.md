@@ -15,6 +15,9 @@ such payments from a heartbeat, and to list every heartbeat would flood the dead
 A loop that collects a batch until a timer wins has the very same history as those payments, keys and payloads included, and has
 used its signals. To give them back made it handle an item twice (GB7). So no rule that reads the history is right for both.
 
+To list them as in doubt, without giving them back, is not right for both either. A sound batch would leave a dead letter for each item that it has handled,
+which only an operator removes. The alert would never end, real losses would drown, and whoever sent such a letter again would repeat its item.
+
 [Several losers and cancels](LF7-EV3-more-signals-that-were-lost-unlisted.md) were mended later.
 
 **Tests.** `TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat`, `TestAForkTakesTheSignalThatALoserHasNotActedOn`,

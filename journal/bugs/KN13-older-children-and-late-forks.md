@@ -13,3 +13,5 @@ A middle generation is recognized by hashing its incarnation forward, so its chi
 
 **Tests.** `TestTheRaiseReachesTheChildOfAMiddleGeneration`,
 `TestTheRaisePutsOlderChildrenInTheirParentsScopes`, `TestAForkIsPausedAfterALostRaceThatItsParentsHistoryNoLongerShows`.
+
+[A forked parent](an-older-child-missed-its-parents-fork.md) had a gap of its own.

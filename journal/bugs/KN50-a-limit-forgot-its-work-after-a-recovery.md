@@ -9,6 +9,7 @@ After a vouch, a gap in a limit's messages can be found when the recheck is over
 
 **Left.** Popped jobs do not report. A gate that has lost a grant
 may grant again before the report comes. Work from before a limit was set is still not counted,
-as the manual says. To count it would let thousands of sleeping runs shut a new limit for days.
+as the manual says. To count it would let thousands of sleeping runs shut a new limit for days, and the released manual
+promises that it is not counted. To hold such a run when it next wakes would break the promise that work under way is never stopped.
 
 **Tests.** `TestALimitStillCountsItsRunsAfterAVouchHasLostMessages`, `TestALimitStillCountsItsRunsAfterARecovery`.

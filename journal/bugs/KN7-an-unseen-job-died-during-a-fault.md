@@ -9,3 +9,5 @@ A check of queues under faults found four such dead letters.
 **Test.** `TestAJobWhoseLeaseRunsOutOnItsWayKeepsItsAttempt` and `TestAPopIsStillAbandonedAfterAnOutage`.
 TypeScript had the same limit of 5 s: see `sdk/typescript/test/long-outage.test.ts`.
 Python had both faults: see `test_a_job_whose_lease_runs_out_on_its_way_keeps_its_attempt` and `test_an_unseen_job_gets_its_attempt_back_after_an_outage`.
+
+`TestAnUnseenJobKeepsItsAttemptIfItsClientClosesInAnOutage` is expected to fail.

@@ -8,7 +8,7 @@ Found by independent tests of full disks and of the runbooks. KN31 was known fro
 
 **Costs.** Up to 1 GiB of headroom and half as much ballast are lost to data. On a small disk, followers need snapshots sooner.
 
-**What is left.** A program that keeps filling the disk takes the ballast's room too. Schedules go on starting runs.
+**What is left.** A program that keeps filling the disk takes the ballast's room too.
 
 **Wrong guess.** At first only the file system's own count was used. The flush that the drain asked for then filled the disk, so changes that wait for a flush now count as taken.
 A snapshot at first had to leave half of the headroom free. An independent test showed a follower that never caught up for that (DK2). It may now take all that is free, and the ballast too: `TestOnlyASnapshotThatCannotFitIsDeclined`.
@@ -20,3 +20,6 @@ A snapshot at first had to leave half of the headroom free. An independent test 
 
 **OX5.** An independent test showed the repair of a lost node using up the headroom of all survivors, so that every write was refused. A repair now goes only where the replica fits besides the headroom.
 The cost is that a group stays with two replicas until there is room. `TestARepairFillsNoDiskAndGoesOnOnceThereIsRoom`.
+
+**Schedules** went on starting runs, since the views knew nothing of disks. An entry now says that its group is short of room, and a schedule then keeps its time and rests for up to a minute.
+`TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom`.

@@ -13,7 +13,12 @@ So the child keeps the room, and the two never overlap. A busy parent asks for i
 
 **Cost.** A parent with unfinished children that is held for half a second is replayed once more for each piece of news.
 
-**Left.** It is not claimed so while a call or a commit of it is open, and it stops at one branch's work even if another could win.
+**Other branches.** At first it was not claimed while a call or a commit was open, and it stopped at one branch's work even if another could win.
+Such a step now stays put off until there is room, as in a back-off, so no SDK had to change. `TestATimeOutStrikesBesideAStepThatWaitsForRoom`
+shows that, and `TestABranchsStepWaitsForRoomWhileOtherBranchesGoOn` has each SDK do it.
+
+**Left.** The whole run still stops at a branch's sleep, timed wait, value, child or first step, since not every worker can have those put off.
+Nor is it claimed while a lost worker's call is open. `TestATimeOutStrikesBesideABranchThatSleepsAgain` is expected to fail.
 
 [Its first form](WX1-WX2-WX5-WX6-regressions-of-limits-crashes-and-jobs.md) allowed too much.
 

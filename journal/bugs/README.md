@@ -562,6 +562,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [GB9-the-raise-forgot-a-used-signals-key](GB9-the-raise-forgot-a-used-signals-key.md) | A race that spanned the raise listed a used signal as unread |
 | [KN1-TY4-signals-that-nobody-acted-on](KN1-TY4-signals-that-nobody-acted-on.md) | Signals that were read and not acted on were neither given back nor listed |
 | [KN13-older-children-and-late-forks](KN13-older-children-and-late-forks.md) | A child from before format 9 paid after its parent had refunded |
+| [an-older-child-missed-its-parents-fork](an-older-child-missed-its-parents-fork.md) | The raise missed an older child whose parent had been forked |
 | [KN14-continue-as-new-dropped-compensations](KN14-continue-as-new-dropped-compensations.md) | Continue-as-new dropped compensations in silence |
 | [KN16-a-misspelled-field-reads-as-zero](KN16-a-misspelled-field-reads-as-zero.md) | In Go, a misspelled field read as zero |
 | [KN18-a-refused-step-came-back-by-itself](KN18-a-refused-step-came-back-by-itself.md) | A refused step applied later, once most of its site's disks were old |

@@ -10,3 +10,9 @@ any failed step counts: after a terminate, for a race's loser, under an older SD
 **Wrong guess.** A later success was first taken for a fallback. An independent test showed that it hid real failures (GB6).
 
 **Tests.** `TestACompensationWhoseCodeHandlesAFailureIsNotListed`, and `TestAFailedCompensationIsListedIfTheRunsEndCannotTellOfIt` for what must stay listed.
+
+**Long errors.** Any message of 1 KiB passed for a cut one, though no SDK cuts a plain one before 4 KiB: `TestAHandledFailureIsListedOnlyIfTheRunsErrorMayHaveBeenCut`.
+Under a codec, a real failure went unlisted if the error had all the causes that it may: `TestAFailedCompensationIsListedIfACodecsFailureHasNoRoomForItsCause`.
+
+**Left.** After a terminate, a fallback has the same history as the next compensation after a real failure. To tell them apart, every SDK would have to
+record where a compensation ends. `TestAHandledFailureOfACompensationIsNotListedAfterATerminate` is expected to fail.

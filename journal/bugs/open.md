@@ -11,7 +11,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
 - GO26\*: A call that kills its worker after its time-out kills workers without end, if it is in a branch or its run has started a child
 - KN9\*: With default options, a call of over five minutes is begun again beside itself, and its result is dropped if the second attempt ends first. No fix is possible, since a slow call looks like one that hangs
-- KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 12 has reached it. No fix is possible before the raise, since entries must apply as in their release
+- KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 12 has reached it. No fix is possible before the raise, since entries must apply as in their release. The raise does not reach it if its parent's fork has continued as new, which an expected failure shows
 - KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one. An old schedule that is set again keeps its old days until the raise to 12
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 12. No fix is possible, since an edit and a move can leave the same memory
@@ -26,9 +26,11 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 sentence of its line.
 
 - CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, unless it is an SDK's request of its own. That is refused too once the run has continued as new. The repeat of a write from before format 12 is also refused
+- EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12
 - KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted. No fix is possible, since a loop that collects a batch has the same history
 - KN4\*: `stream consume` skips records for its group behind a filter. No fix is possible, since a filter that drops a line looks like one that loses it. On macOS it also does so into a pipe or a socket
 - KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
+- KN7\*: An unseen job still loses an attempt if its client closes during an outage. So it does if that dies with the answer. No fix is possible, since that looks like a client that the job has killed. A dead letter with an order key stays dead
 - KN11\*: After a restore and a release, a run more than four starts below a released one can have new keys with no pause. So can a generation that ends later than the lost one, and a lost run that a client starts again
 - KN16: In Go, a renamed field reads as zero. So does a misspelled one. No fix is possible, since sound newer code writes the same bytes
 - KN24\*: After an outage, shown times are behind while one clock is slow and a third node is down. No fix is possible, since nothing says which clock is wrong
@@ -37,15 +39,18 @@ sentence of its line.
 - KN28\*: Parallel signals of over 9 MiB in all block their run. In a full history, so does any step of a branch but a child's start or its wait
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes
-- KN31\*: Schedules go on starting runs on nearly full disks
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
 - KN39: After a power cut, a sound partition can wait for another that has no majority. No fix is possible, since to go on could lose a write or repeat a step
 - KN50\*: A limit does not count work from before it was set. After a recovery or a vouch, popped jobs can come on top, and so can work that got its room in the lost time
 - KN51: A call can act after a cancel, a pause or a terminate has returned. No fix is possible but an order that waits for calls to end
 - KN53: One wrong clock can hold up all messages between two partitions
+- KN55\*: Priorities hold only within a partition. A node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
+- PR3\*: Under a full limit, a parent's time-out on its child may not strike if another branch has come to a sleep. So it is with a timed wait, a value, a child's start or a new branch, and with a call that a lost worker has left open
 - PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal. No fix is possible, as for KN26
+- PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops a working child hangs with that child, which is new in format 12
+- TY5\*: A compensation whose code has handled a failed step is still listed after a terminate. So it is for a race's loser, under an older SDK's codec, and if the run's error may have been cut
 - TY7\*: Go refuses older code's put that changes two structs by value of one type, if their unknown fields differ, which is new in format 12. No fix is possible, as for SD3
 - UP4\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. No fix is possible, since nothing says which the lost history had
 
@@ -65,8 +70,6 @@ What is left of these bugs has no test. The checks with which some were found sh
 - CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends within ten seconds only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
 - CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
 - DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
-- EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12
-- KN7\*: An unseen job still loses an attempt if its client dies with the answer, or closes during an outage. No fix is possible, since that looks like a client that the job has killed. A dead letter with an order key stays dead
 - KN18\*: If old disks have gone on unnoticed, a former leader that wakes can send a refused step again, which then applies
 - KN25\*: The cluster collapses when its state outgrows memory
 - KN32\*: `--memory` is no hard bound, and no container's limit was tried
@@ -74,15 +77,11 @@ What is left of these bugs has no test. The checks with which some were found sh
 - KN37\*: A second `stream consume --limit` can wait for a minute, and then gets the first one's unread lines too
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
-- KN55\*: Priorities hold only within a partition, a node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
 - NX4\*: `stream consume` into a socket, as under Node.js, is up to eight times slower on crowded cores, which is new in format 12. It is the price of KN4's fix
 - OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut
-- PR3\*: Under a full limit, a parent's time-out on its child does not strike while a call or a commit of the parent is open, or a branch of it waits for room
-- PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
 - SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields, since an assignment looks like an edit. This is also what is left of GO2 and CL2
-- TY5\*: A compensation whose code has handled a failed step is still listed after a terminate, for a race's loser, under an older SDK's codec, and if the run's error is very long
 
 These would take new features.
 

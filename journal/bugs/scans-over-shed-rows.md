@@ -9,6 +9,7 @@ A bulk action's search, or a recheck's pass over the troubled runs, therefore go
 |---|---|
 | Count the hidden rows. | Replicas would stop at different keys. |
 | Wait until the sweep has ended. | The purge is not tied to the sweep, and only begins for the runs when the recount ends. |
+| Have entries say that the leader is still purging, and wait for that. | A bulk terminate or a recheck would wait for a whole purge, and a follower may purge later still. |
 | Search a bounded stretch of creation times in each turn. | It helps neither a search by prefix nor a recheck, and slows every action over a long history. |
 | The leader scouts each stretch off its loop, and the entry names where that ends, as for the sweep. | This is the remedy. It needs a field in entries, and a scout for a search that leaps between several lists. It was not built. |
 

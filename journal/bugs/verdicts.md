@@ -49,7 +49,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN28 | A large fan-out blocks | open | Children are fixed, and signals are left: `TestParallelWaitsTakeLargeSignals`. |
 | KN29 | A slow transaction never commits | open | Two fixes were taken back. Reserving the key held up writes of other keys: `TestATransactionEndsBesidePlainPuts`. |
 | KN30 | A crowd of swaps takes minutes | open | It concerns speed. 3,000 runs on one key, with syncs of 5 ms, ended in 98 s and each counted once. |
-| KN31 | Logs have no bound for a node | open | They have one: `TestANodesLogsShareABudgetThatShrinksAsItsDiskFills`. Placement now heeds room. Schedules still start runs on full disks: `TestAScheduleStartsNoRunOnANearlyFullDisk`. |
+| KN31 | Logs have no bound for a node | fixed | They have one: `TestANodesLogsShareABudgetThatShrinksAsItsDiskFills`. Placement heeds room, and so do schedules: `TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom`. |
 | KN32 | A node's memory is not bounded | open | Three leaks are fixed. `--memory` is no hard bound, and no container's limit was tried. |
 | KN33 | A wave after an outage drains slowly | not tried | |
 | KN34 | Innocent runs are paused | fixed | For cuts and freezes in Go and TypeScript, and for the loss of a Python worker's node: `TestAWorkerThatWasOnlyCutOffEndsItsSuspectsPause`, `TestARunIsNotPausedForTheLossOfAPythonWorkersNode`. Four real kills still count. |

@@ -461,6 +461,19 @@ func TestAForkRefusesACopiedKeyWithAnotherPayload(t *testing.T) {
 	c.refused(c.tryEffect(&api.Signal{RunId: fork, Name: "pay", Key: "k", Payload: []byte("250")}), api.Code_CODE_IDEMPOTENCY_MISMATCH)
 }
 
+func TestAFailedCompensationIsListedIfACodecsFailureHasNoRoomForItsCause(t *testing.T) {
+	c := newCluster(t)
+	w := c.worker(home, longLease)
+	w.opensCalls = true
+	h, why := w.begin("run"), &api.Failure{Message: "keelson.encoded:AAAA"}
+	for i := range api.MaxCauses {
+		why.Causes = append(why.Causes, &api.Cause{Code: largest[:i+1]})
+	}
+	h.step("0", declinedRefund())
+	c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_Failure{Failure: why}})
+	want(t, "letters", len(c.lettersAtHome()), 1)
+}
+
 func TestAHandledFailureIsListedOnlyIfTheRunsErrorMayHaveBeenCut(t *testing.T) {
 	for length, letters := range map[int]string{api.MaxTextBytes - 4: "", api.MaxTextBytes - 3: "compensation_failed:order"} {
 		c, _, h := anotherStory(t)
