@@ -24,11 +24,12 @@ const (
 // Room watches how much of a folder's disk is free. Clients may not fill its headroom, which is for opening, flushing and moving
 // replicas, and for deletions. If the disk fills even so, a file of ballast is dropped to make room for those.
 type Room struct {
-	folder Folder
-	logger *slog.Logger
-	space  atomic.Pointer[Space]
-	full   atomic.Bool
-	load   func() (replicas, unflushed int64)
+	folder     Folder
+	logger     *slog.Logger
+	space      atomic.Pointer[Space]
+	full       atomic.Bool
+	load       func() (replicas, unflushed int64)
+	compacting func() int64
 
 	// These belong to Look.
 	ballast   int64
@@ -37,17 +38,25 @@ type Room struct {
 }
 
 // Space is a disk's at one moment, in bytes. What waits for a flush is not free. It is zero if the file system does not tell.
-type Space struct{ Total, Free int64 }
+type Space struct {
+	Total, Free int64
+	// Compacting is how much of Free the next compactions may take for a while.
+	Compacting int64
+}
 
 // Headroom is how much should stay free.
 func (s Space) Headroom() int64 { return min(max(s.Total/10, minHeadroom), maxHeadroom, s.Total/3) }
 
-// IsShort tells whether less than that is.
-func (s Space) IsShort() bool { return s.Free < s.Headroom() }
+// Spare is how much more data may come. Compactions may use half of the headroom, and the rest of their need is kept free besides.
+func (s Space) Spare() int64 { return s.Free - max(s.Headroom(), s.Headroom()/2+s.Compacting) }
+
+// IsShort tells whether too little is free.
+func (s Space) IsShort() bool { return s.Spare() < 0 }
 
 // NewRoom has a first look, and changes nothing. load tells how many replicas are open, and how many bytes they have yet to flush.
-func NewRoom(f Folder, load func() (replicas, unflushed int64), logger *slog.Logger) *Room {
-	r := &Room{folder: f, load: load, logger: logger}
+// compacting gives Space.Compacting.
+func NewRoom(f Folder, load func() (replicas, unflushed int64), compacting func() int64, logger *slog.Logger) *Room {
+	r := &Room{folder: f, load: load, compacting: compacting, logger: logger}
 	r.measure()
 	return r
 }
@@ -88,7 +97,7 @@ func (r *Room) Look() time.Duration {
 	if space.Total == 0 {
 		return maxLookPause
 	}
-	spare := space.Free - space.Headroom()
+	spare := space.Spare()
 	replicas, unflushed := r.load()
 	wanted := min(((replicas*ballastPerReplica+unflushed)/ballastStep+1)*ballastStep, space.Headroom()/2)
 	if wanted > r.ballast && spare > wanted-r.ballast && time.Since(r.droppedAt) > ballastPause {
@@ -103,13 +112,16 @@ func (r *Room) measure() Space {
 		usage = vfs.DiskUsage{}
 	}
 	_, unflushed := r.load()
-	space := Space{int64(usage.TotalBytes), max(int64(usage.AvailBytes)-unflushed, 0)}
+	space := Space{Total: int64(usage.TotalBytes), Free: max(int64(usage.AvailBytes)-unflushed, 0)}
+	if space.Total > 0 {
+		space.Compacting = r.compacting()
+	}
 	switch r.space.Store(&space); {
 	case space.IsShort() && !r.warned:
 		r.warned = true
 		r.logger.Error("the disk is nearly full: a partition takes no more data unless most of its replicas have room",
-			"free", space.Free, "wanted", space.Headroom())
-	case r.warned && space.Free > space.Headroom()*5/4:
+			"free", space.Free, "wanted", space.Free-space.Spare())
+	case r.warned && space.Spare() > space.Headroom()/4:
 		r.warned = false
 		r.logger.Info("the disk has room again", "free", space.Free)
 	}

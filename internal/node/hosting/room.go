@@ -44,7 +44,7 @@ func (l *loop) limitDisk(now time.Duration) {
 // theirs, since a follower that falls off its leader's log needs a snapshot, which takes far more room.
 func diskLimits(space folder.Space, replicas, all, own int64) replica.DiskLimits {
 	headroom := space.Headroom()
-	spare := space.Free - headroom
+	spare := space.Spare()
 	budget := max(min(space.Total/4, (spare+all)/2), headroom/8)
 	return replica.DiskLimits{
 		KeepLog:  max(budget/replicas, (budget-all+own)/2),

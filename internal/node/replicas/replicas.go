@@ -164,7 +164,7 @@ func New(cfg Config) *Set {
 		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.
 		fileCache: store.NewFileCache(resources.OpenFiles() * 3 / 8), storeTurns: newTurns(cfg.Memory),
 	}
-	s.room = folder.NewRoom(cfg.Folder, s.waiting.DiskLoad, cfg.Logger)
+	s.room = folder.NewRoom(cfg.Folder, s.waiting.DiskLoad, s.storeTurns.CompactionBytes, cfg.Logger)
 	s.startSharedLog()
 	return s
 }

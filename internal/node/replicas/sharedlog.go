@@ -81,7 +81,7 @@ func (s *Set) setAsideStray(id uint32) error {
 // DiskSpare is the free room besides the headroom, or nil if the file system does not tell.
 func (s *Set) DiskSpare() *int64 {
 	if space := s.room.Space(); space.Total > 0 {
-		return new(space.Free - space.Headroom())
+		return new(space.Spare())
 	}
 	return nil
 }

@@ -20,7 +20,7 @@
 //	history               history.go; appended.go in memory; segment.go, locator.go, archiver.go, reader.go, collect.go on disk
 //	splitting in two      clone.go; shed.go hides a half's rows, purge.go deletes them, and tour.go reads them first
 //	undoing, comparing    savepoint.go, digest.go
-//	Pebble                disk.go, anchor.go, tuning.go, scheduler.go, turns.go, bulk.go, pace.go
+//	Pebble                disk.go, anchor.go, tuning.go, scheduler.go, turns.go, room.go, bulk.go, pace.go
 //	when the disk fails   failure.go, guard.go, fs.go
 //	stores at rest        verify.go checks a checkpoint; survey.go reads one for a person
 package store

@@ -28,6 +28,8 @@ type guardedFS struct {
 	guard *guard
 	paces *paces // of its bulk files
 	late  *lateSyncs
+	// scheduler hears of the files that compactions write.
+	scheduler *scheduler
 }
 
 // lateSyncs are those that are put off, and then made side by side. Pebble syncs each file before it begins the
@@ -79,14 +81,15 @@ func (l *lateSyncs) inCheckpoint(dir string) bool {
 	return checkpoint != nil && *checkpoint == dir
 }
 
-func newGuardedFS(fs vfs.FS, g *guard, paces *paces, late *lateSyncs) guardedFS {
+func newGuardedFS(fs vfs.FS, s *scheduler, paces *paces, late *lateSyncs) guardedFS {
+	g := s.guard
 	fence := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return g.err()
 		}
 		return nil
 	})
-	return guardedFS{errorfs.Wrap(fs, fence), g, paces, late}
+	return guardedFS{errorfs.Wrap(fs, fence), g, paces, late, s}
 }
 
 // Create hides the failures of the files that Pebble cannot survive: it panics if it cannot finish
@@ -107,6 +110,9 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 			pace = &fs.paces.compaction
 		}
 		f = newBulkFile(f, pace)
+	}
+	if bulk && category == compactionWrites && !isLeftover(fs.PathBase(name)) { // The collector's drafts are no compaction's.
+		f, err = fs.scheduler.noteOutput(name, f, err)
 	}
 	manifest := strings.Contains(fs.PathBase(name), "MANIFEST-") // or the marker that names one
 	if !manifest && !strings.HasSuffix(name, blobSuffix) {

@@ -17,6 +17,10 @@ type scheduler struct {
 	node  *Turns
 	depth atomic.Int32 // of level 0, as of the last flush
 
+	need func() int64 // disk.compactionBytes
+	// output is that of the running compaction, and failed that of one which could not write it.
+	output, failed atomic.Pointer[output]
+
 	offering sync.Mutex             // held across calls of db, which take mu
 	db       pebble.DBForCompaction // nil once it is closing
 
@@ -32,6 +36,7 @@ type scheduler struct {
 func newScheduler(g *guard, node *Turns) *scheduler {
 	s := &scheduler{guard: g, node: node, compacting: true}
 	s.changed.L = &s.mu
+	s.output.Store(new(output))
 	return s
 }
 
@@ -76,6 +81,7 @@ func (s *scheduler) Unregister() {
 	s.offering.Lock()
 	defer s.offering.Unlock()
 	s.db = nil
+	s.node.noteNeed(s, 0)
 }
 
 func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
@@ -93,6 +99,8 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 
 // Done gives the node's turn back, since another store may need it more.
 func (s *scheduler) Done() {
+	s.noteNeed()
+	s.output.Store(new(output))
 	s.node.giveBack()
 	s.seekTurn()
 	s.mu.Lock()

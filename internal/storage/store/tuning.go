@@ -26,6 +26,9 @@ const (
 	// flushFileBytes makes one file of a table's share of a flush, so that its iterator stays open.
 	flushFileBytes = 8 * fileBytes
 
+	// baseBytes is the intended size of the level below level 0.
+	baseBytes = 256 << 20
+
 	// separateValues is the size from which a value goes to a blob file, which most compactions leave
 	// alone.
 	separateValues = 256
@@ -61,7 +64,7 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 		L0CompactionThreshold:     2 * compactionDepth, // Pebble halves it
 		L0CompactionFileThreshold: never,
 		FlushSplitBytes:           flushFileBytes,
-		LBaseMaxBytes:             256 << 20,
+		LBaseMaxBytes:             baseBytes,
 		MaxManifestFileSize:       4 << 20, // every checkpoint copies it
 	}
 	o.DisableAutomaticCompactions, o.DisableTableStats = opts.Repeatable, opts.Repeatable

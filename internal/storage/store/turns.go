@@ -27,6 +27,10 @@ type Turns struct {
 	free, granted int
 	waiting       []waiter
 	crowded       atomic.Bool
+
+	// needs has the bytes that each store's next compaction may write, and so many compactions may run at once.
+	needs       map[*scheduler]int64
+	compactions int
 }
 
 type waiter struct {
@@ -36,7 +40,7 @@ type waiter struct {
 
 // NewTurns allows so many of each.
 func NewTurns(flushes, compactions int) *Turns {
-	return &Turns{flushing: make(chan struct{}, flushes), free: compactions}
+	return &Turns{flushing: make(chan struct{}, flushes), free: compactions, compactions: compactions, needs: map[*scheduler]int64{}}
 }
 
 // awaitFlush gives what ends the turn.

@@ -48,7 +48,7 @@ func isLeftover(name string) bool {
 func openToRead(fs vfs.FS, dir string) (_ *disk, err error) {
 	g := newGuard(slog.New(slog.DiscardHandler))
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g, nil)}
-	d.fs = newGuardedFS(untouched{fs}, g, &d.paces, &d.late)
+	d.fs = newGuardedFS(untouched{fs}, d.scheduler, &d.paces, &d.late)
 	opts := pebbleOptions(d, Options{Repeatable: true})
 	opts.ReadOnly, opts.DisableConsistencyCheck = true, true
 	if d.db, err = pebble.Open(dir, opts); err != nil {

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A compaction writes all of its output before it frees any input, and that of level 0 may rewrite hundreds of megabytes.
+// So the node keeps that much free. If the disk fills even so, the output is removed, and the next try is put off.
+
+const (
+	// maxRoomWait is how long a store serves after it opens before it tries a compaction that may not fit. Deletes may have made it fit.
+	maxRoomWait = time.Minute
+	// maxBaseBytes bounds the level that level 0 is merged into. Pebble begins a new one above a level that is larger.
+	maxBaseBytes = 2 * baseBytes
+)
+
+// compactionBytes estimates the output of the next compaction of level 0. Those of other levels are small.
+func (d *disk) compactionBytes() (most int64) {
+	levels, _ := d.db.SSTables(pebble.WithKeyRangeFilter(tableStart(0), tableStart(ownTable))) // It reads no file.
+	if len(levels) == 0 {
+		return 0
+	}
+	var top, base [ownTable + 1]int64
+	for _, file := range levels[0] {
+		top[file.Smallest.UserKey[0]] += int64(file.Size)
+	}
+	if i := slices.IndexFunc(levels[1:], func(files []pebble.SSTableInfo) bool { return len(files) > 0 }); i >= 0 {
+		for _, file := range levels[1+i] {
+			base[file.Smallest.UserKey[0]] += int64(file.Size)
+		}
+	}
+	for table, bytes := range top {
+		if bytes > 0 {
+			most = max(most, bytes+min(base[table], maxBaseBytes))
+		}
+	}
+	return most
+}
+
+// CompactionBytes is how much the largest compactions that may run at once have yet to write.
+func (t *Turns) CompactionBytes() (sum int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var all []int64
+	for s, bytes := range t.needs {
+		all = append(all, max(bytes-s.output.Load().bytes.Load(), 0))
+	}
+	slices.Sort(all)
+	for _, bytes := range all[max(len(all)-t.compactions, 0):] {
+		sum += bytes
+	}
+	return sum
+}
+
+func (t *Turns) noteNeed(s *scheduler, bytes int64) {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.needs[s] = bytes; bytes == 0 {
+		delete(t.needs, s)
+	}
+}
+
+// noteNeed is called after each flush and each compaction.
+func (s *scheduler) noteNeed() {
+	s.offering.Lock()
+	defer s.offering.Unlock()
+	if s.db != nil && s.node != nil {
+		s.node.noteNeed(s, s.need())
+	}
+}
+
+// startCompactions gives what ends their wait for room, if they have to wait.
+func (d *disk) startCompactions() (now func()) {
+	d.scheduler.noteNeed()
+	need := d.compactionBytes()
+	fits := func() bool {
+		usage, err := d.fs.GetDiskUsage(d.dir)
+		return err != nil || usage.TotalBytes == 0 || int64(usage.AvailBytes) > need
+	}
+	if d.repeatable || need < tidyBytes || fits() {
+		d.scheduler.seekTurn()
+		return func() {}
+	}
+	var waiting sync.WaitGroup
+	end := make(chan struct{})
+	waiting.Go(func() {
+		defer d.scheduler.seekTurn()
+		for began := time.Now(); time.Since(began) < maxRoomWait && d.scheduler.depth.Load() <= maxDepth && !fits(); {
+			select {
+			case <-time.After(time.Second):
+			case <-end:
+				return
+			}
+		}
+	})
+	return sync.OnceFunc(func() {
+		close(end)
+		waiting.Wait()
+	})
+}
+
+// output is what one compaction has written.
+type output struct {
+	bytes atomic.Int64
+
+	mu    sync.Mutex
+	names []string
+}
+
+// outputFile fails the guard at any error, so no manifest can come to name a file of that output.
+type outputFile struct {
+	vfs.File
+	of *output
+	s  *scheduler
+}
+
+// noteOutput is told of each file that the running compaction has created, or has failed to.
+func (s *scheduler) noteOutput(name string, file vfs.File, err error) (vfs.File, error) {
+	f := outputFile{file, s.output.Load(), s}
+	if err != nil {
+		return nil, f.note(err)
+	}
+	f.of.mu.Lock()
+	defer f.of.mu.Unlock()
+	f.of.names = append(f.of.names, name)
+	return f, nil
+}
+
+func (f outputFile) note(err error) error {
+	if err != nil {
+		f.s.guard.fail(err)
+		f.s.failed.CompareAndSwap(nil, f.of)
+	}
+	return err
+}
+
+func (f outputFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	f.of.bytes.Add(int64(n))
+	return n, f.note(err)
+}
+
+func (f outputFile) Sync() error     { return f.note(f.File.Sync()) }
+func (f outputFile) SyncData() error { return f.note(f.File.SyncData()) }
+
+// removeFailedOutput does what the guard has kept Pebble from. An Open would do it too, but only after writes that need room.
+func (s *scheduler) removeFailedOutput(fs vfs.FS) {
+	if failed := s.failed.Load(); failed != nil {
+		failed.mu.Lock()
+		defer failed.mu.Unlock()
+		for _, name := range failed.names {
+			_ = fs.Remove(name) // What stays is left to Open.
+		}
+	}
+}
