@@ -10,3 +10,4 @@ To ask that the node's own folder be nine tenths of the disk's contents makes th
 
 **Not built.** The follower could drop appends before its disk is full. But it could then not help to commit deletions, and the leader's log would still be too long for it to replay.
 A safe fix would have to keep the replica's vote until the new state is there.
+It would so have to vote from a log whose state is gone, which no replica can do today. A second reading found no smaller way.

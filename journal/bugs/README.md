@@ -655,3 +655,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KN55-a-source-that-freezes](KN55-a-source-that-freezes.md) | A node that froze in a transfer held up a backup for 30 s |
 | [an-arriving-replica-counted-twice](an-arriving-replica-counted-twice.md) | A drain took a full disk though another had room |
 | [python-confused-type-variables](python-confused-type-variables.md) | Python read a field of a generic class as another type |
+| [OY2-a-compaction-filled-the-disk-for-good](OY2-a-compaction-filled-the-disk-for-good.md) | A compaction filled every disk for good |

@@ -13,7 +13,10 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN9\*: With default options, a call of over five minutes is begun again beside itself, and its result is dropped if the second attempt ends first. No fix is possible, since a slow call looks like one that hangs
 - KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 12 has reached it. No fix is possible before the raise, since entries must apply as in their release. The raise does not reach it if its parent's fork has continued as new, which an expected failure shows
 - KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one. An old schedule that is set again keeps its old days until the raise to 12
+- KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
+- KN37\*: A second `stream consume --limit` can wait for a minute, and then gets the first one's unread lines too. For a socket that is new in format 12, as the price of KN4's fix
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
+- NX4\*: `stream consume` into a socket, as under Node.js, is up to twenty times slower, which is new in format 12. It is the price of KN4's fix
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 12. No fix is possible, since an edit and a move can leave the same memory
 - SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 12. No fix is possible, for the same reason
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
@@ -72,13 +75,10 @@ What is left of these bugs has no test. The checks with which some were found sh
 - DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
 - KN18\*: If old disks have gone on unnoticed, a former leader that wakes can send a refused step again, which then applies
 - KN25\*: The cluster collapses when its state outgrows memory
-- KN32\*: `--memory` is no hard bound, and no container's limit was tried
 - KN36\*: A leader with lossy links keeps the lead while its machine is starved
-- KN37\*: A second `stream consume --limit` can wait for a minute, and then gets the first one's unread lines too
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
 - LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
-- NX4\*: `stream consume` into a socket, as under Node.js, is up to eight times slower on crowded cores, which is new in format 12. It is the price of KN4's fix
 - OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
 - SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields, since an assignment looks like an edit. This is also what is left of GO2 and CL2

@@ -1,0 +1,14 @@
+# OY2: a compaction filled every disk for good
+
+An independent test of full disks found it with plain puts of 160 bytes under random names, on disks of 800 MiB. Nothing could then be read or deleted, and no restart helped.
+
+**Causes.** A compaction of level 0 wrote over 220 MiB before it freed anything, and the headroom was 128 MiB. The store's guard then kept Pebble from removing the output, and an open needs room before it does that. An open that did succeed began the same compaction.
+
+**Fix.** A node counts what its next compactions will write, and refuses data before they would not fit. A store that closes removes the output of a compaction that could not write it. One that opens with too little room serves for up to a minute before it tries again.
+To remove all unnamed files before an open was rejected, since the manifest's last edit may not be synced yet.
+
+**Cost.** Small values under scattered names fill less of a small disk. That disk now refuses puts with 345 MiB free.
+
+**Not counted.** Large values that a compaction copies, and the tidying of lower levels after deletes. If one of those does not fit, the replica stops and opens again. That was not run.
+
+**Tests.** `TestAStoreServesAgainAfterACompactionHasFilledItsDisk`, `TestTurnsKnowHowMuchTheNextCompactionWrites` and `TestADiskIsNearlyFullIfItsNextCompactionWouldFillIt`.
