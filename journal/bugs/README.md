@@ -482,6 +482,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [GO26-abandoned-code-killed-without-end](GO26-abandoned-code-killed-without-end.md) | A call that killed its worker after its time-out was never caught |
 | [GO28-a-failing-run-goes-forward-after-canceling-its-children](GO28-a-failing-run-goes-forward-after-canceling-its-children.md) | A run that has failed and canceled its children goes forward again under unchanged code, and completes |
 | [GO3-a-first-call-is-made-for-a-lost-job](GO3-a-first-call-is-made-for-a-lost-job.md) | A run's first call is made for a popped job that another consumer has already acked |
+| [CY2-a-passed-on-field-ended-the-guard](CY2-a-passed-on-field-ended-the-guard.md) | An extra field in a first input let older code erase newer data later |
 | [GO6-older-code-erases-a-field-of-a-first-input](GO6-older-code-erases-a-field-of-a-first-input.md) | After a rollback, older code erases a field of a run's first input when it continues as new |
 | [GO7-a-slow-codec-fails-a-call-that-has-succeeded](GO7-a-slow-codec-fails-a-call-that-has-succeeded.md) | A slow payload codec makes a call that has succeeded fail with a time-out |
 | [GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended](GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended.md) | A misuse of the SDK fails the run for good in a compensation, and cannot be mended in a `Parallel` |

@@ -248,3 +248,15 @@ func TestAnInputHasTheVersionOfTheHolderThatMadeIt(t *testing.T) {
 		want(t, "the input's version", maker.take().GetInputVersion(), versions[1])
 	}
 }
+
+func TestOnlyOlderCodeIsToldWhoMadeAnInputWithFieldsThatWerePassedOn(t *testing.T) {
+	for version := range uint32(3) {
+		c := newCluster(t)
+		h := c.deployed(1, 0).begin("r")
+		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassesOnFields: true})
+		w := c.deployed(version, 0)
+		h = w.take()
+		want(t, "the input has a version", h.InputVersion != nil, version == 0)
+		want(t, "a fork's input has a version", w.forkOf(h, 0).InputVersion != nil, version == 0)
+	}
+}

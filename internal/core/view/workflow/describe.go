@@ -120,6 +120,7 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q has %d bytes, and one answer holds %d", r.id, size, maxActivationBytes)
 	}
 	return &api.HistoryResult{
-		Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), InputVersion: r.InputVersion, Events: r.events(),
+		Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), Events: r.events(),
+		InputVersion: r.inputVersionFor(r.GetInputVersion()),
 	}, nil
 }

@@ -162,9 +162,6 @@ func (r *run) continueAsNew() {
 	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
 	r.UnheldSteps, r.SeenByNewer, r.EventsInDoubt = 0, nil, 0
 	r.NeedsVersion, r.Unsettled, r.InputVersion = 0, false, new(r.HolderVersion)
-	if r.PassesOnFields {
-		r.InputVersion, r.PassesOnFields = nil, false
-	}
 	r.Ending, r.Wanted = nil, true
 }
 
