@@ -657,3 +657,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [an-arriving-replica-counted-twice](an-arriving-replica-counted-twice.md) | A drain took a full disk though another had room |
 | [python-confused-type-variables](python-confused-type-variables.md) | Python read a field of a generic class as another type |
 | [OY2-a-compaction-filled-the-disk-for-good](OY2-a-compaction-filled-the-disk-for-good.md) | A compaction filled every disk for good |
+| [OY3-deleted-large-values-keep-their-room](OY3-deleted-large-values-keep-their-room.md) | Deleted large values keep their room |

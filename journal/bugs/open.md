@@ -49,6 +49,7 @@ sentence of its line.
 - KN53: One wrong clock can hold up all messages between two partitions
 - KN55\*: Priorities hold only within a partition. A node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
 - PR3\*: Under a full limit, a parent's time-out on its child may not strike if another branch has come to a sleep. So it is with a timed wait, a value, a child's start or a new branch, and with a call that a lost worker has left open
+- OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
 - PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal. No fix is possible, as for KN26
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. This id is a lead's, and not the bug ST1
