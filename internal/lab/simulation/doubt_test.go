@@ -224,6 +224,7 @@ func TestADeposedLeaderReadmitsNobody(t *testing.T) {
 		order := without(n.candidates(), deposed.id)
 		old, ignorant, knowing := order[0], order[1], order[2:]
 		backup := n.Node(old).CopyDisk()
+		logged := n.replica(deposed.id, 1).partition.Status().LastIndex
 		deposed.Pause()
 		n.Net.Isolate(deposed.id)
 		n.keepDown(ignorant)
@@ -240,6 +241,9 @@ func TestADeposedLeaderReadmitsNobody(t *testing.T) {
 		n.Net.Heal()
 		deposed.Resume()
 		n.Run(5 * time.Second)
+		// Once two histories meet, the storm of messages between them would hide the loss.
+		commit := n.replica(deposed.id, 1).partition.Status().Commit
+		n.require(commit <= logged, oldDisks, "the deposed leader has committed entries %d to %d, in place of acknowledged writes", logged+1, commit)
 		for _, id := range knowing {
 			n.revive(id)
 		}
