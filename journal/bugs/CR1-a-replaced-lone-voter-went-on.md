@@ -21,3 +21,5 @@ of its disk and the cut, since nothing tells it of the copy.
 
 **A successor that waits** for those ten seconds was weighed, and saves nothing. The writes that the old process acknowledges meanwhile
 are on the old disk, whenever the successor begins. It would also delay every reboot, which a successor cannot tell from its own start.
+
+`TestAReplacedOneOfTwoNodesLosesNoWriteThatItTakesWhileCutOff` shows what is left, and is expected to fail.

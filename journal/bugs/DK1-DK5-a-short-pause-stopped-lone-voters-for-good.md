@@ -13,3 +13,5 @@ can be wrong on a machine that resolves its own name. Only a node of three or mo
 minority, and [now waits without a pause too](CR1-a-replaced-lone-voter-went-on.md#a-process-that-is-cut-off).
 
 **Test.** `TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt`.
+
+`TestALoneReplicaOutlivesBothOtherNodes` shows what is left, and is expected to fail.

@@ -6,4 +6,5 @@ Found by a test of the connectors from outside.
 
 **Fix.** Before it uses a new link, a route withdraws the calls whose callers have gone or lost their rights.
 
-**Test.** `TestACallWithoutACallerIsNotSentOnAndDoesNotStayParked`. The original case has not confirmed the fix.
+**Test.** `TestACallWithoutACallerIsNotSentOnAndDoesNotStayParked`, and `TestARevokedTokensWriteIsDroppedByANodeThatHearsLate` for gRPC and
+thin links. The original case has not confirmed the fix.

@@ -22,3 +22,5 @@ To count messages of the log's own last term was weighed. A log's counter is tha
 power cut. So sound groups would be held for a recovery. A fix needs the log's index in each message, and would not help while home is silent.
 
 **Test.** `TestALogWithOnlyTheEmptyEntryOfATermStandsBeforeIt`, `TestALogThatIsAllConfirmedIsHeldToo` and `TestARequestThatALeaderLogsAfterItWakesIsHeldToo`.
+
+`TestARefusedStepDoesNotComeBackOnOldDisksOfTheSameTerm` shows what is left, and is expected to fail.

@@ -8,3 +8,9 @@ Found by reading the design of gray failures. An independent test of the cluster
 the time that those lose to resending. The cost is about 100 kB on each link in each round of an examination.
 
 **Test.** `TestALeaderWithLossyLinksHandsOver`, which was expected to fail.
+
+`TestAStarvedNodeSeesThatItsLinksAreLossy` shows what is left, and is expected to fail.
+
+**Does the lead flap?** Only slowly. Three real nodes with three partitions took puts for about three minutes. With 2% of all nodes'
+packets lost, no lead moved. With 8%, chance in the measurement caused three needless hand-overs. With 10% on one node, its lead left,
+came back after 96 s, and left again 9 s later. Nothing was changed, since a hand-over loses nothing.

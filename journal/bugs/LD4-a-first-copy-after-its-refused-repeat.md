@@ -15,3 +15,5 @@ is noted like a signal, and its older copies conflict.
 
 **Test.** `TestAHandlerKnowsOfAHangUpThatTheServerHasYetToRead`, `TestAKeyedSignalIsNotSentForACallerWhoHasHungUp`,
 `TestATransactionDoesNotCommitAfterItsRepeatHasFailed` and `TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused`.
+
+`TestAFirstCopyThatAProxyHeldDoesNotApplyAfterItsRepeatWasRefused` shows what is left, and is expected to fail.

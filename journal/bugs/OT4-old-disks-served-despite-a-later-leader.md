@@ -14,3 +14,5 @@ Nothing that answers differs. In the first story, a wait or a refusal stops a wh
 is down, which may be for good. In the second it saves nothing, since the writes ended with the disks that were overwritten, and a
 write that only a client had heard of would stay unnoticed even so. That story is outside the assumption about a minority of disks.
 For a refused step, see [KN18](KN18-a-refused-step-came-back-by-itself.md).
+
+`TestOldDisksWaitForASilentPartitionThatKnowsOfALaterLeader` shows what is left, and is expected to fail.

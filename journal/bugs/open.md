@@ -29,6 +29,8 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 sentence of its line.
 
 - CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, unless it is an SDK's request of its own. That is refused too once the run has continued as new. The repeat of a write from before format 12 is also refused
+- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends within ten seconds only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
+- DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
 - EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12
 - KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted. No fix is possible, since a loop that collects a batch has the same history
 - KN4\*: `stream consume` skips records for its group behind a filter. No fix is possible, since a filter that drops a line looks like one that loses it. On macOS it also does so into a pipe or a socket
@@ -36,6 +38,7 @@ sentence of its line.
 - KN7\*: An unseen job still loses an attempt if its client closes during an outage. So it does if that dies with the answer. No fix is possible, since that looks like a client that the job has killed. A dead letter with an order key stays dead
 - KN11\*: After a restore and a release, a run more than four starts below a released one can have new keys with no pause. So can a generation that ends later than the lost one, and a lost run that a client starts again
 - KN16: In Go, a renamed field reads as zero. So does a misspelled one. No fix is possible, since sound newer code writes the same bytes
+- KN18\*: If old disks have gone on unnoticed, a former leader that wakes can send a refused step again, which then applies
 - KN24\*: After an outage, shown times are behind while one clock is slow and a third node is down. No fix is possible, since nothing says which clock is wrong
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
 - KN27\*: Two quick kills quarantine a sound replica for up to five minutes. A quarantined directory, or four kills in one entry, need an operator
@@ -43,11 +46,17 @@ sentence of its line.
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
+- KN36\*: A leader with lossy links keeps the lead while its machine is starved
 - KN39: After a power cut, a sound partition can wait for another that has no majority. No fix is possible, since to go on could lose a write or repeat a step
+- KN44\*: A revoked token works on a node that reaches nobody. It also works after a recovery none of whose nodes has the revocation. No fix is known
+- KN45: A stolen operator's certificate is an admin for two years. A fix would be a new kind of revocation
+- KN46: Tokens that a stolen admin token has made survive its revocation. A fix would be a new kind of revocation
 - KN50\*: A limit does not count work from before it was set. After a recovery or a vouch, popped jobs can come on top, and so can work that got its room in the lost time
 - KN51: A call can act after a cancel, a pause or a terminate has returned. No fix is possible but an order that waits for calls to end
 - KN53: One wrong clock can hold up all messages between two partitions
 - KN55\*: Priorities hold only within a partition. A node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
+- LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
+- OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut
 - PR3\*: Under a full limit, a parent's time-out on its child may not strike if another branch has come to a sleep. So it is with a timed wait, a value, a child's start or a new branch, and with a call that a lost worker has left open
 - OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
 - PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal. No fix is possible, as for KN26
@@ -71,21 +80,12 @@ Python's and TypeScript's own tests have more.
 
 What is left of these bugs has no test. The checks with which some were found show only the part that is fixed.
 
-- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends within ten seconds only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
 - CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
-- DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
-- KN18\*: If old disks have gone on unnoticed, a former leader that wakes can send a refused step again, which then applies
 - KN25\*: The cluster collapses when its state outgrows memory
-- KN36\*: A leader with lossy links keeps the lead while its machine is starved
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
-- KN44\*: A revoked token works on a node that reaches nobody, and after a recovery none of whose nodes has the revocation. No fix is known
-- LD4\*: A refused repeat can be followed by its first copy if the caller's hang-up never reaches the node. The node asks the kernel only on Linux
-- OT4\*: Old disks do not wait for a partition that is down, which may know of a later leader, so a write can be lost unnoticed. No fix is possible, since nothing that answers differs from a plain power cut
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
 - SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields, since an assignment looks like an edit. This is also what is left of GO2 and CL2
 
-These would take new features.
+This would take a new feature.
 
-- KN45: A stolen operator's certificate is an admin for two years
-- KN46: Tokens that a stolen admin token has made survive its revocation
 - KN47: A payload codec accepts values that were never encoded

@@ -12,10 +12,10 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | | fixed | refuted | no fix | a feature | open | not tried | all |
 |---|---|---|---|---|---|---|---|
 | known items | 23 | 6 | 14 | 7 | 37 | 5 | 92 |
-| leads | 92 | 24 | 4 | 5 | 30 | 5 | 160 |
+| leads | 93 | 24 | 4 | 5 | 30 | 4 | 160 |
 | from a review | 1 | 0 | 0 | 0 | 1 | 0 | 2 |
 | caveats | 8 | 1 | 7 | 5 | 7 | 0 | 28 |
-| all | 124 | 31 | 25 | 17 | 75 | 10 | 282 |
+| all | 125 | 31 | 25 | 17 | 75 | 9 | 282 |
 
 | item | what | verdict | evidence |
 |---|---|---|---|
@@ -158,7 +158,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | IF 2 | A large answer on a small node | fixed | `TestOneLargeAnswerAtATimePassesAPoolFullOfWaits`. It was not run on processes. |
 | IF 3 | Crashes from replies of another shape | fixed | **Read:** the fix of IF1 checks every command's reply, a limit's too: `TestAUsedIdIsRefusedForOtherEffects`. |
 | IF 4 | Unconfirmed reads in Go and TypeScript | fixed | It showed in TypeScript. Go had no such fault: `TestAFailureOnAStaleReadAmongOver32MiBDoesNotCount`. |
-| IF 5 | A revoked token over a thin link or gRPC | not tried | |
+| IF 5 | A revoked token over a thin link or gRPC | fixed | By the fix of IF4, without which `TestARevokedTokensWriteIsDroppedByANodeThatHearsLate` fails for both. A frozen node was not tried. |
 | IF 6 | Default memory, and a container's limit | not tried | No limit was set, and the default memory was not run. |
 | IF 7 | Canceled waits | fixed | Go as ST 2. **Read:** Python's go through the node's own driver, which IF5's fix covers. TypeScript withdraws none. |
 | IF 8 | `Keelson-Session` grows too long | fixed | [It showed](a-session-outgrew-its-header.md). |

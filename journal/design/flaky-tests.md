@@ -348,4 +348,6 @@ It now skips 16 s after each look that the worker takes at the stuck run, which 
 At a load of 500 on 32 cores, `TestEveryKindOfFault` failed once because one node led both partitions half a second in, so that its first fault had no target. That the first elections had gone so is inferred. A benchmark with such a fault now waits for two leaders before its load begins. A later election could still have the fault miss.
 
 The mutant `readmitted-on-a-leaders-word` kept `TestADeposedLeaderReadmitsNobody` busy for over nine minutes, with a storm of messages. The story now bounds those, at five times what it needs.
+That bound alone then caught the mutant in seven seeds of eight, and none named the lost write. So the story also demands that the deposed leader
+commits nothing new. All eight now fail there, within a second each.
 Why the mutant now storms, and whether the story still shows its lost write, was not looked into.
