@@ -205,7 +205,11 @@ func TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt(t *testing.T) {
 				cfg.Now = func() time.Time { return time.Now().Add(time.Duration(frozen.Load())) }
 				cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 					if slow && frozen.Load() != 0 {
-						time.Sleep(1200 * time.Millisecond) // A tunnel takes two.
+						select {
+						case <-time.After(1200 * time.Millisecond): // A tunnel takes two.
+						case <-t.Context().Done():
+							return nil, errLinkCut
+						}
 					} else if addr == ended.Load() { // The test keeps the port open.
 						return nil, failure
 					}

@@ -351,3 +351,5 @@ The mutant `readmitted-on-a-leaders-word` kept `TestADeposedLeaderReadmitsNobody
 That bound alone then caught the mutant in seven seeds of eight, and none named the lost write. So the story also demands that the deposed leader
 commits nothing new. All eight now fail there, within a second each.
 Why the mutant now storms, and whether the story still shows its lost write, was not looked into.
+
+A slow dial of `TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt` counted as a leak if that test ended last. It now ends with the test.
