@@ -583,6 +583,28 @@ async def test_a_canceled_read_does_not_hide_why_its_commit_has_failed(client, c
     assert (await client.runs.describe("r")).failure.has(why)
 
 
+@pytest.mark.parametrize("hangs", [False, True])
+async def test_a_late_call_on_a_thread_may_still_write_but_not_hang(client, monkeypatch, hangs):
+    monkeypatch.setattr("keelson._attempt.GRACE_SECONDS", 0.1 if hangs else 600, raising=False)
+    ends, loop = asyncio.Queue(), asyncio.get_running_loop()
+
+    def book(key):
+        keelson._services._cut_short.get().result()
+        try:
+            client.from_thread(asyncio.Event().wait() if hangs else keelson.Counters("").add(client, "n", 1))
+            loop.call_soon_threadsafe(ends.put_nowait, "written")
+        except asyncio.CancelledError:
+            loop.call_soon_threadsafe(ends.put_nowait, "canceled")
+
+    async def code(run):
+        await run.call("book", book, timeout=0.2)
+        return ""
+
+    await flow.start(client, "r", None)
+    async with working(client, code):
+        assert await ends.get() == ("canceled" if hangs else "written")
+
+
 class SlowCodec:
     encode = digest = bytes
 

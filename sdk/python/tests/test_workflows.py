@@ -84,3 +84,11 @@ async def test_a_start_is_known_as_a_repeat_by_a_client_with_a_new_codec(client)
         for input, policy in ("plums", None), ("pears", "fail"):
             with refused("already_exists"):
                 await courier.start(with_key, "r", input, if_running=policy)
+
+
+async def test_a_counters_delete_has_no_digest_by_which_an_older_cluster_would_take_it_for_another(proxy):
+    requests = []
+    proxy.sees = requests.append
+    async with keelson.connect(proxy.addr, codec=Reversing()) as client:
+        await keelson.Counters("").delete(client, "k", idempotency_key="once")
+    assert {request.command.request_digest for request in requests if request.command.idempotency_key} == {b""}

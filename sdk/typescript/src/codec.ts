@@ -197,7 +197,8 @@ function refuseHiddenData(value: object): void {
       if (enumerable && isData(inherited) && !Object.hasOwn(level, "constructor")) throw lost(`the field "${name}" that it inherits`);
       if (!get || String(get).includes("this.#")) continue; // A copy has no private methods.
       copy ??= Object.setPrototypeOf({ ...value }, Object.getPrototypeOf(value));
-      if (shownBy(get, value) !== shownBy(get, copy!)) throw lost(`what its getter "${name}" gives`);
+      const shown = shownBy(get, copy!);
+      if (shown !== "private" && shown !== shownBy(get, value)) throw lost(`what its getter "${name}" gives`);
     }
   }
 }
@@ -210,8 +211,9 @@ function isRootPrototype(level: object): boolean {
 function shownBy(get: () => unknown, value: object): string {
   try {
     return typeof (get.call(value) ?? undefined);
-  } catch {
-    return "undefined";
+  } catch (error) {
+    // These are V8's words for a private member that a copy lacks, which a getter may reach through another.
+    return /private (member|method)|Receiver must be an instance of/.test(messageOf(error)) ? "private" : "undefined";
   }
 }
 

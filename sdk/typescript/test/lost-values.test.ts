@@ -147,3 +147,19 @@ test("half of a character is refused in any key", async (t) => {
   await assert.rejects(queue<number>("jobs").push(client, 1, { route: "r", orderKey: key }), refusal);
   await assert.rejects(counters("").add(client, "n", 1, { idempotencyKey: key }), refusal);
 });
+
+test("a getter may reach a private method through another", () => {
+  class Invoice {
+    lines = [1, 2];
+    #sum() {
+      return this.lines.reduce((a, b) => a + b);
+    }
+    get net() {
+      return this.#sum();
+    }
+    get gross() {
+      return this.net * 1.2;
+    }
+  }
+  assert.equal(Buffer.from(json.encode(new Invoice())).toString(), '{"lines":[1,2]}');
+});

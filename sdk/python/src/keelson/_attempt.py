@@ -15,7 +15,7 @@ from typing import Any
 from . import _failures
 from ._branch import Branch, between_steps
 from ._connection import MAX_COMMAND_BYTES, stopwatch
-from ._services import NotBegun, is_async, settle
+from ._services import GRACE_SECONDS, NotBegun, is_async, settle
 from ._values import Values
 from ._wire import Message, word
 from ._worker_link import Clearance
@@ -170,7 +170,11 @@ class Attempt:
         return self._code.function(self._clearance.key, *self._code.args)
 
     async def _call_on_thread(self) -> Any:
-        value, was_in_time = await self._link.service.on_thread(lambda: (self._call(), self._clearance.holds()))
+        def grace() -> float:
+            """A call that is only late may still succeed, and write down what it has done outside."""
+            return GRACE_SECONDS if self._timed_out else 0
+
+        value, was_in_time = await self._link.service.on_thread(lambda: (self._call(), self._clearance.holds()), grace)
         # A lambda has only made a coroutine, whose code begins here. A function that has taken longer is under way already.
         if inspect.iscoroutine(value):
             if was_in_time and not self._clearance.holds():

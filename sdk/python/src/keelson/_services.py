@@ -30,10 +30,15 @@ _SLICE_SECONDS = 0.02
 _NO_THREAD_SECONDS = 0.5
 
 
-class _Cancel(Future[None]):
-    """Is done once the code on a thread is to stop."""
+class _Cancel(Future[float]):
+    """Is done once the code on a thread is to stop. Its result is for how long the code's requests may still go on."""
 
     was_raised = False
+    _noticed_at = 0.0
+
+    def grace_left(self) -> float:
+        self._noticed_at = self._noticed_at or time.monotonic()
+        return max(self._noticed_at + self.result() - time.monotonic(), 0)
 
 
 _cut_short: contextvars.ContextVar[_Cancel] = contextvars.ContextVar("keelson_cut_short")
@@ -50,13 +55,15 @@ def wait_on_thread(request: Coroutine[Any, Any, T], loop: asyncio.AbstractEventL
     """As in a task, a cancel is raised once, and requests that clean up after it go through."""
     if not (cancel := _cut_short.get(None)) or cancel.was_raised:
         cancel = _Cancel()
-    if cancel.done():
+    if cancel.done() and not cancel.grace_left():
         request.close()
     else:
         running: Future[Any] = asyncio.run_coroutine_threadsafe(request, loop)
         over: Future[None] = Future()  # `wait` can overlook a future that is canceled.
         running.add_done_callback(lambda _: over.set_result(None))
         wait([over, cancel], return_when=FIRST_COMPLETED)
+        if cancel.done():
+            wait([over], cancel.grace_left())
         if not running.cancel():
             return cast(T, running.result())
     cancel.was_raised = cancel.done()
@@ -134,7 +141,7 @@ class Service:
         future = self.hurried if hurry else self.stopping
         self._to_consumer.post(lambda: None if future.done() else future.set_result(None))
 
-    async def on_thread(self, code: Callable[[], T]) -> T:
+    async def on_thread(self, code: Callable[[], T], grace: Callable[[], float] = lambda: 0) -> T:
         """A cancel only shows in `check_canceled`, and the code is still waited for."""
         _cut_short.set(cancel := _Cancel())
         running, context = Future[T](), contextvars.copy_context()
@@ -154,7 +161,7 @@ class Service:
             if running.cancel():
                 raise NotBegun from None
             if (task := asyncio.current_task()) and task.cancelling():
-                cancel.set_result(None)
+                cancel.set_result(grace())
         ended = asyncio.Event()
         running.add_done_callback(lambda _: self._to_user.post(ended.set))
         while not ended.is_set():
@@ -162,7 +169,7 @@ class Service:
                 await ended.wait()
             except asyncio.CancelledError:
                 if not cancel.done():
-                    cancel.set_result(None)
+                    cancel.set_result(grace())
         if (error := running.exception()) is not None:  # result() overlooks an exception that is falsy.
             raise error
         return running.result()

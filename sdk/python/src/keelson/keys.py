@@ -123,7 +123,7 @@ class Keys(Generic[T]):
             if if_version is not ...:
                 effect.delete.if_version = if_version
 
-        await scope._write(Write(fill, idempotency_key=idempotency_key))
+        await scope._write(Write(fill, idempotency_key=idempotency_key, plain=self._plain))
 
     async def scan(self, client: Client, *, prefix: str = "", after: str = "") -> AsyncIterator[Entry[T]]:
         """Yields keys in the order of their names' bytes. It is no snapshot."""
