@@ -658,3 +658,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [python-confused-type-variables](python-confused-type-variables.md) | Python read a field of a generic class as another type |
 | [OY2-a-compaction-filled-the-disk-for-good](OY2-a-compaction-filled-the-disk-for-good.md) | A compaction filled every disk for good |
 | [OY3-deleted-large-values-keep-their-room](OY3-deleted-large-values-keep-their-room.md) | Deleted large values keep their room |
+| [CY3-a-getter-over-a-private-method](CY3-a-getter-over-a-private-method.md) | TypeScript refused an object whose getter reached a private method through another |
+| [CY4-a-late-python-call-could-not-write](CY4-a-late-python-call-could-not-write.md) | A Python call on a thread that was a little late could no longer write |

@@ -15,6 +15,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one. An old schedule that is set again keeps its old days until the raise to 12
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN37\*: A second `stream consume --limit` can wait for a minute, and then gets the first one's unread lines too. For a socket that is new in format 12, as the price of KN4's fix
+- KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - NX4\*: `stream consume` into a socket, as under Node.js, is up to twenty times slower, which is new in format 12. It is the price of KN4's fix
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 12. No fix is possible, since an edit and a move can leave the same memory
@@ -66,6 +67,7 @@ sentence of its line.
 - TY5\*: A compensation whose code has handled a failed step is still listed after a terminate. So it is for a race's loser, under an older SDK's codec, and if the run's error may have been cut
 - TY7\*: Go refuses older code's put that changes two structs by value of one type, if their unknown fields differ, which is new in format 12. No fix is possible, as for SD3
 - UP4\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. No fix is possible, since nothing says which the lost history had
+- WF2\*: With an SDK of format 9, a compensation in a branch that must wait to start a child takes its run from the worker, so a call beside it is cut short and made again with the same key
 
 Python's and TypeScript's own tests have more.
 
@@ -82,7 +84,6 @@ What is left of these bugs has no test. The checks with which some were found sh
 
 - CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
 - KN25\*: The cluster collapses when its state outgrows memory
-- KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
 - SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields, since an assignment looks like an edit. This is also what is left of GO2 and CL2
 

@@ -43,4 +43,5 @@ beside six loops for part of the time. The other conformance tests, the last add
 |---|---|
 | `TestALeaderWithLossyLinksHandsOver` | It failed 8 times of 10 beside the loops. A node never blames a link for time in which it could not run, so **a starved leader with lossy links keeps its lead**. The test now skips in place of failing if it has measured such starvation, and is otherwise unchanged. Two new tests check the suspicion and the measurement without real time. |
 | `TestAPopInATransactionWithoutTheCodecsKeyCostsNoAttempt` | By reading, a stall of 500 ms cost the job an attempt. The lease now doubles after a measured stall. |
-| `test_a_slow_codec_does_not_use_up_the_time_of_a_commit`, `busy-elsewhere.test.ts` | Unchanged, and still at risk. A stall of two seconds fails the first. The second has once overrun its 30 s on three crowded cores. |
+| `test_a_slow_codec_does_not_use_up_the_time_of_a_commit`, `busy-elsewhere.test.ts` | Unchanged, and still at risk. A stall of two seconds fails the first. The second has once overrun its 30 s on three crowded cores. In 76 later runs it never failed, and its time followed its share of those cores: up to 2 s alone, 4 s beside 14 loops, and 23 s beside 80. |
+| `TestARunIsNotPausedForTheLossOfAPythonWorkersNode` | It passed 30 of 30 times, six at once beside 20 loops on three cores. |
