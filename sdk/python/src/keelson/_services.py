@@ -59,7 +59,7 @@ def wait_on_thread(request: Coroutine[Any, Any, T], loop: asyncio.AbstractEventL
         request.close()
     else:
         running: Future[Any] = asyncio.run_coroutine_threadsafe(request, loop)
-        over: Future[None] = Future()  # `wait` can overlook a future that is canceled.
+        over: Future[Any] = Future()  # `wait` can overlook a future that is canceled.
         running.add_done_callback(lambda _: over.set_result(None))
         wait([over, cancel], return_when=FIRST_COMPLETED)
         if cancel.done():
