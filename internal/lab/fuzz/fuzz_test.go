@@ -58,7 +58,7 @@ func playSeeds(t *testing.T, prepare func(*trial)) {
 			w := newTrial(seed, openViews, openViews)
 			prepare(w)
 			if found := play(w); found != "" {
-				t.Fatalf("%.3000s\nTo see it: make fuzz FUZZ_SEED=%d FUZZ_SEEDS=1 FUZZ=-trace", found, seed)
+				t.Fatalf("%.3000s\nTo see it: make fuzz FUZZ_SEED=%d FUZZ_SEEDS=1 FUZZ='-args -trace'", found, seed)
 			}
 			if w.tally["COMMIT"]+w.tally["WAIT"] == 0 {
 				t.Errorf("no run has got anywhere: %v", w.tally)

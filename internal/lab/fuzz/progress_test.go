@@ -49,7 +49,11 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 			w.checkAwaited(r, quiet)
 			continue
 		}
-		if due := cmp.Or(o.UndecidedUntilMs, s.WakeAtMs); due != 0 && (r.ScheduledMs == 0 || r.ScheduledMs > due) {
+		if s.WakeAtMs == api.MaxTimeMs-1 && s.Kind != api.StepKind_STEP_KIND_WAIT { // It waits for room, and needs no timer.
+			if !r.StandsAside || !r.Wanted && !r.Roomless {
+				w.fail("limit", "%s has a step that waits for room, and wants none: %v", r.ID, r.Run)
+			}
+		} else if due := cmp.Or(o.UndecidedUntilMs, s.WakeAtMs); due != 0 && (r.ScheduledMs == 0 || r.ScheduledMs > due) {
 			w.fail("timer", "%s", r.ID)
 		}
 		if waits && r.Cancel != nil && !o.Compensating {

@@ -125,5 +125,5 @@ func (p *partition) hasRemedy(pause *pb.Pause, was, now rows.Run) (has bool) {
 		p.Each("releases", func(state.Key, []byte) { has = true })
 		return has
 	}
-	return pause.Kind <= pb.Pause_KIND_PRECAUTION && was.Cancel == nil && now.Cancel != nil
+	return (pause.Kind <= pb.Pause_KIND_PRECAUTION || pause.Kind == pb.Pause_KIND_RELATIVE) && was.Cancel == nil && now.Cancel != nil
 }

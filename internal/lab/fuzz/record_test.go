@@ -172,6 +172,14 @@ func (p *partition) awaited() map[state.Topic]string {
 
 func losesLater(e *api.Event, later []*api.Event) bool {
 	return slices.ContainsFunc(later, func(l *api.Event) bool {
-		return l.Kind == api.StepKind_STEP_KIND_WIN && l.Failure != nil && strings.HasPrefix(e.Place.Branch, l.Place.Branch)
+		if l.Kind != api.StepKind_STEP_KIND_WIN {
+			return false
+		}
+		if strings.HasPrefix(e.Place.Branch, l.Place.Branch) {
+			return l.Failure != nil
+		}
+		// A join may come before the loser has heard of its loss.
+		race := l.Place.Branch[:strings.LastIndexByte(l.Place.Branch, '.')+1]
+		return l.Failure == nil && strings.HasPrefix(e.Place.Branch, race)
 	})
 }
