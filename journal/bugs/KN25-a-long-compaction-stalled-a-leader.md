@@ -17,3 +17,5 @@ The benchmark counts sleepers by its workers' reports. After the lost leases it 
 
 **After the fix**, 800,000 sleepers were placed with no stall. Under load the workers still lost leases, and that run broke off in the benchmark's own gateway.
 The full `cold.json` on 12 cores, from before the fix, shows what to mend next. Single entries took 4 to 7 s, mostly in reads and the collector, and workers lost 304 leases in 12 minutes. Each loss means replays, and so more reads.
+
+**Check.** `make open-checks` has a small case, with 400,000 sleepers and 5 ms for each read. In one run each, a node of 512 MiB did 2,900 steps a second, and one with the default memory all 13,000.

@@ -8,6 +8,6 @@ Known from a flood that grew a node by 1.3 GiB. Repeated with puts of 1 MB over 
 
 **Other floods**, of three minutes on one such node, before the fix: starts in 1.8 million namespaces levelled off at 470 MiB. Making and forking 32 runs of 7 MB peaked at 619 MiB, and levelled off near 450.
 
-**What is left.** `--memory` is no hard bound, and no container's limit was tried. A token can still overload a partition, or fill the disks until all writes are refused. That needs quotas.
+**What is left.** `--memory` is no hard bound, and no container's limit was tried. In `make open-checks`, a node of 512 MiB took 824 with 512 partitions, and 299 with eight. A token can still overload a partition, or fill the disks until all writes are refused. That needs quotas.
 
 **Tests.** `TestIdlePartitionsKeepNothingOfTheirLastLargeWrite` and `TestUndoneAppendsAreNotKept`.

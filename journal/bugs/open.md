@@ -13,6 +13,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN9\*: With default options, a call of over five minutes is begun again beside itself, and its result is dropped if the second attempt ends first. No fix is possible, since a slow call looks like one that hangs
 - KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 12 has reached it. No fix is possible before the raise, since entries must apply as in their release. The raise does not reach it if its parent's fork has continued as new, which an expected failure shows
 - KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one. An old schedule that is set again keeps its old days until the raise to 12
+- KN25\*: The cluster collapses when its state outgrows memory
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN37\*: A second `stream consume --limit` can wait for a minute, and then gets the first one's unread lines too. For a socket that is new in format 12, as the price of KN4's fix
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
@@ -83,7 +84,6 @@ Python's and TypeScript's own tests have more.
 What is left of these bugs has no test. The checks with which some were found show only the part that is fixed.
 
 - CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
-- KN25\*: The cluster collapses when its state outgrows memory
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
 - SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields, since an assignment looks like an edit. This is also what is left of GO2 and CL2
 

@@ -51,7 +51,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN30 | A crowd of swaps takes minutes | open | It concerns speed. 3,000 runs on one key, with syncs of 5 ms, ended in 98 s and each counted once. |
 | KN31 | Logs have no bound for a node | fixed | They have one: `TestANodesLogsShareABudgetThatShrinksAsItsDiskFills`. Placement heeds room, and so do schedules: `TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom`. |
 | KN32 | A node's memory is not bounded | open | Three leaks are fixed. `--memory` is no hard bound, and no container's limit was tried. |
-| KN33 | A wave after an outage drains slowly | not tried | |
+| KN33 | A wave after an outage drains slowly | open | It concerns only speed. In one run of `storm.json` at 1,000 bookings a second, with three nodes on three crowded cores, 500,000 leases and 60,000 timers drained 94 s after the outage, and the audit passed. A run at 3,000 was stopped for want of disk while its backlog was shrinking. |
 | KN34 | Innocent runs are paused | fixed | For cuts and freezes in Go and TypeScript, and for the loss of a Python worker's node: `TestAWorkerThatWasOnlyCutOffEndsItsSuspectsPause`, `TestARunIsNotPausedForTheLossOfAPythonWorkersNode`. Four real kills still count. |
 | KN35 | One entry steps over a split's other half | open | `TestABulkActionDoesNotHoldUpAHalfOfALopsidedSplit`. No fix was tried. |
 | KN36 | A leader with lossy links keeps the lead | open | Fixed for loss: `TestALeaderWithLossyLinksHandsOver`, and after 5 s on real processes at 15%. A starved leader still keeps its lead. Links that were bad from the start, and clients' links, were not tried. |
@@ -159,7 +159,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | IF 3 | Crashes from replies of another shape | fixed | **Read:** the fix of IF1 checks every command's reply, a limit's too: `TestAUsedIdIsRefusedForOtherEffects`. |
 | IF 4 | Unconfirmed reads in Go and TypeScript | fixed | It showed in TypeScript. Go had no such fault: `TestAFailureOnAStaleReadAmongOver32MiBDoesNotCount`. |
 | IF 5 | A revoked token over a thin link or gRPC | fixed | By the fix of IF4, without which `TestARevokedTokensWriteIsDroppedByANodeThatHearsLate` fails for both. A frozen node was not tried. |
-| IF 6 | Default memory, and a container's limit | not tried | No limit was set, and the default memory was not run. |
+| IF 6 | Default memory, and a container's limit | refuted | For the default memory, with which the checks of IF3, IF5, IF6 and IF8 held once each. No container's limit was set. |
 | IF 7 | Canceled waits | fixed | Go as ST 2. **Read:** Python's go through the node's own driver, which IF5's fix covers. TypeScript withdraws none. |
 | IF 8 | `Keelson-Session` grows too long | fixed | [It showed](a-session-outgrew-its-header.md). |
 | IF 9 | Names accept control characters | no fix | To refuse U+0080 to U+009F would strand stored names. The limits now say which are refused. |
@@ -170,7 +170,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | LD 3 | A cancel ends other pauses | fixed | By the fix of LD6: `TestACancelDoesNotUndoAStepWhoseRecordIsInDoubt`. |
 | LD 4 | LD1 at a replay | fixed | By the fix of LD1. On a real node the replay blocked the run, and mended code completed it with one charge. |
 | LD 5 | Leads of the other tests | not tried | Each has its own row. |
-| LG 1 | A start under a container's limit | not tried | LG4 is fixed, but no limit was set. |
+| LG 1 | A start under a container's limit | open | No container's limit was set. With the default memory, LG4's node took 1,029 MiB under load, and at most 806 at each of three starts. |
 | LG 2 | LG1 spreads to other replicas | fixed | By LG1's fix. After its check, two nodes were wiped and rebuilt in turn, and a backup was restored. None lacked a key. |
 | LG 3 | State takes too many open files | open | With a limit of 1,024 and 40 partitions, no replica stopped in two runs of 100 s. But the node held 814 files with hardly any client, and clients may take 512. |
 | LG 4 | Two passing read errors | fixed | It showed as OT6. |
