@@ -1070,8 +1070,10 @@ type RemoteBranch struct {
 	// Is set if the run is being tried alone, so that the loss of this link would count as a crash.
 	Suspect *Hold `protobuf:"bytes,9,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// For an arm.
-	Parent        uint64 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`
-	Index         uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	Parent uint64 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`
+	Index  uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	// As in Activation.
+	PassedOn      []byte `protobuf:"bytes,10,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1167,6 +1169,13 @@ func (x *RemoteBranch) GetIndex() uint32 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *RemoteBranch) GetPassedOn() []byte {
+	if x != nil {
+		return x.PassedOn
+	}
+	return nil
 }
 
 type RemoteAttempt struct {
@@ -1462,7 +1471,7 @@ const file_api_remote_proto_rawDesc = "" +
 	" \x01(\v2\x1d.keelson.v1.RemoteObservationH\x00R\vobservation\x12\x12\n" +
 	"\x03log\x18\v \x01(\tH\x00R\x03log\x12-\n" +
 	"\astopped\x18\f \x01(\v2\x11.keelson.v1.ErrorH\x00R\astoppedB\x06\n" +
-	"\x04kind\"\xb6\x02\n" +
+	"\x04kind\"\xd3\x02\n" +
 	"\fRemoteBranch\x12+\n" +
 	"\ahistory\x18\x01 \x03(\v2\x11.keelson.v1.EventR\ahistory\x12\x1a\n" +
 	"\bcanceled\x18\x02 \x01(\bR\bcanceled\x12\x15\n" +
@@ -1472,7 +1481,9 @@ const file_api_remote_proto_rawDesc = "" +
 	"\rinput_version\x18\x06 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12*\n" +
 	"\asuspect\x18\t \x01(\v2\x10.keelson.v1.HoldR\asuspect\x12\x16\n" +
 	"\x06parent\x18\a \x01(\x04R\x06parent\x12\x14\n" +
-	"\x05index\x18\b \x01(\rR\x05indexB\x10\n" +
+	"\x05index\x18\b \x01(\rR\x05index\x12\x1b\n" +
+	"\tpassed_on\x18\n" +
+	" \x01(\fR\bpassedOnB\x10\n" +
 	"\x0e_input_version\"X\n" +
 	"\rRemoteAttempt\x12\x1e\n" +
 	"\vbegin_by_us\x18\x01 \x01(\x03R\tbeginByUs\x12'\n" +

@@ -996,6 +996,13 @@ func (m *RemoteBranch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PassedOn) > 0 {
+		i -= len(m.PassedOn)
+		copy(dAtA[i:], m.PassedOn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PassedOn)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Suspect != nil {
 		size, err := m.Suspect.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1748,6 +1755,10 @@ func (m *RemoteBranch) SizeVT() (n int) {
 	}
 	if m.Suspect != nil {
 		l = m.Suspect.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PassedOn)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4091,6 +4102,40 @@ func (m *RemoteBranch) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Suspect.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOn = append(m.PassedOn[:0], dAtA[iNdEx:postIndex]...)
+			if m.PassedOn == nil {
+				m.PassedOn = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -6869,6 +6914,37 @@ func (m *RemoteBranch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Suspect.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOn = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -700,6 +700,8 @@ type Activation struct {
 	CallsInDoubt bool `protobuf:"varint,130,opt,name=calls_in_doubt,json=callsInDoubt,proto3" json:"calls_in_doubt,omitempty"`
 	// How many events the history had when such a doubt last ended. Calls may have been made for the jobs that those have popped.
 	EventsInDoubt uint32 `protobuf:"varint,131,opt,name=events_in_doubt,json=eventsInDoubt,proto3" json:"events_in_doubt,omitempty"`
+	// That of the Finish which has made the input. To drop one of these fields blocks no run.
+	PassedOn      []byte `protobuf:"bytes,78,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +916,13 @@ func (x *Activation) GetEventsInDoubt() uint32 {
 		return x.EventsInDoubt
 	}
 	return 0
+}
+
+func (x *Activation) GetPassedOn() []byte {
+	if x != nil {
+		return x.PassedOn
+	}
+	return nil
 }
 
 // ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
@@ -1949,8 +1958,11 @@ type Finish struct {
 	HasCompensations bool `protobuf:"varint,5,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
 	// With continue_as_new: the input has fields of the first input that the code lacks. Like that, it gets no input_version.
 	PassesOnFields bool `protobuf:"varint,6,opt,name=passes_on_fields,json=passesOnFields,proto3" json:"passes_on_fields,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With continue_as_new: the names of the input's fields that the code lacks, and has only passed on.
+	// Each is the four bytes of its CRC-32, the highest first. At most 4096 bytes.
+	PassedOn      []byte `protobuf:"bytes,7,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finish) Reset() {
@@ -2038,6 +2050,13 @@ func (x *Finish) GetPassesOnFields() bool {
 	return false
 }
 
+func (x *Finish) GetPassedOn() []byte {
+	if x != nil {
+		return x.PassedOn
+	}
+	return nil
+}
+
 type isFinish_Outcome interface {
 	isFinish_Outcome()
 }
@@ -2121,7 +2140,9 @@ type HistoryResult struct {
 	Input       []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
 	Events      []*Event               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
 	// As in Activation.
-	InputVersion  *uint32 `protobuf:"varint,5,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
+	InputVersion *uint32 `protobuf:"varint,5,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
+	// As in Activation.
+	PassedOn      []byte `protobuf:"bytes,6,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2189,6 +2210,13 @@ func (x *HistoryResult) GetInputVersion() uint32 {
 		return *x.InputVersion
 	}
 	return 0
+}
+
+func (x *HistoryResult) GetPassedOn() []byte {
+	if x != nil {
+		return x.PassedOn
+	}
+	return nil
 }
 
 type Claim_Source struct {
@@ -2362,7 +2390,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\arenewal\x18\t \x01(\v2\x17.keelson.v1.RenewResultR\arenewal\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfb\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x98\b\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -2395,7 +2423,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"prefetched\x12\x18\n" +
 	"\asettled\x18n \x01(\bR\asettled\x12%\n" +
 	"\x0ecalls_in_doubt\x18\x82\x01 \x01(\bR\fcallsInDoubt\x12'\n" +
-	"\x0fevents_in_doubt\x18\x83\x01 \x01(\rR\reventsInDoubtB\x10\n" +
+	"\x0fevents_in_doubt\x18\x83\x01 \x01(\rR\reventsInDoubt\x12\x1b\n" +
+	"\tpassed_on\x18N \x01(\fR\bpassedOnB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_version\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +
@@ -2492,24 +2521,26 @@ const file_api_workers_proto_rawDesc = "" +
 	"\thand_back\x18\x03 \x01(\bH\x00R\bhandBack\x12/\n" +
 	"\ablocked\x18\x04 \x01(\v2\x13.keelson.v1.FailureH\x00R\ablocked\x12\x18\n" +
 	"\asettled\x18F \x01(\bR\asettledB\b\n" +
-	"\x06reason\"\x85\x02\n" +
+	"\x06reason\"\xa2\x02\n" +
 	"\x06Finish\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureH\x00R\afailure\x12(\n" +
 	"\x0fcontinue_as_new\x18\x04 \x01(\fH\x00R\rcontinueAsNew\x12+\n" +
 	"\x11has_compensations\x18\x05 \x01(\bR\x10hasCompensations\x12(\n" +
-	"\x10passes_on_fields\x18\x06 \x01(\bR\x0epassesOnFieldsB\t\n" +
+	"\x10passes_on_fields\x18\x06 \x01(\bR\x0epassesOnFields\x12\x1b\n" +
+	"\tpassed_on\x18\a \x01(\fR\bpassedOnB\t\n" +
 	"\aoutcome\"2\n" +
 	"\aHistory\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xd5\x01\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xf2\x01\n" +
 	"\rHistoryResult\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x13.keelson.v1.RunInfoR\x03run\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12)\n" +
 	"\x06events\x18\x04 \x03(\v2\x11.keelson.v1.EventR\x06events\x12(\n" +
-	"\rinput_version\x18\x05 \x01(\rH\x00R\finputVersion\x88\x01\x01B\x10\n" +
+	"\rinput_version\x18\x05 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12\x1b\n" +
+	"\tpassed_on\x18\x06 \x01(\fR\bpassedOnB\x10\n" +
 	"\x0e_input_versionB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (

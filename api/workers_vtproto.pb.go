@@ -651,6 +651,15 @@ func (m *Activation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if len(m.PassedOn) > 0 {
+		i -= len(m.PassedOn)
+		copy(dAtA[i:], m.PassedOn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PassedOn)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.SeenByNewer != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeenByNewer))
 		i--
@@ -1894,6 +1903,13 @@ func (m *Finish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.PassedOn) > 0 {
+		i -= len(m.PassedOn)
+		copy(dAtA[i:], m.PassedOn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PassedOn)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.PassesOnFields {
 		i--
 		if m.PassesOnFields {
@@ -2050,6 +2066,13 @@ func (m *HistoryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PassedOn) > 0 {
+		i -= len(m.PassedOn)
+		copy(dAtA[i:], m.PassedOn)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PassedOn)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.InputVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InputVersion))
@@ -2396,6 +2419,10 @@ func (m *Activation) SizeVT() (n int) {
 	}
 	if m.SeenByNewer != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeenByNewer))
+	}
+	l = len(m.PassedOn)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Prefetched) > 0 {
 		for _, e := range m.Prefetched {
@@ -2827,6 +2854,10 @@ func (m *Finish) SizeVT() (n int) {
 	if m.PassesOnFields {
 		n += 2
 	}
+	l = len(m.PassedOn)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2907,6 +2938,10 @@ func (m *HistoryResult) SizeVT() (n int) {
 	}
 	if m.InputVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.InputVersion))
+	}
+	l = len(m.PassedOn)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4812,6 +4847,40 @@ func (m *Activation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SeenByNewer = &v
+		case 78:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOn = append(m.PassedOn[:0], dAtA[iNdEx:postIndex]...)
+			if m.PassedOn == nil {
+				m.PassedOn = []byte{}
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefetched", wireType)
@@ -7449,6 +7518,40 @@ func (m *Finish) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassesOnFields = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOn = append(m.PassedOn[:0], dAtA[iNdEx:postIndex]...)
+			if m.PassedOn == nil {
+				m.PassedOn = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7773,6 +7876,40 @@ func (m *HistoryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InputVersion = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOn = append(m.PassedOn[:0], dAtA[iNdEx:postIndex]...)
+			if m.PassedOn == nil {
+				m.PassedOn = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9725,6 +9862,37 @@ func (m *Activation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SeenByNewer = &v
+		case 78:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOn = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefetched", wireType)
@@ -12405,6 +12573,37 @@ func (m *Finish) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PassesOnFields = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOn = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12731,6 +12930,37 @@ func (m *HistoryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InputVersion = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedOn = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

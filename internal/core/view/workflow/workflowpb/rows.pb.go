@@ -302,9 +302,11 @@ type Run struct {
 	// In some generation a branch has lost a race after it had started a child.
 	HasRacedChildren bool `protobuf:"varint,477,opt,name=has_raced_children,json=hasRacedChildren,proto3" json:"has_raced_children,omitempty"`
 	// Encoded Receipts, until the main line goes on.
-	Receipts      *Tape `protobuf:"bytes,478,opt,name=receipts,proto3" json:"receipts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipts *Tape `protobuf:"bytes,478,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// See Activation.passed_on.
+	PassedOnFields []byte `protobuf:"bytes,479,opt,name=passed_on_fields,json=passedOnFields,proto3" json:"passed_on_fields,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1152,6 +1154,13 @@ func (x *Run) GetHasRacedChildren() bool {
 func (x *Run) GetReceipts() *Tape {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *Run) GetPassedOnFields() []byte {
+	if x != nil {
+		return x.PassedOnFields
 	}
 	return nil
 }
@@ -2319,8 +2328,10 @@ type Ending struct {
 	Failure *api.Failure  `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Only to continue as new: a cancel takes this ending back. See Finish.has_compensations.
 	HasCompensations bool `protobuf:"varint,4,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// See Finish.passed_on.
+	PassedOn      []byte `protobuf:"bytes,5,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -2379,6 +2390,13 @@ func (x *Ending) GetHasCompensations() bool {
 		return x.HasCompensations
 	}
 	return false
+}
+
+func (x *Ending) GetPassedOn() []byte {
+	if x != nil {
+		return x.PassedOn
+	}
+	return nil
 }
 
 // Arrival is an unread signal, or a child's end.
@@ -4211,7 +4229,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xa0&\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xcb&\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4342,7 +4360,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x17has_failed_compensation\x18\xdb\x03 \x01(\bR\x15hasFailedCompensation\x124\n" +
 	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensations\x12-\n" +
 	"\x12has_raced_children\x18\xdd\x03 \x01(\bR\x10hasRacedChildren\x128\n" +
-	"\breceipts\x18\xde\x03 \x01(\v2\x1b.keelson.view.workflow.TapeR\breceiptsB\x10\n" +
+	"\breceipts\x18\xde\x03 \x01(\v2\x1b.keelson.view.workflow.TapeR\breceipts\x12)\n" +
+	"\x10passed_on_fields\x18\xdf\x03 \x01(\fR\x0epassedOnFieldsB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"\x8a\x02\n" +
 	"\x05Pause\x125\n" +
@@ -4449,12 +4468,13 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\brelative\x182 \x01(\bR\brelative\x12,\n" +
 	"\x12undecided_until_ms\x18F \x01(\x03R\x10undecidedUntilMs\x12\x1d\n" +
 	"\n" +
-	"stay_epoch\x18\r \x01(\x04R\tstayEpoch\"\xab\x01\n" +
+	"stay_epoch\x18\r \x01(\x04R\tstayEpoch\"\xc8\x01\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12+\n" +
-	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\xed\x02\n" +
+	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\x12\x1b\n" +
+	"\tpassed_on\x18\x05 \x01(\fR\bpassedOn\"\xed\x02\n" +
 	"\aArrival\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
