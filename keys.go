@@ -195,7 +195,7 @@ func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
 	if put.TtlMs, w.err = k.ttlMs(); w.err == nil {
 		put.Value, w.err = encode(value)
 	}
-	w.effect, w.plain = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain
+	w.effect, w.plain, w.ofNothing = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain, isNothing[T]()
 	return w
 }
 

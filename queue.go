@@ -1,14 +1,13 @@
 package keelson
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 )
@@ -71,6 +70,9 @@ type PushOptions struct {
 	IdempotencyKey string
 }
 
+// anySpellingSince is the first format that takes a run's input for the same text with quotes and without.
+const anySpellingSince = 10
+
 // Push adds a job, and returns its id.
 func (q Queue[T]) Push(ctx context.Context, c *Client, payload T, options ...PushOptions) (id string, err error) {
 	opts, err := optionsOf(options)
@@ -78,9 +80,18 @@ func (q Queue[T]) Push(ctx context.Context, c *Client, payload T, options ...Pus
 		return "", err
 	}
 	w := q.push(payload, opts)
-	if _, isText := any(&payload).(*string); isText && opts.RunID != "" { // Earlier releases did not quote it, and may repeat this push.
-		w.digested = proto.CloneOf(w.effect)
-		w.digested.GetPush().Payload, _ = encode(payload) // w has any error.
+	if _, isText := any(&payload).(*string); isText && opts.RunID != "" && opts.IdempotencyKey != "" {
+		// Earlier releases did not quote it. They may have made this push, or may repeat it.
+		text, _ := encode(payload) // w has any error.
+		switch bare := withPayload(w.effect, text); {
+		case bytes.Equal(text, w.effect.GetPush().Payload):
+		case c.sealer.codec != nil:
+			w.digested = bare
+		case c.driver.HasFormat(anySpellingSince):
+			w.respelled = bare
+		default:
+			w.effect, w.respelled = bare, w.effect
+		}
 	}
 	result, err := c.write(ctx, w, WriteOptions{IdempotencyKey: opts.IdempotencyKey})
 	return result.GetPush().GetJobId(), err
@@ -105,7 +116,8 @@ func (q Queue[T]) push(payload T, opts PushOptions) write {
 	data, err := store(payload)
 	push := &api.Push{Queue: q.name, Payload: data, Route: opts.Route, DelayMs: api.Millis(opts.Delay), Priority: uint32(opts.Priority),
 		OrderKey: opts.OrderKey, FairnessKey: opts.FairnessKey, MaxAttempts: uint32(opts.MaxAttempts), RunId: opts.RunID}
-	return write{effect: &api.Effect{Kind: &api.Effect_Push{Push: push}}, err: cmp.Or(err, checkCount("MaxAttempts", opts.MaxAttempts))}
+	err = cmp.Or(err, checkCount("MaxAttempts", opts.MaxAttempts))
+	return write{effect: &api.Effect{Kind: &api.Effect_Push{Push: push}}, err: err, ofNothing: isNothing[T]()}
 }
 
 // PopOptions are about the lease, and which jobs will do.

@@ -3,6 +3,10 @@ package keelson
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 )
@@ -54,6 +58,29 @@ type write struct {
 	plain bool
 	// digested, if set, stands for the effect in a request's digest.
 	digested *api.Effect
+	// respelled, if set, is the effect as another SDK or release sends it. It is tried if the idempotency key refuses this one.
+	respelled *api.Effect
+	// ofNothing says that its payloads are each a struct{}, for which the other SDKs send no bytes.
+	ofNothing bool
+}
+
+func isNothing[T any]() bool {
+	_, is := any((*T)(nil)).(*struct{})
+	return is
+}
+
+// withPayload copies a put, an append or a push, with other bytes for each of its payloads.
+func withPayload(effect *api.Effect, data []byte) *api.Effect {
+	effect = proto.CloneOf(effect)
+	switch e := effect.Kind.(type) {
+	case *api.Effect_Put:
+		e.Put.Value = data
+	case *api.Effect_Append:
+		e.Append.Records = slices.Repeat([][]byte{data}, len(e.Append.Records))
+	case *api.Effect_Push:
+		e.Push.Payload = data
+	}
+	return effect
 }
 
 // write applies one effect as a command of its own.
@@ -65,6 +92,9 @@ func (c *Client) write(ctx context.Context, w write, options ...WriteOptions) (*
 	if err != nil {
 		return nil, err
 	}
+	if w.ofNothing && opts.IdempotencyKey != "" {
+		w.respelled = withPayload(w.effect, nil)
+	}
 	cmd := &api.Command{IdempotencyKey: opts.IdempotencyKey, Effects: []*api.Effect{w.effect}}
 	if c.sealer.codec != nil && cmd.IdempotencyKey != "" && !w.plain {
 		cmd.RequestDigest = c.sealer.digest(append([]byte(cmd.IdempotencyKey+"\x00"), api.Encode(cmp.Or(w.digested, w.effect))...))
@@ -73,6 +103,9 @@ func (c *Client) write(ctx context.Context, w write, options ...WriteOptions) (*
 		return nil, err
 	}
 	reply, err := c.do(ctx, cmd)
+	if w.respelled != nil && errors.Is(err, ErrIdempotencyMismatch) && errors.Is(err, ErrNotApplied) {
+		return c.write(ctx, write{effect: w.respelled}, opts)
+	}
 	if err != nil {
 		return nil, err
 	}

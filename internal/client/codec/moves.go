@@ -38,12 +38,16 @@ func (m members) without(other members) members {
 	return rest
 }
 
+func (m members) spell() string { return fmt.Sprintf("%q", m) }
+
 // A change is an object that is not written as it was read. before is nil if it is new, and after if it is gone.
 type change struct {
 	t             reflect.Type
 	before, after members
 	// unknown has what the type lacks of an object that has stayed in a named place. Otherwise it is "".
 	unknown string
+	// unread has the stored members that reading has dropped or changed, wherever the object has gone.
+	unread members
 	// unmoved is set if it is behind the pointer that was decoded.
 	unmoved bool
 }
@@ -86,18 +90,22 @@ func (c *changes) find(t reflect.Type, path string, stored, read, written []byte
 	old, now := splitJSON(read, '['), splitJSON(written, '[')
 	padding := make([]rawPart, max(len(old), len(now)))
 	old, now = append(old, padding...), append(now, padding...)
+	removed := padding // An element that is still there has no named place.
+	if written == nil {
+		removed = append(splitJSON(stored, '['), padding...)
+	}
 	for i := range padding {
-		within("", nil, old[i].value, now[i].value)
+		within("", removed[i].value, old[i].value, now[i].value)
 	}
 	whole, before, after := membersIn(stored), membersIn(read), membersIn(written)
-	found := change{t: t, before: before, after: after, unmoved: c.unmoved[path]}
+	found := change{t: t, before: before, after: after, unread: whole.without(before), unmoved: c.unmoved[path]}
 	if whole != nil && before != nil && after != nil {
-		found.unknown = fmt.Sprintf("%q", whole.without(before))
+		found.unknown = found.unread.spell()
 	}
 	c.all = append(c.all, found)
 	for name, value := range before {
 		if after[name] == "" {
-			within(name, nil, []byte(value), nil)
+			within(name, []byte(whole[name]), []byte(value), nil)
 		}
 	}
 	for name, value := range after.without(before) {
@@ -114,13 +122,15 @@ type kin struct {
 	unknowns map[string]int
 	// left and came count them by their old and their new content, and added those with no old one by their new.
 	left, came, added map[string]int
+	// twins counts them by their old content together with change.unread.
+	twins map[[2]string]int
 }
 
 func (c *changes) kinOf(t reflect.Type) *kin {
 	if known := c.kin[t]; known != nil {
 		return known
 	}
-	k := &kin{unknowns: map[string]int{}, left: map[string]int{}, came: map[string]int{}, added: map[string]int{}}
+	k := &kin{unknowns: map[string]int{}, left: map[string]int{}, came: map[string]int{}, added: map[string]int{}, twins: map[[2]string]int{}}
 	for _, other := range c.all {
 		if !mayBecome(t, other.t) {
 			continue
@@ -133,6 +143,7 @@ func (c *changes) kinOf(t reflect.Type) *kin {
 		k.unknowns[other.unknown]++
 		if other.before != nil {
 			k.left[was]++
+			k.twins[[2]string{was, other.unread.spell()}]++
 		} else {
 			k.added[is]++
 		}
@@ -160,11 +171,13 @@ func (c *changes) isSame(t reflect.Type, before, after members, unmoved bool) bo
 
 // mayBeCopy tells whether a struct has got another text, and with it just the content that another had. That can only add a refusal.
 // One changed field of a map's entry does not count, since many entries may have one status.
-func (c *changes) mayBeCopy(t reflect.Type, before, after members, isEntry bool) bool {
+// Nor does it matter whether it is a copy if every such struct has the unknown fields that this one is to keep.
+func (c *changes) mayBeCopy(t reflect.Type, before, after, kept members, isEntry bool) bool {
 	changed := after.without(before)
 	for _, value := range changed {
 		if value[0] == '"' && value != `""` && (!isEntry || len(changed) > 1) {
-			return c.ofRemoval().kinOf(t).left[after.content(t)] > 0
+			k, is := c.ofRemoval().kinOf(t), after.content(t)
+			return k.left[is] > k.twins[[2]string{is, kept.without(after).spell()}]
 		}
 	}
 	return false

@@ -234,3 +234,28 @@ func TestAnEmbeddedStructAndAnotherCanBothChangeOnlyBehindAPointer(t *testing.T)
 		t.Errorf("lost %q at the top, and %q in a map", atTop, inMap)
 	}
 }
+
+func TestAStructMayBecomeLikeAnotherThatHasTheSameUnknownFields(t *testing.T) {
+	type stage struct {
+		Status string
+		Clerk  struct{ ID int } `json:",omitzero"`
+	}
+	type order struct {
+		Ship stage
+		Pay  *stage  `json:",omitempty"`
+		Past []stage `json:",omitempty"`
+	}
+	for stored, want := range map[string]string{
+		`{"Ship":{"Status":"open","V":2},"Pay":{"Status":"done","V":2}}`:                                   "",
+		`{"Ship":{"Status":"open","Note":""},"Past":[{"Status":"done","Note":""}]}`:                        "",
+		`{"Ship":{"Status":"open","Clerk":{"ID":1,"V":2}},"Pay":{"Status":"done","Clerk":{"ID":1,"V":2}}}`: "",
+		`{"Ship":{"Status":"open","Clerk":{"ID":1,"V":2}},"Pay":{"Status":"done","Clerk":{"ID":1,"V":3}}}`: "value.Ship.Clerk.V",
+		`{"Ship":{"Status":"open","V":2},"Pay":{"Status":"done","V":2,"W":1}}`:                             "value.Ship.V",
+		`{"Ship":{"Status":"open","V":2},"Pay":{"Status":"done","V":2},"Past":[{"Status":"done"}]}`:        "value.Ship.V",
+	} {
+		kept, lost := rewrite(t, []byte(stored), func(o *order) { o.Ship.Status = "done" })
+		if lost != want || lost == "" && string(kept) != strings.Replace(stored, "open", "done", 1) {
+			t.Errorf("%s became %s, and lost %q", stored, kept, lost)
+		}
+	}
+}

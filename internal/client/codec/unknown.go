@@ -166,15 +166,19 @@ func (c *carrier) firstUnknown(t reflect.Type, path string, stored, read []byte)
 // carryPart is carry for what lies in the same place, but may be another struct.
 func (c *carrier) carryPart(t reflect.Type, path string, stored, read, written []byte, isEntry bool) []byte {
 	inner, plain := plainType(t)
+	var unknown string
 	if plain && inner.Kind() == reflect.Struct && c.lost == "" && (c.inRemoved || !bytes.Equal(read, written)) {
 		trial := c.trial()
 		trial.carry(t, path, stored, read, read)
-		if unknown := cmp.Or(trial.lost, trial.carried); unknown != "" &&
-			(!c.isCertain(t, path, read, written, trial.hasData) || c.changes().mayBeCopy(inner, membersIn(read), membersIn(written), isEntry)) {
+		if unknown = cmp.Or(trial.lost, trial.carried); unknown != "" && !c.isCertain(t, path, read, written, trial.hasData) {
 			c.lost = unknown
 		}
 	}
-	return c.carry(t, path, stored, read, written)
+	kept := c.carry(t, path, stored, read, written)
+	if unknown != "" && c.lost == "" && c.changes().mayBeCopy(inner, membersIn(read), membersIn(written), membersIn(kept), isEntry) {
+		c.lost = unknown
+	}
+	return kept
 }
 
 // isCertain tells whether it is known what has become of a struct that has unknown fields. A swap has no decoded pointers

@@ -38,3 +38,23 @@ func TestNewerCodeCanSwapByValueAfterOlderCodeHasCarriedItsField(t *testing.T) {
 	f.ok(errorOf(before.Swap(f.ctx, f.client, "k", version, older{5, 4})))
 	f.ok(errorOf(after.SwapValue(f.ctx, f.client, "k", newer{1, 5, 3, 4}, newer{})))
 }
+
+func TestAKeyedWriteOfNothingRepeatsOneWithoutBytes(t *testing.T) {
+	plain, once := newFixture(t, inMemory), keelson.WriteOptions{IdempotencyKey: "once"}
+	for _, f := range []fixture{plain, plain.encoding(keyring(1))} {
+		name := map[bool]string{true: "plain", false: "encoded"}[f.client == plain.client]
+		f.ok(keelson.NewKeys[[]byte](name).Put(f.ctx, f.client, "k", nil, once))
+		f.ok(keelson.NewKeys[struct{}](name).Put(f.ctx, f.client, "k", struct{}{}, once))
+		f.fails(keelson.NewKeys[string](name).Put(f.ctx, f.client, "k", "{}", once), keelson.ErrIdempotencyMismatch)
+
+		offset, err := keelson.NewStreams[[]byte](name).Append(f.ctx, f.client, "s", make([][]byte, 2), once)
+		f.ok(err)
+		f.gives(offset)(keelson.NewStreams[struct{}](name).Append(f.ctx, f.client, "s", make([]struct{}, 2), once))
+		f.fails(errorOf(keelson.NewStreams[struct{}](name).Append(f.ctx, f.client, "s", make([]struct{}, 3), once)), keelson.ErrIdempotencyMismatch)
+
+		push := keelson.PushOptions{IdempotencyKey: name}
+		id, err := keelson.NewQueue[[]byte](name).Push(f.ctx, f.client, nil, push)
+		f.ok(err)
+		f.gives(id)(keelson.NewQueue[struct{}](name).Push(f.ctx, f.client, struct{}{}, push))
+	}
+}
