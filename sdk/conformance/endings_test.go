@@ -183,7 +183,7 @@ func TestALateSuccessIsRecordedDuringALongBackOff(t *testing.T) {
 }
 
 // A worker keeps a run beside its abandoned code, which may yet kill it. That must not stand in the way of its branches and children.
-func TestARunStaysBesideItsAbandonedCodeOnlyIfItHasNoBranchOrChild(t *testing.T) {
+func TestARunStaysBesideItsAbandonedCodeButMakesWayForBranchesAndChildren(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
 	deaf := func(until string) string {
@@ -214,6 +214,18 @@ func TestARunStaysBesideItsAbandonedCodeOnlyIfItHasNoBranchOrChild(t *testing.T)
 		} {
 			cases.run(t, sdk+"/"+other+" lets the run go", func(t *testing.T) {
 				awaitRun(t, c, abandon(t, sdk, steps), "the run to be let go", func(run *keelson.RunInfo) bool { return run.Worker == "" })
+			})
+		}
+		again := strings.Replace(deaf(""), "36000000", "200", 1)
+		for other, steps := range map[string]string{
+			"a branch": inParallel(again),
+			"a parent": list(`{"op": "spawn", "name": "kid", "run": "kid", "steps": [{"op": "wait"}]}`, again),
+		} {
+			cases.run(t, sdk+"/"+other+" stays in the end", func(t *testing.T) {
+				user := abandon(t, sdk, steps)
+				awaitRun(t, c, user, "a hold during a back-off", func(run *keelson.RunInfo) bool {
+					return run.Worker != "" && run.OpenSteps[0].Attempts >= 4 && !run.OpenSteps[0].WakeAt.IsZero()
+				})
 			})
 		}
 		cases.run(t, sdk+"/a late success wins a race", func(t *testing.T) {

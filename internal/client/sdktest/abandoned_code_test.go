@@ -76,7 +76,7 @@ func TestAWorkerHoldsARunWhileItsAbandonedCodeGoesOn(t *testing.T) {
 	})
 }
 
-func TestARunWithBranchesOrAChildIsNotHeldBesideItsAbandonedCode(t *testing.T) {
+func TestARunWithBranchesOrAChildIsNotHeldBesideItsFirstAbandonedCode(t *testing.T) {
 	f := newFixture(t, inMemory)
 	worker := keelson.NewWorker(f.client)
 	ask := func(run *keelson.Run) error {

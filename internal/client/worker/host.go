@@ -178,7 +178,10 @@ func (s *step) await(action *steps.Action) (*api.StepOutcome, *api.Error) {
 		return s.stay(action, wait)
 	}
 	if s.inMemory.besideCode {
-		return s.stayBesideCode(action, wait)
+		if outcome, refusal, stayed := s.stayBesideCode(action, wait); stayed {
+			return outcome, refusal
+		}
+		s.inMemory, wait = cacheTime{}, 0
 	}
 	if wait <= 0 {
 		r.markIdle(s.Branch, action.News)

@@ -25,6 +25,8 @@ const (
 	// maxStayingBytes bounds the inputs and histories of the runs that stay. Each event counts as decodedEventBytes more than its size.
 	maxStayingBytes   = 64 << 20
 	decodedEventBytes = 384
+	// costlyStaysFrom is the failed attempt from which a branch or a parent stays beside its abandoned code.
+	costlyStaysFrom = 4
 
 	// waitShortcutsSince is the first format with Step.stay and Step.then_wait.
 	waitShortcutsSince = 9
@@ -116,23 +118,23 @@ func (s *step) stay(action *steps.Action, left time.Duration) (outcome *api.Step
 
 // stayBesideCode is await for the back-off after an attempt whose code is still running. That code may yet kill the worker,
 // and home can suspect only the runs that a dead worker has held.
-func (s *step) stayBesideCode(action *steps.Action, left time.Duration) (outcome *api.StepOutcome, refusal *api.Error) {
-	r, ctx := s.run, s.abandoned.codeRuns
+// Once the time is up or the code has ended, it says that it has not stayed.
+func (s *step) stayBesideCode(action *steps.Action, left time.Duration) (outcome *api.StepOutcome, refusal *api.Error, stayed bool) {
 	s.leaveIfStopping()
+	if left <= 0 {
+		return nil, nil, false
+	}
 	s.lendCredit()
 	defer s.endCall()
-	if left > 0 {
-		outcome, refusal = s.poll(ctx, action.Query, holdCheckEvery)
-	}
-	if left <= 0 || refusal != nil && ctx.Err() != nil {
-		r.leave(r.yield(&api.Yield{Reason: &api.Yield_Waiting{Waiting: action.News}}))
-	}
-	return outcome, refusal
+	outcome, refusal = s.poll(s.abandoned.codeRuns, action.Query, holdCheckEvery)
+	return outcome, refusal, refusal == nil || s.abandoned.codeRuns.Err() == nil
 }
 
-// mayStayBesideCode is false where a hold would do harm: it keeps a limit's room from a child, and a late success from another branch.
+// mayStayBesideCode is sparing where a hold has a price: it keeps a limit's room from a child, and may delay another branch's
+// late success. Every second back-off is enough to catch code that keeps killing its workers.
 func (s *step) mayStayBesideCode() bool {
-	return s.abandoned != nil && s.path == "" && !s.run.hasChildren.Load() && s.run.worker.Harness == nil
+	isFree := s.path == "" && !s.run.hasChildren.Load()
+	return s.abandoned != nil && s.run.worker.Harness == nil && (isFree || s.failures >= costlyStaysFrom && s.failures%2 == 0)
 }
 
 // bytesInMemory is about what the run's input and history take.

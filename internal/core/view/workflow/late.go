@@ -31,8 +31,9 @@ func recordLate(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutc
 	return r.takeStep(&api.Command{Namespace: cmd.Namespace, Slot: cmd.Slot, Step: step}, execute)
 }
 
+// mayBeCallingBeside leaves out a call in its back-off, since its next attempt begins only once home has ended that.
 func (r *run) mayBeCallingBeside(o *pb.Open) bool {
 	return !r.HolderOpensCalls || slices.ContainsFunc(r.Open, func(other *pb.Open) bool {
-		return other != o && (other.Step.Kind == api.StepKind_STEP_KIND_CALL || other.Step.Remote)
+		return other != o && (other.Step.Kind == api.StepKind_STEP_KIND_CALL && !pending(other) || other.Step.Remote)
 	})
 }

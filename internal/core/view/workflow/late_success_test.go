@@ -30,3 +30,16 @@ func TestALateSuccessThatDoesNotFitIsRefused(t *testing.T) {
 	h.step(fmt.Sprint(n), retry("slow", second))
 	want(t, "the late success", h.succeedLate(fmt.Sprint(n), large), api.Code_CODE_TOO_LARGE)
 }
+
+func TestALateSuccessNeedNotWaitForAnotherBranchsBackOff(t *testing.T) {
+	for passed, code := range map[int64]api.Code{second: 0, 3 * second: api.Code_CODE_WRONG_STATUS} {
+		c := newCluster(t)
+		w := c.worker(home, longLease)
+		w.opensCalls = true
+		h := w.begin("r")
+		h.step("0.0/0", retry("slow", minute))
+		h.step("0.1/0", retry("other", 2*second))
+		c.pass(passed)
+		want(t, "the late success", h.succeedLate("0.0/0", "late"), code)
+	}
+}

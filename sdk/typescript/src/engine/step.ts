@@ -587,8 +587,9 @@ export class Step {
     if (atSite) return atSite;
     const step = command.step!;
     const patienceMs = this.#patienceFor(step);
-    // A hold would keep a limit's room from a child, and a late success from another branch.
-    const staysBesideCode = patienceMs === 0 && !!step.retry && !this.branch.path && !this.#run.hasChildren && !!this.#leftRunning?.();
+    // A hold keeps a limit's room from a child, and may delay another branch's late success. So those runs stay only now and then.
+    const isWorthIt = (!this.branch.path && !this.#run.hasChildren) || (this.failures >= COSTLY_STAYS_FROM && this.failures % 2 === 0);
+    const staysBesideCode = patienceMs === 0 && !!step.retry && isWorthIt && !!this.#leftRunning?.();
     step.yield = patienceMs === 0 && this.#run.alone && !staysBesideCode;
     const sentMs = leaseClock(); // The answer may be a stored one, and as old as this.
     let outcome = await this.#apply(command);
