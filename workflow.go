@@ -63,7 +63,11 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 		result, err := encodeResult(fn(run, in))
 		if next, again := continuationOf(err); again && (version == nil || *version >= opts.Version) && codec.HasFields[In](next.input) {
 			value, _ := next.value.(In)
-			next.input = keepUnknownInput[In](run, data, next.input, codec.UnmovedIn(origins, value))
+			if unmoved := codec.UnmovedIn(origins, value); version != nil || opts.Version == 0 {
+				next.input = keepUnknownInput[In](run, data, next.input, unmoved)
+			} else if main.CanPassOnFields() { // This code may have given up a field of a first input, which must not block it.
+				next.input = codec.PassOnWhatFits[In](data, next.input, unmoved)
+			}
 			if version == nil {
 				kept, _ := codec.Decode[In](next.input) // If it cannot be read, the next generation says so.
 				next.passesOnFields = codec.DroppedPart(next.input, kept) != ""
@@ -82,7 +86,8 @@ func keepUnknownInput[In any](run *Run, present, next []byte, unmoved codec.Unmo
 		return next
 	}
 	if lost != "" {
-		run.branch.Mismatch("continuing as new would erase " + lost + " of its input: deploy code that has that field")
+		run.branch.Mismatch("continuing as new would erase " + lost + " of its input: " +
+			"deploy code that has that field, or if it is no longer wanted, code with a higher Version")
 	}
 	if err != nil {
 		run.branch.Mismatch("its next input cannot be compared with its present one: " + err.Error())

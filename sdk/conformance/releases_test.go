@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -354,4 +355,25 @@ func TestWhatTheClusterCannotTakeYetBlocksARunAndDoesNotFailIt(t *testing.T) {
 			})
 		}
 	})
+}
+
+// The last release pushed the text "42" without quotes, also for a run.
+func TestAKeyedPushOfATextIsTheSameAsTheLastReleasesBeforeTheRaise(t *testing.T) {
+	t.Parallel()
+	program, err := process.Format9.Program(process.Keelson)
+	check(t, err)
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1, Program: program})
+	user, err := keelson.Connect(t.Context(), keelson.Options{Addr: c.Nodes[0].Addr})
+	check(t, err)
+	defer user.Close()
+	for key, order := range map[string][]bool{"the older first": {true, false}, "the newer first": {false, true}} {
+		for _, isOlder := range order {
+			if opts := (keelson.PushOptions{RunID: "r", IdempotencyKey: key}); isOlder {
+				_, err = keelson.NewQueue[[]byte]("q").Push(t.Context(), user, []byte("42"), opts)
+			} else {
+				_, err = keelson.NewQueue[string]("q").Push(t.Context(), user, "42", opts)
+			}
+			check(t, err)
+		}
+	}
 }

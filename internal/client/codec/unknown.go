@@ -38,6 +38,19 @@ func PassOn[T any](input, next []byte, unmoved Unmoved) (kept []byte, lost strin
 	return kept, c.lost, err
 }
 
+// PassOnWhatFits is PassOn for code that may have given up fields. If one has no certain place, only those at the top are kept.
+func PassOnWhatFits[T any](input, next []byte, unmoved Unmoved) []byte {
+	for _, dropping := range []FieldSet{{}, innerFields()} {
+		c := carrier{dropping: dropping, unmoved: unmoved}
+		if kept, err := carryValue[T](&c, input, next); err == nil && c.lost == "" {
+			return kept
+		}
+	}
+	return next
+}
+
+var innerFields = sync.OnceValue(func() FieldSet { return FieldSet{}.With([]string{".*.*", "*[]"}) })
+
 func carryValue[T any](c *carrier, stored, written []byte) ([]byte, error) {
 	t := reflect.TypeFor[T]()
 	c.parts = &planOf(t).parts

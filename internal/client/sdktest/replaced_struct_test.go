@@ -2,6 +2,8 @@ package sdktest_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson"
@@ -66,4 +68,26 @@ func TestTwoStructsByValueCanBeEditedWithAPutForEach(t *testing.T) {
 		return err
 	}))
 	f.gives(`{"a":{"N":4,"X":1},"b":{"N":3,"X":2}}`)(asStored.Get(f.ctx, f.client, "k"))
+}
+
+func TestCodeWithAVersionMayHaveRemovedAFieldOfAFirstInput(t *testing.T) {
+	type batch struct{ Cents []struct{ N int } }
+	f := newFixture(t, inMemory)
+	worker := keelson.NewWorker(f.client)
+	for version, name := range []string{"first", "later"} {
+		payroll := keelson.NewWorkflow[batch, int](name)
+		payroll.Handle(worker, func(_ *keelson.Run, in batch) (int, error) {
+			if len(in.Cents) > 1 {
+				return 0, payroll.ContinueAsNew(batch{in.Cents[1:]})
+			}
+			return in.Cents[0].N, nil
+		}, keelson.HandleOptions{Version: uint32(version)})
+		const input = `{"Cents":[{"N":1,"Memo":"a"},{"N":2,"Memo":"b"},{"N":3,"Memo":"c"}],"Bonus":5}`
+		f.ok(errorOf(keelson.NewWorkflow[[]byte, int](name).Start(f.ctx, f.client, name, []byte(input))))
+	}
+	f.background(worker.Run)
+	f.gives(true)(strings.Contains(fmt.Sprint(f.blockedOrEnded("first").Err), "would erase value.Cents[].Memo"), nil)
+	f.ok(f.blockedOrEnded("later").Err)
+	history, err := f.client.RunHistory(f.ctx, "later")
+	f.gives(`{"Cents":[{"N":3}],"Bonus":5}`)(string(history.Input), err)
 }

@@ -81,6 +81,11 @@ func (b *Branch) RunID() string { return b.run.Hold.RunId }
 // InputVersion is that of the code which has made the run's input by continuing as new. It is nil for a first input.
 func (b *Branch) InputVersion() *uint32 { return b.run.InputVersion }
 
+// CanPassOnFields tells whether a next input may have fields that this code lacks, without blocking it.
+func (b *Branch) CanPassOnFields() bool {
+	return b.run.lease != nil && b.run.worker.Driver.HasFormat(openedCallsSince)
+}
+
 // Canceled tells whether the run is known to have been canceled. It can differ at a replay.
 func (b *Branch) Canceled() bool { return b.run.canceled.Load() }
 

@@ -95,7 +95,7 @@ func (r *run) play() {
 	if r.history.unmatched > 0 {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
 	}
-	finish.PassesOnFields = finish.PassesOnFields && r.lease != nil && r.worker.Driver.HasFormat(openedCallsSince)
+	finish.PassesOnFields = finish.PassesOnFields && r.main.CanPassOnFields()
 	if r.main.recordPendingAndFinish(finish) {
 		r.traceOutcome("end", finish.GetFailure())
 		r.stop(nil)

@@ -100,3 +100,14 @@ async def test_with_a_codec_a_counters_delete_is_like_any_other(keelson_node):
         await keelson.Counters("").add(client, "k", 1)
         await keelson.Counters("").delete(client, "k", idempotency_key="once")
         assert await keelson.Counters("").get(client, "k") == 1
+
+
+async def test_a_keyed_write_of_nothing_repeats_gos(client):
+    version = await keelson.Keys("", bytes).put(client, "k", b"{}", idempotency_key="once")
+    assert await keelson.Keys("", None).put(client, "k", None, idempotency_key="once") == version
+    with refused("idempotency_mismatch"):
+        await keelson.Keys("", str).put(client, "k", "", idempotency_key="once")
+    job = await keelson.Queue("q", bytes).push(client, b"{}", idempotency_key="push")
+    assert await keelson.Queue("q", None).push(client, None, idempotency_key="push") == job
+    offset = await keelson.Streams("", bytes).append_all(client, "s", [b"{}"] * 2, idempotency_key="append")
+    assert await keelson.Streams("", None).append_all(client, "s", iter([None] * 2), idempotency_key="append") == offset

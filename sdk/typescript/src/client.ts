@@ -18,6 +18,7 @@ import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import type { Start } from "./gen/api/runs_pb.js";
 import { Limits } from "./limits.js";
+import { withGosNothing } from "./nothing.js";
 import { checkOptions, refuseIdempotencyKey } from "./options.js";
 import { Sealer, type PayloadCodec } from "./payload.js";
 import { create } from "./protobuf.js";
@@ -253,6 +254,7 @@ export class Client {
       return this.transact((tx) => tx.write(copy), { signal });
     }
     const start = sealer.codec && effect.kind.case === "start" ? { ...effect.kind.value } : undefined;
+    const respelled = idempotencyKey ? withGosNothing(effect) : undefined;
     const requestDigest = plain ? undefined : sealer.requestDigest(idempotencyKey, effect);
     const effects = [plain ? effect : sealer.sealEffect(effect)];
     try {
@@ -262,6 +264,8 @@ export class Client {
       if (uid) return { uid, created: false };
       const current =
         error instanceof KeelsonError && error.code === "conflict" && !error.outcomeUnknown ? error.refusal.current : undefined;
+      if (respelled && error instanceof KeelsonError && error.code === "idempotency_mismatch" && !error.outcomeUnknown)
+        return this.write(() => respelled, { idempotencyKey, signal, plain });
       if (!expected || !current?.version || !isExpected(expected, current.value)) throw error;
       // The key has the expected value in another spelling.
       if (idempotencyKey) throw invalid(`the key "${current.key}" has that value in another spelling: use ifVersion or transactOnce`);

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytes, checked, keys, workflow } from "keelson";
+import { bytes, checked, keys, queue, streams, text, workflow } from "keelson";
 import type { Driver } from "../src/driver/driver.js";
 import { refuse } from "../src/errors.js";
 import { Code } from "../src/gen/api/errors_pb.js";
@@ -81,4 +81,18 @@ test("a decimal that is copied elsewhere keeps its digits", { todo: "journal/bug
   await raw.put(client, "t", precise);
   await plain.put(client, "copy", await plain.get(client, "t"));
   assert.equal(String(Buffer.from((await raw.get(client, "copy"))!)), String(precise));
+});
+
+const same = (data: Uint8Array) => data;
+const codec = { encode: same, decode: same, digest: same };
+
+test("a keyed write of nothing repeats Go's", async (t) => {
+  for (const client of [await open(t), await open(t, { codec })]) {
+    const [fromGo, put, append, push] = [Buffer.from("{}"), { idempotencyKey: "a" }, { idempotencyKey: "b" }, { idempotencyKey: "c" }];
+    assert.equal(await raw.put(client, "k", fromGo, put), await plain.put(client, "k", undefined, put));
+    await assert.rejects(keys("trucks/", text).put(client, "k", "", put), { code: "idempotency_mismatch" });
+    const offset = await streams("", bytes).append(client, "s", fromGo, append);
+    assert.equal(await streams<void>("").append(client, "s", undefined, append), offset);
+    assert.equal(await queue("q", bytes).push(client, fromGo, push), await queue<void>("q").push(client, undefined, push));
+  }
 });

@@ -576,7 +576,7 @@ class Values(Generic[T]):
             is_bare = self._is_text and (not _may_be_json(data) if self._as_input else _unquoted(data) is None)
             text: str = "" if self._hint is None else data if is_bare else _to_json(data)
             if spelled_as_go.get() and not self._is_text:
-                text = _TOKENS.sub(_as_go, text)
+                text = _TOKENS.sub(_as_go, text) or "{}"
             return text.encode()
         except _MISFITS as error:
             raise invalid(f"the value cannot be stored as {self._hint!r}: {error}") from error

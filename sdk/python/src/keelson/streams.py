@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta
 from functools import partial
 from types import EllipsisType
+from functools import cache
 from typing import TYPE_CHECKING, Generic, TypedDict, TypeVar, Unpack
 
 from ._group import Group, pages
@@ -92,11 +93,12 @@ class Streams(Generic[T]):
         self, scope: GivesInt[A], stream: str, values: Iterable[T], *, if_end: int | EllipsisType = ..., idempotency_key: str | None = None
     ) -> A:
         """Adds all of the records or none, and gives the offset of the first."""
+        listed = cache(lambda: list(_several("values", values)))  # A write may be filled in twice.
 
         def fill(effect: Message) -> None:
             append = effect.append
             append.stream = self._name(stream)
-            append.records.extend([self._values.encode(value) for value in _several("values", values)])
+            append.records.extend([self._values.encode(value) for value in listed()])
             if if_end is not ...:
                 append.if_end = if_end
 

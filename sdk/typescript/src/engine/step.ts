@@ -18,6 +18,7 @@ import { Attempt, delayAfter, idempotencyKey, timeoutAfter, type Policy, type Pr
 import type { Branch } from "./branch.js";
 import {
   CUT_OFF_GRACE_MS,
+  COSTLY_STAYS_FROM,
   HOLD_CHECK_MS,
   LEASE_MS,
   MAX_CONFLICTS,
