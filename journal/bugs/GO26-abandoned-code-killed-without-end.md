@@ -11,6 +11,14 @@ minutes, while that code runs (`TestAWorkerHoldsARunWhileItsAbandonedCodeGoesOn`
 TypeScript uses the same words if the code has not settled once the event loop has turned (`sdk/typescript/test/left-running.test.ts`).
 
 An independent test of that hold found that it kept a limit's room from a child (WX3) and another branch's late success from home (WX4), and that it
-ended at once for Python (WX7). It is now only for the main line of a run without children (`TestARunWithBranchesOrAChildIsNotHeldBesideItsAbandonedCode`),
-and lasts until detached code ends too. So the bug is left in branches and in parents.
-TypeScript had the first two as well. `TestARunStaysBesideItsAbandonedCodeOnlyIfItHasNoBranchOrChild` covers every SDK.
+ended at once for Python (WX7). It now lasts until detached code ends too.
+
+For a while it was only for the main line of a run without children, which left the bug in branches and in parents. Those are now held
+from the fourth failure on, in three back-offs of four, in every SDK. The back-offs between give a child its room.
+To hold after even failures only was tried first, and took over 14 deaths. To hold never twice in one activation held always, since in Go each abandoned attempt ends its activation.
+Home also takes a late success while another branch's call is only in its back-off, which was the cause of WX4.
+
+**Cost.** Such a run kills a few more workers than a main line before it is paused. Under a full limit, its child may wait for three more back-offs.
+
+**Tests.** `TestARunStaysBesideItsAbandonedCodeButMakesWayForBranchesAndChildren`, `TestALateSuccessNeedNotWaitForAnotherBranchsBackOff` and
+`TestARunWithBranchesOrAChildIsNotHeldBesideItsFirstAbandonedCode`. On real Go workers, a branch, two branches and a parent were each paused within 14 deaths.

@@ -7,5 +7,7 @@ Found by CI, and listed by a review of the known issues. Twenty children of 1 MB
 **Fix.** In a branch, those two steps may use a part of the reserve, for as long as the result can be kept apart (`overflow.go`).
 
 **Left.** Any other step of a branch still blocks in a full history, and so do parallel signals of over 9 MiB in all.
+To keep signals apart as well was considered, by reading, and not built. A lost race gives read signals back, a cancel lists them, and a fork adopts them,
+each within one entry. With up to 256 MiB apart, each of those would first have to be spread over many entries. Other steps have effects or keys that cannot be kept apart.
 
 **Test.** `TestAFanOutGoesOnIfSomeChildrenEndBeforeOthersBegin`.

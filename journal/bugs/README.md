@@ -661,3 +661,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OY3-deleted-large-values-keep-their-room](OY3-deleted-large-values-keep-their-room.md) | Deleted large values keep their room |
 | [CY3-a-getter-over-a-private-method](CY3-a-getter-over-a-private-method.md) | TypeScript refused an object whose getter reached a private method through another |
 | [CY4-a-late-python-call-could-not-write](CY4-a-late-python-call-could-not-write.md) | A Python call on a thread that was a little late could no longer write |
+| [ZX2-an-edit-was-taken-for-a-harmful-copy](ZX2-an-edit-was-taken-for-a-harmful-copy.md) | Older Go code was refused an edit that made a struct equal to another |
+| [CY1-a-removed-field-blocked-newer-go-code](CY1-a-removed-field-blocked-newer-go-code.md) | Go code that had removed a field of its input was blocked for good |
+| [CY5-a-keyed-push-of-a-text-across-releases](CY5-a-keyed-push-of-a-text-across-releases.md) | Before the raise, two releases of the Go SDK refused each other's keyed push of a text |

@@ -7,5 +7,7 @@ An independent test of the fix of WX6 found it. The run charged for a job that a
 **Fix.** It reports all, and any that was not left counts.
 
 **Left.** The loss of a job that its branch has made a call for fails no later call. `make open-checks` shows that.
+To count that loss [was tried](LF6-LF8-CX1-jobs-after-a-join.md), and failed sound runs. A branch that pops, asks whether the job is due, and leaves it
+has the same history as one that fetches something for a later charge. The last release allowed the first. For the second, extend the lease in a step.
 
 **Test.** `TestAJobThatWasLeftHidesNoOthersLoss`.

@@ -9,7 +9,6 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-checks` shows each of these on real processes.
 
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
-- GO26\*: A call that kills its worker after its time-out kills workers without end, if it is in a branch or its run has started a child
 - KN9\*: With default options, a call of over five minutes is begun again beside itself, and its result is dropped if the second attempt ends first. No fix is possible, since a slow call looks like one that hangs
 - KN13\*: A child from before format 9 pays after its parent has refunded, until the raise to 12 has reached it. No fix is possible before the raise, since entries must apply as in their release. The raise does not reach it if its parent's fork has continued as new, which an expected failure shows
 - KN21\*: At format 5, setting one bound silently drops the others. There that is also the only way to remove one. An old schedule that is set again keeps its old days until the raise to 12
@@ -22,8 +21,8 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 12. No fix is possible, since an edit and a move can leave the same memory
 - SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 12. No fix is possible, for the same reason
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
-- ZX1\*: After a parallel step, a call is made for a lost job if the branch that popped it has already made a call for it
-- ZX2: Older Go code is refused an edit that makes a struct equal to another, even if their unknown fields are the same, which is new in format 12
+- ZX1\*: After a parallel step, a call is made for a lost job if the branch that popped it has already made a call for it. No fix is possible, since a branch that leaves its job on purpose has the same history
+- ZX2\*: Older Go code is refused an edit that makes a struct equal to one with other unknown fields, which is new in format 12. No fix is possible, since an assignment leaves the same memory
 
 ## With a test that is expected to fail
 
@@ -34,6 +33,7 @@ sentence of its line.
 - CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends within ten seconds only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
 - DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
 - EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12
+- CY1\*: Go code with a version above 0 drops the unknown inner fields of a first input if one of them has no place in the next input. Before the raise it drops all unknown fields. No fix is possible, since a first input has no version, and a new field looks like a removed one
 - KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted. No fix is possible, since a loop that collects a batch has the same history
 - KN4\*: `stream consume` skips records for its group behind a filter. No fix is possible, since a filter that drops a line looks like one that loses it. On macOS it also does so into a pipe or a socket
 - KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
@@ -53,6 +53,7 @@ sentence of its line.
 - KN44\*: A revoked token works on a node that reaches nobody. It also works after a recovery none of whose nodes has the revocation. No fix is known
 - KN45: A stolen operator's certificate is an admin for two years. A fix would be a new kind of revocation
 - KN46: Tokens that a stolen admin token has made survive its revocation. A fix would be a new kind of revocation
+- KN47: A payload codec accepts values that were never encoded. A strict mode would be a feature
 - KN50\*: A limit does not count work from before it was set. After a recovery or a vouch, popped jobs can come on top, and so can work that got its room in the lost time
 - KN51: A call can act after a cancel, a pause or a terminate has returned. No fix is possible but an order that waits for calls to end
 - KN53: One wrong clock can hold up all messages between two partitions
@@ -63,9 +64,11 @@ sentence of its line.
 - OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
 - PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal. No fix is possible, as for KN26
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
+- PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops a working child hangs with that child, which is new in format 12
 - TY5\*: A compensation whose code has handled a failed step is still listed after a terminate. So it is for a race's loser, under an older SDK's codec, and if the run's error may have been cut
+- SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields. No fix is possible, since an assignment looks like an edit. This is also what is left of GO2 and CL2
 - TY7\*: Go refuses older code's put that changes two structs by value of one type, if their unknown fields differ, which is new in format 12. No fix is possible, as for SD3
 - UP4\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. No fix is possible, since nothing says which the lost history had
 - WF2\*: With an SDK of format 9, a compensation in a branch that must wait to start a child takes its run from the worker, so a call beside it is cut short and made again with the same key
@@ -82,11 +85,3 @@ Python's and TypeScript's own tests have more.
 ## Without a test
 
 What is left of these bugs has no test. The checks with which some were found show only the part that is fixed.
-
-- CX6\*: Go's keyed put, append or push of nothing is refused when another SDK repeats it
-- PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
-- SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields, since an assignment looks like an edit. This is also what is left of GO2 and CL2
-
-This would take a new feature.
-
-- KN47: A payload codec accepts values that were never encoded

@@ -65,7 +65,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN44 | A revoked token works again | fixed | For [a restore and a node that starts](KN44-a-revoked-token-worked-again.md). **Read:** there is no fix for a node that reaches nobody, or a recovery without the revocation. |
 | KN45 | An operator's certificate cannot be revoked | a feature | It needs a new kind of revocation. |
 | KN46 | A stolen token's tokens survive it | a feature | It needs a new kind of revocation. |
-| KN47 | A codec accepts plain values | a feature | It needs a strict mode. |
+| KN47 | A codec accepts plain values | a feature | It needs a strict mode: `TestAClientWithACodecDoesNotBelieveAPlantedValue`. |
 | KN48 | Smaller leaks | a feature | **Read:** using the lease in a history needs the right to write, which can pop and ack anyway. `--token` and a node without `--certs` are each chosen, and the latter listens only on the loopback. A limit on handshakes would be new. |
 | KN49 | A backlog has no bound | a feature | Bounded backlogs were withdrawn. KN56 is the question of whether one ends. |
 | KN50 | A limit is not always a bound | open | Runs are counted again after a recovery or a vouch. Popped jobs are not, nor is earlier work: `TestALimitCountsTheRunsThatBeganBeforeIt`. |

@@ -226,6 +226,7 @@ func TestARunStaysBesideItsAbandonedCodeButMakesWayForBranchesAndChildren(t *tes
 				awaitRun(t, c, user, "a hold during a back-off", func(run *keelson.RunInfo) bool {
 					return run.Worker != "" && run.OpenSteps[0].Attempts >= 4 && !run.OpenSteps[0].WakeAt.IsZero()
 				})
+				awaitRun(t, c, user, "the run to be let go again", func(run *keelson.RunInfo) bool { return run.Worker == "" })
 			})
 		}
 		cases.run(t, sdk+"/a late success wins a race", func(t *testing.T) {

@@ -5,6 +5,7 @@ package sdktest_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,4 +60,64 @@ func TestNoCallActsAfterItsRunsTerminateHasReturned(t *testing.T) {
 	f.background(worker.Run)
 	f.ok(errorOf(courier.Start(f.ctx, f.client, "r", "")))
 	f.gives(false)(received(f, acted), nil)
+}
+
+func TestAStructThatIsAssignedOverAnotherInheritsNoField(t *testing.T) {
+	type place struct{ Lat, Lon int }
+	f, trips := newFixture(t, inMemory), keelson.NewKeys[struct{ From, To place }]("")
+	f.ok(asStored.Put(f.ctx, f.client, "k", `{"From":{"Lat":1,"Lon":2,"City":"Oslo"},"To":{"Lat":3,"Lon":4,"City":"Rome"}}`))
+	if err := f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		trip, err := trips.GetTx(tx, "k")
+		trip.From = trip.To
+		return errors.Join(err, trips.PutTx(tx, "k", trip))
+	}); !errors.Is(err, keelson.ErrInvalid) {
+		f.gives(`{"From":{"Lat":3,"Lon":4,"City":"Rome"},"To":{"Lat":3,"Lon":4,"City":"Rome"}}`)(asStored.Get(f.ctx, f.client, "k"))
+	}
+}
+
+func TestARepeatIsKnownInAnySpelling(t *testing.T) {
+	t.Parallel()
+	long := `"b":"` + strings.Repeat("x", 300<<10) + `"`
+	for name, spellings := range map[string][]string{
+		"a nil slice":   {`[]`, `null`},
+		"a lone float":  {`1.0`, `1`},
+		"a large value": {`{"a":1,` + long + `}`, `{` + long + `,"a":1}`},
+		"a codec":       {`{"a":1,"b":2}`, `{"b":2,"a":1}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, inMemory)
+			if name == "a codec" {
+				f = f.encoding(keyring(1))
+			}
+			for _, value := range spellings {
+				f.ok(asStored.Put(f.ctx, f.client, "k", value, keelson.WriteOptions{IdempotencyKey: "once"}))
+			}
+		})
+	}
+}
+
+func TestAClientWithACodecDoesNotBelieveAPlantedValue(t *testing.T) {
+	f := newFixture(t, inMemory)
+	owner := f.encoding(keyring(1))
+	f.ok(asStored.Put(f.ctx, owner.client, "payee", "Ada"))
+	f.ok(asStored.Put(f.ctx, f.client, "payee", "Eve"))
+	f.fails(errorOf(asStored.Get(f.ctx, owner.client, "payee")), keelson.ErrCodec)
+}
+
+func TestOlderCodeWithAVersionLosesNoFieldOfAFirstInput(t *testing.T) {
+	type wages []struct{ Cents int }
+	f, payroll := newFixture(t, inMemory), keelson.NewWorkflow[wages, int]("payroll")
+	worker := keelson.NewWorker(f.client)
+	payroll.Handle(worker, func(_ *keelson.Run, left wages) (int, error) {
+		if len(left) > 1 {
+			return 0, payroll.ContinueAsNew(left[1:])
+		}
+		return 0, nil
+	}, keelson.HandleOptions{Version: 1})
+	f.background(worker.Run)
+	f.ok(errorOf(keelson.NewWorkflow[[]byte, int]("payroll").Start(f.ctx, f.client, "r", []byte(`[{"Cents":1},{"Cents":2,"Bonus":5}]`))))
+	f.blockedOrEnded("r")
+	if history, err := f.client.RunHistory(f.ctx, "r"); !strings.Contains(string(history.Input), "Bonus") {
+		t.Errorf("the input has become %s: %v", history.Input, err)
+	}
 }

@@ -25,8 +25,8 @@ const (
 	// maxStayingBytes bounds the inputs and histories of the runs that stay. Each event counts as decodedEventBytes more than its size.
 	maxStayingBytes   = 64 << 20
 	decodedEventBytes = 384
-	// costlyStaysFrom is the failed attempt from which a branch or a parent stays beside its abandoned code.
-	costlyStaysFrom = 4
+	// A branch or a parent stays beside its abandoned code from so many failures on, and is then let go once in so many.
+	costlyStayCycle = 4
 
 	// waitShortcutsSince is the first format with Step.stay and Step.then_wait.
 	waitShortcutsSince = 9
@@ -131,10 +131,10 @@ func (s *step) stayBesideCode(action *steps.Action, left time.Duration) (outcome
 }
 
 // mayStayBesideCode is sparing where a hold has a price: it keeps a limit's room from a child, and may delay another branch's
-// late success. Every second back-off is enough to catch code that keeps killing its workers.
+// late success. The deaths still add up, since the back-offs without a hold clear none.
 func (s *step) mayStayBesideCode() bool {
 	isFree := s.path == "" && !s.run.hasChildren.Load()
-	return s.abandoned != nil && s.run.worker.Harness == nil && (isFree || s.failures >= costlyStaysFrom && s.failures%2 == 0)
+	return s.abandoned != nil && s.run.worker.Harness == nil && (isFree || s.failures >= costlyStayCycle && (s.failures+1)%costlyStayCycle != 0)
 }
 
 // bytesInMemory is about what the run's input and history take.

@@ -3,9 +3,8 @@
 from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass
 from datetime import datetime, timedelta
-from functools import partial
+from functools import cache, partial
 from types import EllipsisType
-from functools import cache
 from typing import TYPE_CHECKING, Generic, TypedDict, TypeVar, Unpack
 
 from ._group import Group, pages

@@ -55,8 +55,8 @@ export const SEAT_PATIENCE_MS = 5000;
 export const HOLD_CHECK_MS = 1000;
 /** Bounds how long a run is kept through a back-off because its abandoned code goes on. */
 export const STAY_BESIDE_CODE_MS = 300_000;
-/** The failed attempt from which a branch or a parent is kept so. */
-export const COSTLY_STAYS_FROM = 4;
+/** A branch or a parent is kept so from this many failures on, and is then let go once in this many. */
+export const COSTLY_STAY_CYCLE = 4;
 /** How old the last word from a run's home may be when a call begins. Otherwise the worker asks first. */
 export const NEWS_LIFE_MS = 100;
 /** Bounds how often that is made longer for a slow link. */

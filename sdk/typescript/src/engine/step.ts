@@ -18,7 +18,7 @@ import { Attempt, delayAfter, idempotencyKey, timeoutAfter, type Policy, type Pr
 import type { Branch } from "./branch.js";
 import {
   CUT_OFF_GRACE_MS,
-  COSTLY_STAYS_FROM,
+  COSTLY_STAY_CYCLE,
   HOLD_CHECK_MS,
   LEASE_MS,
   MAX_CONFLICTS,
@@ -588,8 +588,10 @@ export class Step {
     if (atSite) return atSite;
     const step = command.step!;
     const patienceMs = this.#patienceFor(step);
-    // A hold keeps a limit's room from a child, and may delay another branch's late success. So those runs stay only now and then.
-    const isWorthIt = (!this.branch.path && !this.#run.hasChildren) || (this.failures >= COSTLY_STAYS_FROM && this.failures % 2 === 0);
+    // A hold keeps a limit's room from a child, and may delay another branch's late success. So those runs are let go now and then.
+    const isWorthIt =
+      (!this.branch.path && !this.#run.hasChildren) ||
+      (this.failures >= COSTLY_STAY_CYCLE && (this.failures + 1) % COSTLY_STAY_CYCLE !== 0);
     const staysBesideCode = patienceMs === 0 && !!step.retry && isWorthIt && !!this.#leftRunning?.();
     step.yield = patienceMs === 0 && this.#run.alone && !staysBesideCode;
     const sentMs = leaseClock(); // The answer may be a stored one, and as old as this.
