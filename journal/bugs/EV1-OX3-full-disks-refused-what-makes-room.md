@@ -15,5 +15,6 @@ Found by two independent tests of the fix for full disks (EV1 and OX3). Removing
 **Why the rest stays.** Cancels, probes and a limit's counts rely on the order of messages, so none may overtake. A sender could refuse the steps that send
 data to a full partition, but one full disk would then stop runs everywhere. That was not built. `TestADeleteReachesANearlyFullDiskBehindData` is expected to fail.
 
-**Limits.** By the code, one full partition can stop a limit everywhere, in two ways. Asks wait behind data if it has the gate. And its runs take no steps
-but keep their permits, as those of a partition that is down do. Neither was run.
+**Limits.** One full partition stops a limit everywhere, since its runs take no steps but keep their permits, as those of a partition that is down do.
+In the open check, 9 runs ended under a limit and 45 without one. To free those permits would let more runs be under way than the limit allows.
+By the code, asks also wait behind data if the full partition has the gate.

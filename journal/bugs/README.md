@@ -289,6 +289,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [python-tests-on-a-crowded-core](python-tests-on-a-crowded-core.md) | Python's tests failed on a crowded core |
 | [a-read-that-is-attempted-again-skips-records](a-read-that-is-attempted-again-skips-records.md) | A stream's read skipped records when it was attempted again |
 | [python-tests-on-a-crowded-core](python-tests-on-a-crowded-core.md) | Python's tests failed on a crowded core |
+| [lowered-retentions-freed-little](lowered-retentions-freed-little.md) | Lowering the retentions freed little history, which is no fault |
 | [the-fuzzer-lagged-behind-two-fixes](the-fuzzer-lagged-behind-two-fixes.md) | The fuzzer took two sound outcomes for faults |
 | [the-fuzzer-and-undecided-waits](the-fuzzer-and-undecided-waits.md) | The fuzzer took an undecided wait for a missed timer |
 | [a-stale-read-after-a-carried-wait](a-stale-read-after-a-carried-wait.md) | A stale read could miss a child's writes after a carried wait |

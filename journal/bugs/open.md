@@ -32,8 +32,8 @@ sentence of its line.
 - CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, unless it is an SDK's request of its own. That is refused too once the run has continued as new. The repeat of a write from before format 12 is also refused
 - CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends within ten seconds only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
 - DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
-- EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12
 - CY1\*: Go code with a version above 0 drops the unknown inner fields of a first input if one of them has no place in the next input. Before the raise it drops all unknown fields. No fix is possible, since a first input has no version, and a new field looks like a removed one
+- EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
 - KN1\*: A race's loser that has read a signal, and waits for another of that name, keeps the first, unlisted. No fix is possible, since a loop that collects a batch has the same history
 - KN4\*: `stream consume` skips records for its group behind a filter. No fix is possible, since a filter that drops a line looks like one that loses it. On macOS it also does so into a pipe or a socket
 - KN6\*: A last write whose headers have all rotted passes for one that was never made. No fix is known
