@@ -655,6 +655,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [ZX3-quick-code-waited-behind-long-calls](ZX3-quick-code-waited-behind-long-calls.md) | Beside computing calls, a Go worker all but stopped runs that only wait |
 | [ZX4-a-dead-nodes-removal-waited-for-room](ZX4-a-dead-nodes-removal-waited-for-room.md) | The removal of a dead node waited for room in its zone |
 | [OY1-a-drain-let-a-cut-off-lone-voter-go-on](OY1-a-drain-let-a-cut-off-lone-voter-go-on.md) | With one of three nodes drained, a cut-off lone voter went on |
+| [PM1-a-burst-of-connections-took-all-open-files](PM1-a-burst-of-connections-took-all-open-files.md) | A burst of connections took all of a node's open files |
 | [KN55-a-source-that-freezes](KN55-a-source-that-freezes.md) | A node that froze in a transfer held up a backup for 30 s |
 | [an-arriving-replica-counted-twice](an-arriving-replica-counted-twice.md) | A drain took a full disk though another had room |
 | [python-confused-type-variables](python-confused-type-variables.md) | Python read a field of a generic class as another type |

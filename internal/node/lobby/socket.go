@@ -15,14 +15,25 @@ const (
 )
 
 // Listen makes each of a listener's connections a guest. It must lie below TLS, and its server needs Watch.
-func (l *Lobby) Listen(inner net.Listener) net.Listener { return listener{inner, l} }
+func (l *Lobby) Listen(inner net.Listener) net.Listener {
+	return &listener{Listener: inner, lobby: l, closed: make(chan struct{}, 1)}
+}
 
 type listener struct {
 	net.Listener
 	lobby *Lobby
+	// closing counts the evicted connections that still have their file descriptors, and closed tells that one has given its up.
+	closing atomic.Int64
+	closed  chan struct{}
 }
 
-func (l listener) Accept() (net.Conn, error) {
+// Accept first waits for room. A burst could otherwise outrun the evictions, and take the descriptors that the disk needs.
+// It is for one caller at a time.
+func (l *listener) Accept() (net.Conn, error) {
+	l.lobby.awaitBudget()
+	for l.closing.Load() > 0 {
+		<-l.closed
+	}
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -30,9 +41,19 @@ func (l listener) Accept() (net.Conn, error) {
 	s := &socket{Conn: conn}
 	s.guest = l.lobby.Enter(func() {
 		s.evicted.Store(true)
-		go conn.Close()
+		l.closing.Add(1)
+		go l.closeEvicted(conn)
 	})
 	return s, nil
+}
+
+func (l *listener) closeEvicted(conn net.Conn) {
+	_ = conn.Close() // Its descriptor is free either way.
+	l.closing.Add(-1)
+	select {
+	case l.closed <- struct{}{}:
+	default:
+	}
 }
 
 // socket counts what the HTTP server has read for as long as no handler has taken it.

@@ -3,6 +3,7 @@ package lobby_test
 import (
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,48 @@ func TestAConnectionThatIsEvictedReadsNoMore(t *testing.T) {
 		}
 		if n, err := conn.Read(buffer); n > 0 || !errors.Is(err, net.ErrClosed) {
 			t.Fatalf("it has read %d bytes more: %v", n, err)
+		}
+	})
+}
+
+// burst always has another connection, and those take a while to close.
+type burst struct {
+	net.Listener
+	open atomic.Int64
+}
+
+func (b *burst) Accept() (net.Conn, error) {
+	b.open.Add(1)
+	return slowToClose{of: b}, nil
+}
+
+type slowToClose struct {
+	net.Conn
+	of *burst
+}
+
+func (c slowToClose) Close() error {
+	time.Sleep(time.Millisecond)
+	c.of.open.Add(-1)
+	return nil
+}
+
+func TestABurstOfConnectionsIsNotAcceptedFasterThanOthersAreClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := lobby.New(t.Context(), 4*mib, func(int) {})
+		first := l.Enter(func() {})
+		fit := l.Usage().Budget / l.Usage().Held
+		first.Leave()
+
+		var clients burst
+		listener, most := l.Listen(&clients), int64(0)
+		for range 10 * fit {
+			_, _ = listener.Accept() // never fails
+			most = max(most, clients.open.Load())
+		}
+		time.Sleep(time.Second)
+		if most > fit+2 { // One has just come, and one is just being evicted.
+			t.Fatalf("%d connections were open at once, and %d fit", most, fit)
 		}
 	})
 }
