@@ -54,23 +54,24 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 		// With the same version, nothing tells a field that newer code has added from one that this code has given up.
 		version := main.InputVersion()
 		if version != nil && *version >= opts.Version {
-			if part := codec.DroppedPart(data, in); part != "" {
+			if part := codec.DroppedPart(codec.WithoutPassedOn(data, in, main.PassedOn()), in); part != "" {
 				main.Mismatch(fmt.Sprintf("version %d has made its input, of which this code would drop %s: "+
 					"deploy code that has it, or if it is no longer wanted, code with a higher Version", *version, part))
 			}
 		}
+		hasFirstFields := version == nil || len(main.PassedOn()) > 0
 		origins := codec.NoteOrigins(nil, in)
 		result, err := encodeResult(fn(run, in))
-		if next, again := continuationOf(err); again && (version == nil || *version >= opts.Version) && codec.HasFields[In](next.input) {
+		if next, again := continuationOf(err); again && (hasFirstFields || *version >= opts.Version) && codec.HasFields[In](next.input) {
 			value, _ := next.value.(In)
-			if unmoved := codec.UnmovedIn(origins, value); version != nil || opts.Version == 0 {
+			own, isOlder := next.input, version != nil && *version > opts.Version
+			if unmoved := codec.UnmovedIn(origins, value); !hasFirstFields || isOlder || opts.Version == 0 {
 				next.input = keepUnknownInput[In](run, data, next.input, unmoved)
 			} else if main.CanPassOnFields() { // This code may have given up a field of a first input, which must not block it.
 				next.input = codec.PassOnWhatFits[In](data, next.input, unmoved)
 			}
-			if version == nil {
-				kept, _ := codec.Decode[In](next.input) // If it cannot be read, the next generation says so.
-				next.passesOnFields = codec.DroppedPart(next.input, kept) != ""
+			if hasFirstFields {
+				next.passedOn = codec.PassedOn(next.input, own)
 			}
 			err = next
 		}
@@ -124,7 +125,7 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}}
 	case again:
 		return &api.Finish{
-			Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0, PassesOnFields: next.passesOnFields,
+			Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0, PassedOn: next.passedOn,
 		}
 	}
 	return &api.Finish{Outcome: &api.Finish_Result{Result: result}}
@@ -148,8 +149,8 @@ type continuation struct {
 	input    []byte
 	// value is what input was encoded from.
 	value any
-	// passesOnFields is as in api.Finish.
-	passesOnFields bool
+	// passedOn is as in api.Finish.
+	passedOn []byte
 }
 
 func (continuation) Error() string { return "the run continues as new" }

@@ -206,6 +206,7 @@ func (k *checker) finish(f *Finish) {
 	k.require(f.Outcome != nil, "the finish gives no outcome")
 	k.value("result", f.GetResult())
 	k.value("input", f.GetContinueAsNew())
+	k.size("list of passed-on fields", len(f.PassedOn), MaxTextBytes)
 	k.failure(f.GetFailure())
 }
 

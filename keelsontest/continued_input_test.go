@@ -87,3 +87,25 @@ func TestOlderCodeThatCannotPassOnAFieldOfItsInputBlocksItsRun(t *testing.T) {
 	})
 	wantError(t, errorOf(before.Await(t.Context(), env.Client, "r")), keelson.ErrMismatch, "Allowed")
 }
+
+func TestOlderCodeIsBlockedForANewerFieldAndNotForOneThatWasPassedOn(t *testing.T) {
+	t.Parallel()
+	type older struct{ Month int }
+	type newer struct{ Month, Discount int }
+	before, after := keelson.NewWorkflow[older, int]("subscription"), keelson.NewWorkflow[newer, int]("subscription")
+	rollBack := func(version uint32, discount int) error {
+		env := keelsontest.New(t)
+		after.Handle(env.Worker, func(run *keelson.Run, in newer) (int, error) {
+			if in.Month < 2 {
+				return 0, after.ContinueAsNew(newer{in.Month + 1, discount})
+			}
+			return 0, nap(run)
+		}, keelson.HandleOptions{Version: version})
+		check(t, errorOf(keelson.NewWorkflow[[]byte, int]("subscription").Start(t.Context(), env.Client, "r", []byte(`{"source":"web"}`))))
+		env.Sleep(0)
+		before.Handle(env.Deploy(), func(run *keelson.Run, _ older) (int, error) { return 0, nap(run) })
+		return errorOf(before.Await(t.Context(), env.Client, "r"))
+	}
+	wantError(t, rollBack(0, 20), keelson.ErrMismatch, "Discount")
+	check(t, rollBack(1, 0))
+}

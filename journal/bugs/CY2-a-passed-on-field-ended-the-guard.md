@@ -4,8 +4,11 @@ An independent test of [the fix of GO6](GO6-GO14-in-typescript-and-python.md) fo
 
 **Cause.** An input with fields that had been passed on got no version. So no code was checked against it, and the next input got none either.
 
-**Fix.** The run keeps the version, and tells it to older code (`version.go`). That code is then also blocked for a field that was only passed on.
+**Fix.** The input keeps its version, and beside it the hashed names of the fields that were only passed on. The SDKs' check overlooks just those.
+That also ends CY6, the same loss with an older Go SDK. An SDK of format 9 does not know the names, so it is blocked for such a field too,
+unless its code has a higher version.
 
-**Left.** Code with the same version treats such an input as a first one, and so can drop what is left of GO6.
+**Wrong guess.** The first fix told the version only to older code. That left code of the same version unchecked, and blocked a rollback for a caller's extra field.
 
-**Test.** `TestOnlyOlderCodeIsToldWhoMadeAnInputWithFieldsThatWerePassedOn`.
+**Tests.** `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn`, `TestOlderCodeIsBlockedForANewerFieldAndNotForOneThatWasPassedOn`,
+and its twins in Python and TypeScript.

@@ -81,6 +81,9 @@ func (b *Branch) RunID() string { return b.run.Hold.RunId }
 // InputVersion is that of the code which has made the run's input by continuing as new. It is nil for a first input.
 func (b *Branch) InputVersion() *uint32 { return b.run.InputVersion }
 
+// PassedOn names the input's fields that its maker has only passed on.
+func (b *Branch) PassedOn() []byte { return b.run.PassedOn }
+
 // CanPassOnFields tells whether a next input may have fields that this code lacks, without blocking it.
 func (b *Branch) CanPassOnFields() bool {
 	return b.run.lease != nil && b.run.worker.Driver.HasFormat(openedCallsSince)

@@ -95,7 +95,9 @@ func (r *run) play() {
 	if r.history.unmatched > 0 {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
 	}
-	finish.PassesOnFields = finish.PassesOnFields && r.main.CanPassOnFields()
+	if !r.main.CanPassOnFields() {
+		finish.PassedOn = nil
+	}
 	if r.main.recordPendingAndFinish(finish) {
 		r.traceOutcome("end", finish.GetFailure())
 		r.stop(nil)

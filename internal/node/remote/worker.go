@@ -188,7 +188,8 @@ func (w *Worker) configure(hello *api.RemoteHello) (worker.Config, *api.Error) {
 	for _, source := range hello.Sources {
 		config.Handlers[source.Workflow] = func(main *worker.Branch, input []byte) *api.Finish {
 			return w.play(main, nil, &api.RemoteBranch{
-				RunId: main.RunID(), Workflow: source.Workflow, Input: input, InputVersion: main.InputVersion(), Suspect: main.Suspect(),
+				RunId: main.RunID(), Workflow: source.Workflow, Input: input, Suspect: main.Suspect(),
+				InputVersion: main.InputVersion(), PassedOn: main.PassedOn(),
 			})
 		}
 	}

@@ -10,7 +10,7 @@ from decimal import Decimal
 
 import pydantic
 import pytest
-from conftest import await_block, running
+from conftest import await_block, await_status, eventually, running
 
 import keelson
 from keelson._pass_on import pass_on, places_in
@@ -187,3 +187,37 @@ async def test_a_run_is_blocked_if_a_model_would_round_its_next_input(client):
     await keelson.Workflow("loop", bytes, None).start(client, "r", b'{"rate":0.1000000000000000001,"n":0}')
     async with going_round(client, model, lambda loan: not loan.n and model(rate=loan.rate, n=1)):
         await await_block(client, 'would round the number "rate"')
+
+
+@dataclasses.dataclass
+class Discounted(Subscription):
+    discount: int = 0
+
+
+@pytest.mark.parametrize(("newer", "version"), [(Discounted, 0), (Subscription, 1)])
+async def test_older_code_is_blocked_for_a_newer_field_and_not_for_one_that_was_passed_on(client, newer, version):
+    go = keelson.Signal("go", None)
+
+    def deployed(hint, version):
+        billing = keelson.Workflow("loop", hint, None)
+
+        async def bill(run, subscription):
+            if not subscription.months:
+                raise billing.continue_as_new(hint(1))
+            await run.wait(go)
+
+        (worker := keelson.Worker(client)).handle(billing, bill, version=version)
+        return running(worker.run())
+
+    async def is_decided():
+        return bool((info := await client.runs.describe("r")).ended_at or info.failure)
+
+    await keelson.Workflow("loop", bytes, None).start(client, "r", b'{"months":0,"source":"web"}')
+    async with deployed(newer, version):
+        await await_status(client, "waiting")
+    await go.send(client, "r", None)
+    async with deployed(Subscription, 0):
+        await eventually(is_decided, True)
+        failure = (await client.runs.describe("r")).failure
+    assert "would drop discount" in str(failure) if newer is Discounted else not failure
+    assert (await client._connection.ask(history={"run_id": "r"})).history.passed_on.hex() == "5f8a7f73"

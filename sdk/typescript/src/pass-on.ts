@@ -5,12 +5,14 @@
 
 import { randomUUID } from "node:crypto";
 import type { Codec } from "./codec.js";
+import { crc32 } from "./driver/route.js";
 import { droppedPart } from "./dropped.js";
 
 type Field = [name: string, value: unknown];
 
 /** A schema that strips more fields than this, and has renamed one, has none passed on. */
 const MAX_TRIED_NAMES = 64;
+const MAX_NAMES = 1024;
 /** A number is kept as a text that begins with this, so that it is not rounded. */
 const DIGITS = randomUUID();
 const TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[-+.\deE]*/g;
@@ -126,4 +128,27 @@ export function passOn<T>(codec: Codec<T>, first: Input, next: Input): Uint8Arra
   if (!isUnread(new Set(unknown))) unknown = unknown.length > MAX_TRIED_NAMES ? [] : unknown.filter((field) => isUnread(new Set([field])));
   const full = { ...fields, ...Object.fromEntries(unknown) };
   return unknown.length > 0 && readsAs(full, next) ? write(full) : inner;
+}
+
+/** Gives the outermost fields that `full` has and `own` lacks, each with its object. */
+function extraFields(full: unknown, own: unknown): [holder: Record<string, unknown>, name: string][] {
+  if (!isObject(full) || !isObject(own)) return [];
+  return Object.keys(full).flatMap((name) => (Object.hasOwn(own, name) ? extraFields(full[name], own[name]) : [[full, name]]));
+}
+
+/** @internal Gives `Finish.passedOn` for an input that the code has made as `own`. */
+export function namesPassedOn(full: Uint8Array, own: Uint8Array): Uint8Array {
+  const sums = [...new Set(extraFields(read(full), read(own)).map(([, name]) => crc32(name)))].slice(0, MAX_NAMES);
+  const names = Buffer.alloc(4 * sums.length);
+  sums.forEach((sum, i) => names.writeUInt32BE(sum, 4 * i));
+  return names;
+}
+
+/** @internal Takes the fields that the codec strips out of an input, if its maker had only passed them on. */
+export function withoutPassedOn<T>(codec: Codec<T>, data: Uint8Array, passedOn: Uint8Array): Uint8Array {
+  if (passedOn.length === 0 || droppedPart(codec, data) === undefined) return data;
+  const [names, stored] = [Buffer.from(passedOn), read(data)];
+  const sums = new Set(Array.from({ length: names.length >> 2 }, (_, i) => names.readUInt32BE(4 * i)));
+  for (const [holder, name] of extraFields(stored, read(codec.encode(codec.decode(data))))) if (sums.has(crc32(name))) delete holder[name];
+  return write(stored);
 }

@@ -3,7 +3,7 @@ import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
 import { bytes, encode, json, millis, numeric, reading, text, whole, type Codec, type Stored } from "./codec.js";
 import { MAX_TIME_MS, MAX_VALUE_BYTES } from "./driver/limits.js";
-import { keepsAll, roundedNumber } from "./dropped.js";
+import { roundedNumber } from "./dropped.js";
 import { runCode, thrownIn } from "./ending.js";
 import { productOfThrow, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
@@ -17,7 +17,7 @@ import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
 import type { EffectRecord, Event, Finish } from "./gen/api/workers_pb.js";
 import { checkOptions } from "./options.js";
-import { passOn, placesIn } from "./pass-on.js";
+import { namesPassedOn, passOn, placesIn } from "./pass-on.js";
 import { isSealed, type Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
@@ -506,17 +506,10 @@ export class Run<In = never> {
       const number = reading.hasRounded && roundedNumber(this.#sealer.open(this.#branch.run.activation.input), next);
       if (number) throw invalid(`the next input would round the ${number} of this one: have that written as a string, or give a codec`);
       const { activation, lease, inputPlaces } = this.#branch.run;
-      const mayPassOn =
-        activation.inputVersion === undefined && !keepsAll(this.#input) && lease?.config.driver.hasFormat(OPENED_CALLS_SINCE);
-      const full =
-        mayPassOn &&
-        !this.#branch.run.canceled &&
-        passOn(
-          this.#input,
-          { data: this.#sealer.open(activation.input), places: inputPlaces ?? [] },
-          { data: next, places: placesIn(input) },
-        );
-      return { value: this.#sealer.seal(full || next), passesOnFields: !!full };
+      const mayPassOn = inputPlaces && !this.#branch.run.canceled && lease?.config.driver.hasFormat(OPENED_CALLS_SINCE);
+      const first = mayPassOn && { data: this.#sealer.open(activation.input), places: inputPlaces };
+      const full = first && passOn(this.#input, first, { data: next, places: placesIn(input) });
+      return { value: this.#sealer.seal(full || next), passedOn: full ? namesPassedOn(full, next) : new Uint8Array() };
     });
     return sealed ? this.#continueWith({ ...sealed, value: withinLimit(sealed.value) }) : never();
   };
@@ -529,12 +522,12 @@ export class Run<In = never> {
     input: Codec<In>,
     code: (run: Run<In>) => Promise<Uint8Array>,
   ) {
-    const run: Run<In> = new Run(client, sealer, main, input, ({ value, passesOnFields }) => {
+    const run: Run<In> = new Run(client, sealer, main, input, ({ value, passedOn }) => {
       // The cancel would stop the next generation, which could no longer undo the steps of this one. If the worker has not heard
       // of it yet, the run's home has the run replayed, and the code comes here again.
       const hasCompensations = run.#undo.length > 0;
       if (main.run.canceled && hasCompensations) throw new Failure(newFailure(Failure_Kind.CANCELED, "the run was canceled"));
-      return main.run.finish(main, { case: "continueAsNew", value }, { hasCompensations, passesOnFields });
+      return main.run.finish(main, { case: "continueAsNew", value }, { hasCompensations, passedOn });
     });
     const ending = await runCode(
       "workflow",
@@ -616,7 +609,7 @@ interface ArmEnd<In> {
 
 interface NextInput {
   value: Uint8Array;
-  passesOnFields: boolean;
+  passedOn: Uint8Array;
 }
 
 /** What the compensations of losers have thrown. It must reach the workflow's code, through however many races and parallel steps. */

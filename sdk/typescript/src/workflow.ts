@@ -11,7 +11,7 @@ import { Code } from "./gen/api/errors_pb.js";
 import { IdPolicy as Policy, RunStatus, type RunInfo, type StartSchema } from "./gen/api/runs_pb.js";
 import type { Finish } from "./gen/api/workers_pb.js";
 import { checkOptions } from "./options.js";
-import { placesIn } from "./pass-on.js";
+import { placesIn, withoutPassedOn } from "./pass-on.js";
 import type { Sealer } from "./payload.js";
 import type { Queue } from "./queue.js";
 import { Run, type ChildOptions } from "./run.js";
@@ -246,13 +246,16 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
       return main.run.mismatch(`its input does not fit the code: ${messageOf(error)}`);
     }
     // With the same version, nothing tells a field that newer code has added from one that this code has given up.
-    const { inputVersion } = main.run.activation;
-    const part = inputVersion !== undefined && inputVersion >= this.version ? droppedPart(this.input, data) : undefined;
+    const { inputVersion, passedOn } = main.run.activation;
+    const part =
+      inputVersion !== undefined && inputVersion >= this.version
+        ? droppedPart(this.input, withoutPassedOn(this.input, data, passedOn))
+        : undefined;
     if (part !== undefined) {
       const advice = "deploy code that has it, or if it is no longer wanted, code with a higher version";
       return main.run.mismatch(`version ${inputVersion} has made its input, of which this code would drop "${part}": ${advice}`);
     }
-    if (inputVersion === undefined && mayDropParts(this.input, data)) main.run.inputPlaces = placesIn(decoded);
+    if ((inputVersion === undefined || passedOn.length > 0) && mayDropParts(this.input, data)) main.run.inputPlaces = placesIn(decoded);
     return Run.play(client, sealer, main, this.input, async (run) => encode(this.output, await this.#code(run, decoded)));
   }
 }

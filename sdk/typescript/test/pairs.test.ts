@@ -2,10 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checked, json, workflow, type Codec } from "keelson";
+import { checked, json, runWorker, signal, workflow, type Codec } from "keelson";
 import { droppedPart } from "../src/dropped.js";
-import { passOn, placesIn } from "../src/pass-on.js";
-import { serve } from "./fixture.js";
+import { namesPassedOn, passOn, placesIn } from "../src/pass-on.js";
+import { open, serve, until } from "./fixture.js";
 
 /** `make` gives a value of the newer schema, and `strip` is the older one's `parse`. */
 interface Pair {
@@ -138,4 +138,26 @@ test("and one of an inner object", async (t) => {
   const client = await serve(t, [older]);
   await workflow<object>("bill").execute(client, "r", [{ n: 1, of: "ann" }, { n: 1 }, { n: 1, of: "bob" }]);
   assert.deepEqual(json.decode((await client.runs.history("r")).input), [{ n: 1, of: "bob" }]);
+});
+
+test("older code is blocked for a newer field, and not for one that was passed on", async (t) => {
+  const [go, logger] = [signal<void>("go"), { warn() {}, error() {} }];
+  const billing = (version: number, discount?: number) =>
+    workflow("bill", { input: checked((value: any) => ({ months: value.months as number, discount })) }).implement(
+      async (run, { months }) => void (await (months ? run.wait(go) : run.continueAsNew({ months: 1, discount }))),
+      { version },
+    );
+  for (const newer of [billing(0, 20), billing(1)]) {
+    const [client, deployed] = [await open(t), new AbortController()];
+    await workflow<object>("bill").start(client, "r", { months: 0, source: "web" });
+    const working = runWorker(client, [newer], { signal: deployed.signal });
+    await until(client, "r", ({ status }) => status === "waiting");
+    deployed.abort();
+    await working;
+    await go.send(client, "r", undefined);
+    void runWorker(client, [billing(0)], { logger });
+    const { failure, status } = await until(client, "r", (run) => run.failure ?? run.endedAt);
+    assert.match(failure?.message ?? status, newer.version ? /^completed$/ : /would drop "discount"/);
+  }
+  assert.equal(Buffer.from(namesPassedOn(json.encode({ source: "web" }), json.encode({}))).toString("hex"), "5f8a7f73");
 });

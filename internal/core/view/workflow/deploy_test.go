@@ -249,14 +249,16 @@ func TestAnInputHasTheVersionOfTheHolderThatMadeIt(t *testing.T) {
 	}
 }
 
-func TestOnlyOlderCodeIsToldWhoMadeAnInputWithFieldsThatWerePassedOn(t *testing.T) {
+func TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn(t *testing.T) {
 	for version := range uint32(3) {
 		c := newCluster(t)
 		h := c.deployed(1, 0).begin("r")
-		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassesOnFields: true})
+		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassedOn: []byte("name")})
 		w := c.deployed(version, 0)
 		h = w.take()
-		want(t, "the input has a version", h.InputVersion != nil, version == 0)
-		want(t, "a fork's input has a version", w.forkOf(h, 0).InputVersion != nil, version == 0)
+		for _, a := range []*api.Activation{h.Activation, w.forkOf(h, 0).Activation} {
+			want(t, "the input's version", a.GetInputVersion(), 1)
+			want(t, "the passed-on fields", string(a.PassedOn), "name")
+		}
 	}
 }

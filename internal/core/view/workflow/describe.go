@@ -121,6 +121,6 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 	}
 	return &api.HistoryResult{
 		Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), Events: r.events(),
-		InputVersion: r.inputVersionFor(r.GetInputVersion()),
+		InputVersion: r.InputVersion, PassedOn: r.PassedOnFields,
 	}, nil
 }

@@ -88,7 +88,9 @@ func (r *run) finish(f *api.Finish) {
 		ending.Status, ending.Failure = api.RunStatus_RUN_STATUS_FAILED, outcome.Failure
 	case *api.Finish_ContinueAsNew:
 		ending.Result, ending.HasCompensations = outcome.ContinueAsNew, f.HasCompensations
-		r.PassesOnFields = f.PassesOnFields && r.tx.Mended()
+		if r.tx.Mended() {
+			ending.PassedOn = f.PassedOn
+		}
 	default:
 		return
 	}
@@ -161,7 +163,7 @@ func (r *run) continueAsNew() {
 	r.Trace, r.Unseen = nil, 0
 	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
 	r.UnheldSteps, r.SeenByNewer, r.EventsInDoubt = 0, nil, 0
-	r.NeedsVersion, r.Unsettled, r.InputVersion = 0, false, new(r.HolderVersion)
+	r.NeedsVersion, r.Unsettled, r.InputVersion, r.PassedOnFields = 0, false, new(r.HolderVersion), r.Ending.PassedOn
 	r.Ending, r.Wanted = nil, true
 }
 

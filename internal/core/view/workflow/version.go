@@ -55,18 +55,9 @@ func (r *run) versionAt(place *api.Place) uint32 {
 	return r.Version
 }
 
-// inputVersionFor gives what code of a version is told of its input's maker. Fields that the maker has only passed on must not
-// block its own version. Older code cannot tell those from the ones that the maker has written, and so is blocked for either.
-func (r *run) inputVersionFor(version uint32) *uint32 {
-	if r.PassesOnFields && version >= r.GetInputVersion() {
-		return nil
-	}
-	return r.InputVersion
-}
-
 // inheritVersion makes a fork need what the events that it has copied may need.
 func (r *run) inheritVersion(source *run, events []*api.Event) {
-	r.InputVersion, r.PassesOnFields = source.InputVersion, source.PassesOnFields
+	r.InputVersion, r.PassedOnFields = source.InputVersion, source.PassedOnFields
 	for _, event := range events {
 		r.NeedsVersion = max(r.NeedsVersion, min(event.Version, source.NeedsVersion))
 	}

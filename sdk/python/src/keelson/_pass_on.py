@@ -10,6 +10,7 @@ import enum
 import json
 import re
 import uuid
+import zlib
 from collections.abc import Container, Iterator
 from datetime import datetime
 from typing import Any, NamedTuple
@@ -21,6 +22,7 @@ from .errors import DecodeError, Misuse
 _MAX_TRIED_NAMES = 64
 # A decimal is kept as a text that begins with this, so that it is not rounded.
 _DIGITS = uuid.uuid4().hex
+_MAX_NAMES_BYTES = 4096
 _PLAIN = (str, int, bool)
 
 
@@ -154,3 +156,36 @@ def pass_on(inputs: Values[Any], first: bytes, following: bytes, before: list[Pl
         unknown = {name: value for name, value in unknown.items() if len(unknown) <= _MAX_TRIED_NAMES and not reads([name])}
     full = _write(fields | unknown)
     return full if unknown and written_back(full) == written_back(following) else inner
+
+
+def _extra_fields(full: Any, own: Any) -> Iterator[tuple[dict[str, Any], str]]:
+    """Yields the outermost fields that `full` has and `own` lacks, each with its object."""
+    if isinstance(full, dict) and isinstance(own, dict):
+        for name, part in list(full.items()):
+            yield from _extra_fields(part, own[name]) if name in own else [(full, name)]
+    elif isinstance(full, list) and isinstance(own, list):
+        for pair in zip(full, own, strict=False):
+            yield from _extra_fields(*pair)
+
+
+def _sum_of(name: str) -> bytes:
+    return zlib.crc32(name.encode(errors="replace")).to_bytes(4)
+
+
+def passed_on(full: bytes, own: bytes) -> bytes:
+    """Gives `Finish.passed_on` for an input that the code has made as `own`."""
+    return b"".join(sorted({_sum_of(name) for _, name in _extra_fields(_read(full), _read(own))}))[:_MAX_NAMES_BYTES]
+
+
+def without_passed_on(inputs: Values[Any], data: bytes, names: bytes) -> bytes:
+    """Takes the fields that the type lacks out of an input, if its maker had only passed them on."""
+    if not (sums := {names[at : at + 4] for at in range(0, len(names), 4)}):
+        return data
+    try:
+        stored, known = _read(data), _read(inputs.encode(inputs.decode(data)))
+    except (DecodeError, Misuse, ValueError):
+        return data
+    for holder, name in _extra_fields(stored, known):
+        if _sum_of(name) in sums:
+            del holder[name]
+    return _write(stored)

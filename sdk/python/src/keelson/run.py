@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, Generic, ParamSpec, TypeAlias, TypedDict,
 from . import _failures
 from ._attempt import Attempt, StepCode, results_of
 from ._branch import Branch
-from ._pass_on import pass_on, places_in
+from ._pass_on import pass_on, passed_on, places_in, without_passed_on
 from ._values import Values
 from ._wire import MAX_SECONDS, Duration, Effect, Message, StepKind, millis, time_ms, time_of
 from .errors import ApplicationError, DecodeError, Failure, KeelsonError, invalid
@@ -437,8 +437,9 @@ class Run:
     async def _play(self, workflow: Workflow[In, T], code: Callable[["Run", In], Awaitable[T]], version: int, begin: Message) -> Any:
         """Runs a main line, and gives the fields of its finish."""
         branch = self._branch
-        input, full = self._input(workflow._inputs, version, begin), None
-        places = [] if begin.HasField("input_version") else places_in(input)
+        input, full, names = self._input(workflow._inputs, version, begin), None, b""
+        passes_on = bool(begin.passed_on) or not begin.HasField("input_version")
+        places = places_in(input) if passes_on else []
         try:
             try:
                 field, data = "result", workflow._results.encode(await code(self, input))
@@ -448,8 +449,9 @@ class Run:
                 if self._undo and branch.canceled:  # The next generation could no longer undo the steps of this one.
                     raise Failure("canceled", "the run was canceled", {"keelson.canceled": b""}) from None
                 first = branch.open(begin.input)
-                if not begin.HasField("input_version") and not branch.canceled and branch.dispatcher.link.format >= _PASSES_ON_SINCE:
+                if passes_on and not branch.canceled and branch.dispatcher.link.format >= _PASSES_ON_SINCE:
                     full = pass_on(workflow._inputs, first, again.input, places, again._places)
+                    names = passed_on(full, again.input) if full else b""
                 field, data = "continue_as_new", full or again.input
                 if not branch.canceled and (rounded := workflow._inputs.rounded_fields(first, data, anywhere=False)):
                     advice = "pass it on as it came, outside of a pydantic model, or have it written as a string"
@@ -459,12 +461,13 @@ class Run:
                 raise _failures.as_failure([KeelsonError("too_large", why)])
         except _FAILURES as error:
             return {"failure": await self._fail(error)}
-        return {field: data, "has_compensations": field != "result" and bool(self._undo), "passes_on_fields": full is not None}
+        return {field: data, "has_compensations": field != "result" and bool(self._undo), "passed_on": names}
 
     def _input(self, inputs: Values[In], version: int, begin: Message) -> In:
         data = self._branch.open(begin.input)
         # With the same version, nothing tells a field that newer code has added from one that this code has given up.
-        if begin.HasField("input_version") and begin.input_version >= version and (dropped := inputs.unknown_fields(data)):
+        is_guarded = begin.HasField("input_version") and begin.input_version >= version
+        if is_guarded and (dropped := inputs.unknown_fields(without_passed_on(inputs, data, begin.passed_on))):
             raise self._branch.mismatch(f"version {begin.input_version} has made its input, of which this code would drop {dropped[0]}")
         try:
             return inputs.decode(data)

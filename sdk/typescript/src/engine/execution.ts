@@ -17,7 +17,7 @@ import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
 import type { Seat } from "./window.js";
 
-type Continuing = Pick<Finish, "hasCompensations" | "passesOnFields">;
+type Continuing = Pick<Finish, "hasCompensations" | "passedOn">;
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
 export type Exit = { finish: Finish["outcome"]; continuing?: Continuing } | { yield: Yield["reason"] } | undefined;
@@ -65,7 +65,7 @@ export class Execution {
   /** Those of its steps, which never return once it has stopped. */
   seats?: Set<Seat>;
   firstReads?: FirstReads;
-  /** The inner objects of a first input, before the code has touched them. */
+  /** Is set if the input may have fields to pass on. It has the inner objects, before the code has touched them. */
   inputPlaces?: Place[];
   #exit: Exit;
   /** The attempts whose code is running. */
