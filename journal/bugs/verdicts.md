@@ -31,17 +31,17 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN10 | `MaxAttempts: 1` is not at most once | a feature | A call that is cut short is made again under its key, as promised. |
 | KN11 | New keys after a loss | open | Most such runs are paused. Three cases are left, of which `TestALoopFarBelowAReleasedRunIsPausedOverNewKeys` shows one. |
 | KN12 | A parent refunds while its child's fork pays | fixed | [The fork is adopted or paused](WF18-KN12-KN13-forks-outside-their-scope.md). |
-| KN13 | Older children outlive their parents | open | Fixed from the raise to 11, for a middle generation's children too. Before the raise [it has no fix](KN13-older-children-and-late-forks.md), and its check shows it. |
+| KN13 | Older children outlive their parents | open | Fixed from the raise to 12, for a middle generation's children too. Before the raise [it has no fix](KN13-older-children-and-late-forks.md), and its check shows it. |
 | KN14 | Continue-as-new drops compensations | fixed | They are listed if the run fails or is canceled, and are still not done: `TestCompensationsThatAContinueDroppedAreListedIfTheRunFails`. |
 | KN15 | Later calls are made for a lost job | fixed | `TestNoLaterCallBeginsForAJobThatAnotherConsumerHasHadMeanwhile`. A step that writes a payload still ends the checks. |
 | KN16 | A misspelled field reads as zero | no fix | It has the bytes of a sound value with a new field and an omitted zero. A check of near spellings was taken back: `TestARenamedFieldDoesNotReadAsZero`. |
 | KN17 | A change without a version goes unnoticed | fixed | `TestAParentThatHasFailedAndCanceledItsChildGoesForwardNoMore`, and its check holds. |
 | KN18 | A refused step comes back | open | Two more causes are fixed, and its check held in eight runs of eight. [Its file](KN18-a-refused-step-came-back-by-itself.md) says what is left. |
 | KN19 | A TTL of 0 makes a key permanent | fixed | `TestATTLThatComesToZeroIsRefusedAndTheKeyStillExpires`. A put without a TTL still clears the expiry, as documented. |
-| KN20 | An SDK of format 1 is let in | fixed | From the raise to 11: `TestAfterTheRaiseAnSDKThatStatesNoRevisionIsRefused`. |
+| KN20 | An SDK of format 1 is let in | fixed | From the raise to 12: `TestAfterTheRaiseAnSDKThatStatesNoRevisionIsRefused`. |
 | KN21 | Old bugs before the raise | open | Bounds still drop each other at format 5, as its check shows. **Read:** there that is the only way to remove one bound of a limit, so neither a merge nor a refusal is right for both meanings. The schedule is mended. |
 | KN22 | A key is read after its TTL and a sleep | fixed | `TestAKeyIsNotReadJustAfterASleepOfTheLeaderWithTheSlowClock`. |
-| KN23 | A deposed leader's numbers meet its successor's | fixed | From format 11 on, an entry has [a budget of numbers](KN23-a-deposed-leaders-numbers-could-meet-its-successors.md). |
+| KN23 | A deposed leader's numbers meet its successor's | fixed | From format 12 on, an entry has [a budget of numbers](KN23-a-deposed-leaders-numbers-could-meet-its-successors.md). |
 | KN24 | Shown times are far behind | no fix | **Read:** two clocks that disagree look the same in both stories. `TestLogTimeKeepsUpAfterAnOutageBesideASlowClock` shows it. A backup's time is fixed: `TestABackupThroughAWrongClockHasTheTrueTime`. |
 | KN25 | Collapse when state outgrows memory | open | [One cause is fixed](KN25-a-long-compaction-stalled-a-leader.md). Under that load, workers still lose leases. |
 | KN26 | Limits deadlock sound runs | open | Two limits and late limits are fixed. A wait for a signal is left: `TestAParentThatWaitsForItsHeldChildsSignalMakesRoom`. |
@@ -290,7 +290,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | caveat | A write applies again once its key is a day old | no fix | **Read:** KN88. |
 | caveat | An await gives a later run's result | fixed | KN91. |
 | caveat | A popped job is checked only once | fixed | KN15. |
-| caveat | An SDK of format 1 is let in | fixed | KN20, from the raise to 11. |
+| caveat | An SDK of format 1 is let in | fixed | KN20, from the raise to 12. |
 | caveat | A snapshot with memory passes for a current disk | no fix | **Read:** KN84. |
 | caveat | The raise changes what children do | no fix | **Read:** that is the fix of KN13, and the changelog has the upgrade step. |
 | caveat | Disks and backups are not encrypted | a feature | As KN47. |

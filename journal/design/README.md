@@ -188,3 +188,4 @@ In about the order of the work.
 | [review-of-fault-tests-for-format-8](review-of-fault-tests-for-format-8.md) | A review of the fault tests that no other review covers |
 | [review-of-tests-for-format-10](review-of-tests-for-format-10.md) | A review of the old tests that changed for format 10 |
 | [review-of-tests-for-format-11](review-of-tests-for-format-11.md) | A review of the tests that changed for format 11 |
+| [review-of-tests-for-format-12](review-of-tests-for-format-12.md) | A review of the tests that changed for format 12 |
