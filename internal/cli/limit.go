@@ -34,7 +34,7 @@ func (g *globals) limitSet() *cobra.Command {
 			return changeLimit(s, s.SetLimit, change)
 		})
 	scopeFlags(cmd, limit.Scope)
-	cmd.Flags().Uint32Var(&limit.Concurrency, "concurrency", 0, "jobs that may be leased, or runs that may have begun and not ended, at once")
+	cmd.Flags().Uint32Var(&limit.Concurrency, "concurrency", 0, "jobs that may be leased, or runs that may have begun and not ended, at once; a waiting parent lends its room to its child")
 	cmd.Flags().Float64Var(&limit.Rate, "rate", 0, "jobs that may be leased, or runs that may begin, in a second")
 	cmd.Flags().Uint32Var(&limit.Burst, "burst", 0, "how many may go at once in spite of the rate (default: 1, plus what the rate allows in 100ms)")
 	return cmd
