@@ -17,7 +17,7 @@ type Limit struct {
 	Key     string
 	EachKey bool
 	// Concurrency is how many jobs may be leased, or runs may have begun and not ended, at once. A job
-	// that becomes a run counts until that run ends.
+	// that becomes a run counts until that run ends. A parent lends its room to a child that it waits for.
 	Concurrency int
 	// Rate is how many may be leased, or may begin, in a second.
 	Rate float64

@@ -20,7 +20,7 @@ const (
 	RunRunning RunStatus = "running"
 	// RunWaiting is for a signal, a timer, a retry, a child, a step in another partition, a limit, or other code.
 	RunWaiting RunStatus = "waiting"
-	// RunPaused lasts until [Client.ResumeRun].
+	// RunPaused lasts until [Client.ResumeRun], or until the run's first cancel unless its keys or effects are in doubt.
 	RunPaused RunStatus = "paused"
 	// RunCompleted means that its function returned a result.
 	RunCompleted RunStatus = "completed"

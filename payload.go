@@ -16,8 +16,8 @@ import (
 // below all types: on values, records, jobs, signals, inputs, results, and the messages and details of
 // failures. Its methods are called from many goroutines, and must not change or keep their arguments.
 //
-// The cluster has to read some things, so these stay as they are: names and ids of every kind, the codes
-// of errors, the reasons given to a cancel or a pause, and [Counters]. Data that was stored without a
+// The cluster has to read some things, so these stay as they are: names and ids of every kind, the values of tags,
+// the codes of errors, the reasons given to a cancel or a pause, and [Counters]. Data that was stored without a
 // codec is still read. docs/guides/encryption.md has a whole codec.
 type PayloadCodec interface {
 	// Encode may give different bytes each time. If keys change, it should note which one it has used.

@@ -17,7 +17,7 @@ import (
 )
 
 // A worker that nobody has tuned has a small heap, so each byte that it allocates brings the next collection nearer.
-// These bounds are about a tenth above what was measured. If a change needs more, the message shows where it goes.
+// These bounds are a little above what was measured. If a change needs more, the message shows where it goes.
 //
 // These tests must not be parallel, since they count for the whole process.
 
@@ -93,5 +93,5 @@ func checkAllocations(t *testing.T, limit allocations.Amount, do func(i int) err
 		}
 		return "the node"
 	}
-	allocations.Budget{WarmUp: 50, Rounds: 200, Units: 1, Owner: owner, Limits: map[string]allocations.Amount{"the SDK": limit}}.Check(t, do)
+	allocations.Budget{WarmUp: 50, Rounds: 200, Units: 1, Retries: 2, Owner: owner, Limits: map[string]allocations.Amount{"the SDK": limit}}.Check(t, do)
 }

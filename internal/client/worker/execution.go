@@ -27,8 +27,6 @@ type execution struct {
 	attemptClock
 	step   *step
 	policy Policy
-	// succeeded is set once the code has returned a result.
-	succeeded bool
 
 	// The mutex of executions guards these.
 	prev, next *execution
@@ -40,6 +38,9 @@ type execution struct {
 	codeRuns  context.Context
 	codeEnded context.CancelFunc
 	detached  bool
+
+	// succeeded is set once the code has returned a result. It lies here to keep the struct in a smaller size class.
+	succeeded bool
 }
 
 // executions lists the steps' code that a worker is running.
