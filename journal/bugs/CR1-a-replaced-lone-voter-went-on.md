@@ -8,8 +8,8 @@ Found by an independent review of earlier fixes. Only peers refused a replaced p
 
 ## A process that is cut off
 
-**Fix.** In a cluster of three or more, lone voters pause once a whole round of calls has reached no other node, which takes up to
-ten seconds. An answer on an old connection counts, so an outage of names or an expired certificate stops nothing. So does a refused
+**Fix.** In a cluster of three or more, lone voters pause once a whole round of calls has reached no other node, which takes
+[about 14 seconds](NY1-a-cut-off-lone-voter-goes-on-for-14-seconds.md). An answer on an old connection counts, so an outage of names or an expired certificate stops nothing. So does a refused
 connection. The cost: the last node that is up waits for another, or for a restart.
 
 **Test.** `TestALoneVoterThatIsReplacedWhileCutOffAcknowledgesNothing`. It was expected to fail, and cut only new connections. It now cuts all.
@@ -19,7 +19,7 @@ in the second story. To wait or refuse never ends in the first, though all of th
 only time. A cluster of one has nobody to ask at all. And no rule on the old machine can save a write that it takes between the copying
 of its disk and the cut, since nothing tells it of the copy.
 
-**A successor that waits** for those ten seconds was weighed, and saves nothing. The writes that the old process acknowledges meanwhile
+**A successor that waits** for those seconds was weighed, and saves nothing. The writes that the old process acknowledges meanwhile
 are on the old disk, whenever the successor begins. It would also delay every reboot, which a successor cannot tell from its own start.
 
 `TestAReplacedOneOfTwoNodesLosesNoWriteThatItTakesWhileCutOff` shows what is left, and is expected to fail.

@@ -288,7 +288,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [spare-rows-of-many-partitions](spare-rows-of-many-partitions.md) | One large pop cost each partition megabytes for good |
 | [python-tests-on-a-crowded-core](python-tests-on-a-crowded-core.md) | Python's tests failed on a crowded core |
 | [a-read-that-is-attempted-again-skips-records](a-read-that-is-attempted-again-skips-records.md) | A stream's read skipped records when it was attempted again |
-| [python-tests-on-a-crowded-core](python-tests-on-a-crowded-core.md) | Python's tests failed on a crowded core |
 | [lowered-retentions-freed-little](lowered-retentions-freed-little.md) | Lowering the retentions freed little history, which is no fault |
 | [the-fuzzer-lagged-behind-two-fixes](the-fuzzer-lagged-behind-two-fixes.md) | The fuzzer took two sound outcomes for faults |
 | [the-fuzzer-and-undecided-waits](the-fuzzer-and-undecided-waits.md) | The fuzzer took an undecided wait for a missed timer |
@@ -310,9 +309,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [bulk-begins-again](bulk-begins-again.md) | A finished bulk action began again after its retention |
 | [compaction-turns-held](compaction-turns-held.md) | Hung compactions stopped every store of a node |
 | [a-failing-node-log-stops-replicas-again](a-failing-node-log-stops-replicas-again.md) | A node's log that kept failing stopped its replicas again and again |
-| [a-link-outlives-a-common-history](a-link-outlives-a-common-history.md) | A node's link outlived the history that it was dialed in |
-| [dropped-replies-missed-receipts](dropped-replies-missed-receipts.md) | The lab's dropped replies missed the receipts on a node's link |
-| [small-moves-wait-in-line](small-moves-wait-in-line.md) | Small moves waited in line like large ones |
 | [a-link-outlives-a-common-history](a-link-outlives-a-common-history.md) | A node's link outlived the history that it was dialed in |
 | [dropped-replies-missed-receipts](dropped-replies-missed-receipts.md) | The lab's dropped replies missed the receipts on a node's link |
 | [small-moves-wait-in-line](small-moves-wait-in-line.md) | Small moves waited in line like large ones |
@@ -485,6 +481,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [GO28-a-failing-run-goes-forward-after-canceling-its-children](GO28-a-failing-run-goes-forward-after-canceling-its-children.md) | A run that has failed and canceled its children goes forward again under unchanged code, and completes |
 | [GO3-a-first-call-is-made-for-a-lost-job](GO3-a-first-call-is-made-for-a-lost-job.md) | A run's first call is made for a popped job that another consumer has already acked |
 | [CY2-a-passed-on-field-ended-the-guard](CY2-a-passed-on-field-ended-the-guard.md) | An extra field in a first input let older code erase newer data later |
+| [CY6-a-rollback-to-the-last-sdk-dropped-a-field](CY6-a-rollback-to-the-last-sdk-dropped-a-field.md) | After a rollback, the Go SDK of format 9 erased a newer field of a run's input |
 | [GO6-older-code-erases-a-field-of-a-first-input](GO6-older-code-erases-a-field-of-a-first-input.md) | After a rollback, older code erases a field of a run's first input when it continues as new |
 | [GO7-a-slow-codec-fails-a-call-that-has-succeeded](GO7-a-slow-codec-fails-a-call-that-has-succeeded.md) | A slow payload codec makes a call that has succeeded fail with a time-out |
 | [GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended](GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended.md) | A misuse of the SDK fails the run for good in a compensation, and cannot be mended in a `Parallel` |
@@ -633,7 +630,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KN37-a-second-consume-hung](KN37-a-second-consume-hung.md) | A second `stream consume --limit` could hang for an hour |
 | [OX4-a-restore-onto-old-nodes-promised-too-much](OX4-a-restore-onto-old-nodes-promised-too-much.md) | A restore onto nodes of format 9 said that tokens were refused |
 | [KN64-a-client-left-a-sound-link](KN64-a-client-left-a-sound-link.md) | About one Go client in sixty left a sound link |
-| [an-idle-partition-deleted-slowly](an-idle-partition-deleted-slowly.md) | An idle partition took hours to delete what a retention had dropped |
 | [OX1-a-drained-node-returned-before-its-zone](OX1-a-drained-node-returned-before-its-zone.md) | A drain doubled a zone if the drained node returned before its neighbour |
 | [OX2-a-paused-lone-voter-looked-well](OX2-a-paused-lone-voter-looked-well.md) | A paused lone voter looked well in the metrics |
 | [UP7-a-restore-forgot-a-removed-seed](UP7-a-restore-forgot-a-removed-seed.md) | After a restore, a wiped node whose --join named a removed node never returned |
@@ -655,6 +651,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [ZX3-quick-code-waited-behind-long-calls](ZX3-quick-code-waited-behind-long-calls.md) | Beside computing calls, a Go worker all but stopped runs that only wait |
 | [ZX4-a-dead-nodes-removal-waited-for-room](ZX4-a-dead-nodes-removal-waited-for-room.md) | The removal of a dead node waited for room in its zone |
 | [OY1-a-drain-let-a-cut-off-lone-voter-go-on](OY1-a-drain-let-a-cut-off-lone-voter-go-on.md) | With one of three nodes drained, a cut-off lone voter went on |
+| [NY1-a-cut-off-lone-voter-goes-on-for-14-seconds](NY1-a-cut-off-lone-voter-goes-on-for-14-seconds.md) | A cut-off lone voter goes on for about 14 seconds |
 | [PM1-a-burst-of-connections-took-all-open-files](PM1-a-burst-of-connections-took-all-open-files.md) | A burst of connections took all of a node's open files |
 | [KN55-a-source-that-freezes](KN55-a-source-that-freezes.md) | A node that froze in a transfer held up a backup for 30 s |
 | [an-arriving-replica-counted-twice](an-arriving-replica-counted-twice.md) | A drain took a full disk though another had room |

@@ -18,6 +18,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - NX4\*: `stream consume` into a socket, as under Node.js, is up to twenty times slower, which is new in format 12. It is the price of KN4's fix
+- NY1: A process with lone replicas that is cut off alone and replaced acknowledges lost writes for about 14 seconds. This is a part of CR1, and no fix was tried
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 12. No fix is possible, since an edit and a move can leave the same memory
 - SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 12. No fix is possible, for the same reason
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
@@ -30,7 +31,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 sentence of its line.
 
 - CB3\*: After a codec is turned on, the repeat of a start without an idempotency key is refused, unless it is an SDK's request of its own. That is refused too once the run has continued as new. The repeat of a write from before format 12 is also refused
-- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends within ten seconds only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
+- CR1\*: A process with lone replicas that is replaced while it is cut off acknowledges writes that are lost. That ends only if it is cut off alone from two or more running nodes, of which one is not drained. No fix is possible for other cuts, which look like the death of the rest
 - DK1\*: In a cluster of three or more, a node's lone replicas wait while all other nodes are silent, which is new in format 12. It is the price of CR1's fix
 - CY1\*: Go code with a version above 0 drops the unknown inner fields of a first input if one of them has no place in the next input. Before the raise it drops all unknown fields. No fix is possible, since a first input has no version, and a new field looks like a removed one
 - EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12. One full partition's runs also come to fill a limit for all, which `make open-checks` shows

@@ -24,7 +24,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN3 | An old manifest hides a log's end | fixed | `TestAnOldManifestIsNoticed`. |
 | KN4 | `stream consume` skips records | open | [Fixed for local sockets on Linux](KN4-consume-into-a-socket.md). macOS was not tried. **Read:** there is no fix behind a filter, since one that drops a line looks like one that loses it. |
 | KN5 | Older code erases a zero field of an input | fixed | [The run is blocked](KN5-older-code-erases-a-zero-field.md). |
-| KN6 | One damaged record costs all busy replicas | fixed | `TestADamagedManifestCostsNoLog`, `TestADamagedEndTouchesOnlyTheLogsOfItsWrites`. A last write whose headers have all rotted has no fix. |
+| KN6 | One damaged record costs all busy replicas | open | Mostly fixed: `TestADamagedManifestCostsNoLog`, `TestADamagedEndTouchesOnlyTheLogsOfItsWrites`. A last write whose headers have all rotted has no known fix: `TestALogIsRefusedIfTheHeaderOfItsLastWriteHasRotted`. |
 | KN7 | Unseen jobs lose attempts | open | Fixed for outages in all three SDKs. **Read:** the cluster cannot tell a client that dies with the answer, or closes during an outage, from one that the job has killed. |
 | KN8 | A schedule drops missed starts | fixed | [It makes up all](KN8-missed-starts.md). |
 | KN9 | A slow call is made twice | open | The late success is recorded, in a branch too. The second attempt still begins: a slow call looks like one that hangs, which must be tried again. |
@@ -62,7 +62,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | KN41 | Workers lose leases or fill up | open | [Two copies of the SDK](KN41-two-copies-of-the-sdk.md) are fixed. In one run, a TypeScript worker that was stopped for 95% of 25 s lost no lease of 300 runs, but finished none meanwhile, where Go finished 200. A job's lease of 2 s was not tried again. |
 | KN42 | One token takes the cluster down | a feature | Disks no longer fill to a halt. One namespace can get all writes refused, as its check shows, and that needs quotas. |
 | KN43 | Dependencies were never checked | open | The database of vulnerabilities could not be reached. |
-| KN44 | A revoked token works again | fixed | For [a restore and a node that starts](KN44-a-revoked-token-worked-again.md). **Read:** there is no fix for a node that reaches nobody, or a recovery without the revocation. |
+| KN44 | A revoked token works again | open | Fixed for [a restore and a node that starts](KN44-a-revoked-token-worked-again.md). No fix is known for a recovery without the revocation, or for a node that reaches nobody: `TestANodeThatReachesNobodyRefusesARevokedToken`. |
 | KN45 | An operator's certificate cannot be revoked | a feature | It needs a new kind of revocation. |
 | KN46 | A stolen token's tokens survive it | a feature | It needs a new kind of revocation. |
 | KN47 | A codec accepts plain values | a feature | It needs a strict mode: `TestAClientWithACodecDoesNotBelieveAPlantedValue`. |
@@ -295,7 +295,7 @@ if a trial has settled nothing, so not every open row is among the open bugs.
 | caveat | The raise changes what children do | no fix | **Read:** that is the fix of KN13, and the changelog has the upgrade step. |
 | caveat | Disks and backups are not encrypted | a feature | As KN47. |
 | caveat | A node without `--certs` serves every local user | a feature | See KN48. |
-| caveat | A revoked token works again, and tokens never expire | fixed | KN44, as far as a fix is possible. Tokens still have no default expiry. |
+| caveat | A revoked token works again, and tokens never expire | open | KN44. Tokens still have no default expiry. |
 | caveat | An operator's certificate cannot be revoked | a feature | KN45. |
 | caveat | A lease's secret is in the history | refuted | See KN48. |
 | caveat | Others can see `--token`, and Prometheus has no password | a feature | See KN48. `$KEELSON_TOKEN` shows nowhere. |

@@ -1,0 +1,9 @@
+# CY6: after a rollback, the Go SDK of format 9 erased a newer field of a run's input
+
+An independent test of the SDKs found it. A cart whose first input had an extra field lost its discount, and charged too much.
+
+**Cause.** That of [CY2](CY2-a-passed-on-field-ended-the-guard.md): an input with passed-on fields lost its version, which is all that the older SDK goes by.
+
+**Fix.** The input keeps its version, so older code is blocked.
+
+**Test.** `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn`. It runs no older SDK.
