@@ -663,3 +663,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [ZX2-an-edit-was-taken-for-a-harmful-copy](ZX2-an-edit-was-taken-for-a-harmful-copy.md) | Older Go code was refused an edit that made a struct equal to another |
 | [CY1-a-removed-field-blocked-newer-go-code](CY1-a-removed-field-blocked-newer-go-code.md) | Go code that had removed a field of its input was blocked for good |
 | [CY5-a-keyed-push-of-a-text-across-releases](CY5-a-keyed-push-of-a-text-across-releases.md) | Before the raise, two releases of the Go SDK refused each other's keyed push of a text |
+| [SY1-SY2-regressions-of-getters-and-inputs](SY1-SY2-regressions-of-getters-and-inputs.md) | Faults in the fixes of CY3 and GO6 |

@@ -221,3 +221,10 @@ async def test_older_code_is_blocked_for_a_newer_field_and_not_for_one_that_was_
         failure = (await client.runs.describe("r")).failure
     assert "would drop discount" in str(failure) if newer is Discounted else not failure
     assert (await client._connection.ask(history={"run_id": "r"})).history.passed_on.hex() == "5f8a7f73"
+
+
+def test_objects_that_are_linked_many_times_over_are_not_walked_by_every_path():
+    task = {}
+    for _ in range(12):
+        task = {"first": task, "second": task}
+    assert len(places_in(task)) <= 4 * 12

@@ -213,7 +213,7 @@ function shownBy(get: () => unknown, value: object): string {
     return typeof (get.call(value) ?? undefined);
   } catch (error) {
     // These are V8's words for a private member that a copy lacks, which a getter may reach through another.
-    return /private (member|method)|Receiver must be an instance of/.test(messageOf(error)) ? "private" : "undefined";
+    return /private (member|method) #|Receiver must be an instance of/.test(messageOf(error)) ? "private" : "undefined";
   }
 }
 

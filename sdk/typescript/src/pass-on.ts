@@ -13,6 +13,8 @@ type Field = [name: string, value: unknown];
 /** A schema that strips more fields than this, and has renamed one, has none passed on. */
 const MAX_TRIED_NAMES = 64;
 const MAX_NAMES = 1024;
+/** A codec may link objects into a long chain, which their JSON does not have. */
+const MAX_DEPTH = 64;
 /** A number is kept as a text that begins with this, so that it is not rounded. */
 const DIGITS = randomUUID();
 const TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[-+.\deE]*/g;
@@ -45,11 +47,13 @@ export interface Input {
 
 /** @internal Lists the inner objects as they are now, since the code may move them later. */
 export function placesIn(input: unknown): Place[] {
-  const [places, around] = [[] as Place[], new Set<object>()];
+  const [places, around, visits] = [[] as Place[], new Set<object>(), new Map<object, number>()];
   const visit = (value: unknown, path: string[]): void => {
     if (!isObject(value) || ArrayBuffer.isView(value) || "toJSON" in value || around.has(value)) return;
     const fields = Object.entries(value);
     if (path.length > 0 && isRecord(value)) places.push({ value, path, fields });
+    visits.set(value, (visits.get(value) ?? 0) + 1);
+    if (visits.get(value)! > 2 || path.length >= MAX_DEPTH) return; // Twice shows that its parts are shared too.
     around.add(value);
     for (const [name, part] of fields) if (isObject(part)) visit(part, [...path, name]);
     around.delete(value);

@@ -163,3 +163,17 @@ test("a getter may reach a private method through another", () => {
   }
   assert.equal(Buffer.from(json.encode(new Invoice())).toString(), '{"lines":[1,2]}');
 });
+
+test("a private field that a compiler has moved into a WeakMap is not dropped", () => {
+  const cents = new WeakMap<object, number>();
+  class Account {
+    owner = "ann";
+    get cents() {
+      if (!cents.has(this)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+      return cents.get(this);
+    }
+  }
+  const account = new Account();
+  cents.set(account, 5);
+  assert.throws(() => json.encode(account), /getter "cents"/);
+});

@@ -161,3 +161,9 @@ test("older code is blocked for a newer field, and not for one that was passed o
   }
   assert.equal(Buffer.from(namesPassedOn(json.encode({ source: "web" }), json.encode({}))).toString("hex"), "5f8a7f73");
 });
+
+test("objects that are linked many times over are not walked by every path", () => {
+  let task = {};
+  for (let i = 0; i < 12; i++) task = { first: task, second: task };
+  assert.ok(placesIn(task).length <= 4 * 12);
+});

@@ -23,6 +23,8 @@ _MAX_TRIED_NAMES = 64
 # A decimal is kept as a text that begins with this, so that it is not rounded.
 _DIGITS = uuid.uuid4().hex
 _MAX_NAMES_BYTES = 4096
+# A type may link objects into a long chain, which their JSON does not have.
+_MAX_DEPTH = 64
 _PLAIN = (str, int, bool)
 
 
@@ -52,6 +54,7 @@ def _fields_of(value: Any) -> dict[Any, Any] | None:
 def places_in(input: Any) -> list[Place]:
     """Lists the inner objects as they are now, since the code may move them later."""
     places: list[Place] = []
+    visits: dict[int, int] = {}
     ahead: list[tuple[Any, tuple[str | int, ...], tuple[int, ...]]] = [(input, (), ())]
     while ahead:
         value, path, around = ahead.pop()
@@ -61,6 +64,9 @@ def places_in(input: Any) -> list[Place]:
             parts = dict(enumerate(value))
         elif (parts := _fields_of(value) or {}) and path:
             places.append(Place(value, path, parts))
+        visits[id(value)] = visits.get(id(value), 0) + 1
+        if visits[id(value)] > 2 or len(path) >= _MAX_DEPTH:  # Twice shows that its parts are shared too.
+            continue
         ahead += ((part, (*path, name), (*around, id(value))) for name, part in parts.items() if type(part) not in _PLAIN)
     return places
 
