@@ -76,7 +76,7 @@ sentence of its line.
 
 Python's and TypeScript's own tests have more.
 
-- CB1\*: TypeScript rounds a long decimal that it copies to another key, a job or a result. A number there cannot carry its digits, and to refuse the read would block code that only computes ("a decimal that is copied elsewhere keeps its digits")
+- CB1\*: TypeScript rounds a long decimal that it copies to another key, a job or a result. A number there cannot carry its digits, and to refuse the read would block code that only computes ("a decimal that is copied elsewhere keeps its digits"). So does a pydantic model outside of a `Decimal`, also in a next input (`test_a_model_keeps_the_digits_of_a_float_in_a_next_input`)
 - CN7\*: Python refuses a value with a lazy cache that only a method fills. To try the method could repeat an effect (`test_the_lazy_cache_of_a_method_is_not_data`)
 - CX4\*: Python blocks a sound cleanup if only running its helper would show that it fails the run (`test_a_cleanup_may_fail_the_run_through_a_function_that_a_helper_looks_up`)
 - GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of an inner object that it has copied. No fix is possible, since a copy looks like a new object. It also drops them if its type rewrites what it reads, and all before the raise. That goes only for fields of a first input (`test_an_unknown_field_of_a_copied_inner_object_is_passed_on`)

@@ -10,7 +10,7 @@ from decimal import Decimal
 
 import pydantic
 import pytest
-from conftest import await_block, await_status, eventually, running
+from conftest import await_status, eventually, running
 
 import keelson
 from keelson._pass_on import pass_on, places_in
@@ -182,11 +182,12 @@ async def test_a_next_input_keeps_the_digits_of_a_number(client):
         assert await last_input(client, b"[0.1000000000000000002,0.1,0.1000000000000000001]") == b"[0.1000000000000000001]"
 
 
-async def test_a_run_is_blocked_if_a_model_would_round_its_next_input(client):
+@pytest.mark.xfail(reason="CB1: pydantic makes a plain float", strict=True, raises=AssertionError)
+async def test_a_model_keeps_the_digits_of_a_float_in_a_next_input(client):
     model = pydantic.create_model("Loan", rate=(float, ...), n=(int, ...))
-    await keelson.Workflow("loop", bytes, None).start(client, "r", b'{"rate":0.1000000000000000001,"n":0}')
     async with going_round(client, model, lambda loan: not loan.n and model(rate=loan.rate, n=1)):
-        await await_block(client, 'would round the number "rate"')
+        last = await last_input(client, b'{"rate":0.1000000000000000001,"n":0}')
+    assert last == b'{"rate":0.1000000000000000001,"n":1}'
 
 
 @dataclasses.dataclass

@@ -619,8 +619,8 @@ class Values(Generic[T]):
             kept = _OPAQUE
         return list(_missing(old, kept, ""))
 
-    def rounded_fields(self, old: bytes, new: bytes, *, anywhere: bool = True) -> list[str]:
-        """The paths of the numbers that `old` has with more digits than a float holds, and `new` has rounded, there or anywhere."""
+    def rounded_fields(self, old: bytes, new: bytes) -> list[str]:
+        """The paths of the numbers that `old` has with more digits than a float holds, and `new` has rounded."""
         try:
             long = {(path, Decimal(text)) for path, text in _numbers(old) if not _is_exact(Decimal(text))}
             if not long:
@@ -628,7 +628,7 @@ class Values(Generic[T]):
             before, after = (Counter((path, Decimal(text)) for path, text in _numbers(data)) for data in (old, new))
         except _MISFITS:
             return []
-        gained = {(anywhere or path, float(number)) for path, number in after - before if _is_exact(number)}
+        gained = {float(number) for _, number in after - before if _is_exact(number)}
         whole = {Decimal(text) for _, text in _numbers(old) if text.lstrip("-").isdigit()}  # Those are read exactly, or not at all.
         lost = long & (before - after).keys()
-        return sorted({path for path, number in lost if number not in whole and (anywhere or path, float(number)) in gained})
+        return sorted({path for path, number in lost if number not in whole and float(number) in gained})

@@ -448,14 +448,10 @@ class Run:
                     raise invalid(f'a run of "{workflow.name}" cannot continue as "{again.workflow}": start that as a child') from None
                 if self._undo and branch.canceled:  # The next generation could no longer undo the steps of this one.
                     raise Failure("canceled", "the run was canceled", {"keelson.canceled": b""}) from None
-                first = branch.open(begin.input)
                 if passes_on and not branch.canceled and branch.dispatcher.link.format >= _PASSES_ON_SINCE:
-                    full = pass_on(workflow._inputs, first, again.input, places, again._places)
+                    full = pass_on(workflow._inputs, branch.open(begin.input), again.input, places, again._places)
                     names = passed_on(full, again.input) if full else b""
                 field, data = "continue_as_new", full or again.input
-                if not branch.canceled and (rounded := workflow._inputs.rounded_fields(first, data, anywhere=False)):
-                    advice = "pass it on as it came, outside of a pydantic model, or have it written as a string"
-                    raise invalid(f'the next input would round the number "{rounded[0]}" of this one: {advice}') from None
             if len(data := branch.sealer.seal(data)) > _MAX_VALUE_BYTES:
                 why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
                 raise _failures.as_failure([KeelsonError("too_large", why)])
