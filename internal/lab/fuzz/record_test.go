@@ -180,6 +180,9 @@ func losesLater(e *api.Event, later []*api.Event) bool {
 		}
 		// A join may come before the loser has heard of its loss.
 		race := l.Place.Branch[:strings.LastIndexByte(l.Place.Branch, '.')+1]
-		return l.Failure == nil && strings.HasPrefix(e.Place.Branch, race)
+		joins := func(j *api.Event) bool {
+			return j.Kind == api.StepKind_STEP_KIND_JOIN && fmt.Sprintf("%s%d.", j.Place.Branch, j.Place.Number) == race
+		}
+		return l.Failure == nil && strings.HasPrefix(e.Place.Branch, race) && slices.ContainsFunc(later, joins)
 	})
 }
