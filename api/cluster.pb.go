@@ -114,7 +114,7 @@ type Layout struct {
 	Changes []uint64 `protobuf:"fixed64,90,rep,packed,name=changes,proto3" json:"changes,omitempty"`
 	// The addresses of the nodes that were removed, oldest first, and at most 1,024. Only between nodes.
 	FormerAddrs []string `protobuf:"bytes,97,rep,name=former_addrs,json=formerAddrs,proto3" json:"former_addrs,omitempty"`
-	// For partitions that were down meanwhile. Oldest first, and at most 8. It is set from format 10 on.
+	// For partitions that were down meanwhile. Oldest first, and at most 8. It is set from format 12 on.
 	LoweredRetentions []*LoweredRetentions `protobuf:"bytes,120,rep,name=lowered_retentions,json=loweredRetentions,proto3" json:"lowered_retentions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

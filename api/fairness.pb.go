@@ -150,6 +150,7 @@ type Limit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Scope *LimitScope            `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	// How many jobs may be leased, or runs may have begun and not ended, at once. 0 is any number.
+	// A parent lends its room to a child that it waits for.
 	Concurrency uint32 `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	// How many may be leased, or may begin, in a second. 0 is any number.
 	Rate float64 `protobuf:"fixed64,3,opt,name=rate,proto3" json:"rate,omitempty"`
@@ -247,6 +248,7 @@ type LimitChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Scope *LimitScope            `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	// How many jobs may be leased, or runs may have begun and not ended, at once. It must be above 0.
+	// A parent lends its room to a child that it waits for.
 	Concurrency *uint32 `protobuf:"varint,2,opt,name=concurrency,proto3,oneof" json:"concurrency,omitempty"`
 	// How many may be leased, or may begin, in a second. It must be above 0.
 	Rate *float64 `protobuf:"fixed64,3,opt,name=rate,proto3,oneof" json:"rate,omitempty"`

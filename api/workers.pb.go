@@ -1956,8 +1956,6 @@ type Finish struct {
 	// With continue_as_new: the code has compensations, which the next generation could not do. If the run is canceled
 	// before that generation begins, it keeps its history and is ready again, so that the code can do them.
 	HasCompensations bool `protobuf:"varint,5,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
-	// With continue_as_new: the input has fields of the first input that the code lacks. Like that, it gets no input_version.
-	PassesOnFields bool `protobuf:"varint,6,opt,name=passes_on_fields,json=passesOnFields,proto3" json:"passes_on_fields,omitempty"`
 	// With continue_as_new: the names of the input's fields that the code lacks, and has only passed on.
 	// Each is the four bytes of its CRC-32, the highest first. At most 4096 bytes.
 	PassedOn      []byte `protobuf:"bytes,7,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
@@ -2039,13 +2037,6 @@ func (x *Finish) GetContinueAsNew() []byte {
 func (x *Finish) GetHasCompensations() bool {
 	if x != nil {
 		return x.HasCompensations
-	}
-	return false
-}
-
-func (x *Finish) GetPassesOnFields() bool {
-	if x != nil {
-		return x.PassesOnFields
 	}
 	return false
 }
@@ -2521,14 +2512,13 @@ const file_api_workers_proto_rawDesc = "" +
 	"\thand_back\x18\x03 \x01(\bH\x00R\bhandBack\x12/\n" +
 	"\ablocked\x18\x04 \x01(\v2\x13.keelson.v1.FailureH\x00R\ablocked\x12\x18\n" +
 	"\asettled\x18F \x01(\bR\asettledB\b\n" +
-	"\x06reason\"\xa2\x02\n" +
+	"\x06reason\"\xf8\x01\n" +
 	"\x06Finish\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureH\x00R\afailure\x12(\n" +
 	"\x0fcontinue_as_new\x18\x04 \x01(\fH\x00R\rcontinueAsNew\x12+\n" +
-	"\x11has_compensations\x18\x05 \x01(\bR\x10hasCompensations\x12(\n" +
-	"\x10passes_on_fields\x18\x06 \x01(\bR\x0epassesOnFields\x12\x1b\n" +
+	"\x11has_compensations\x18\x05 \x01(\bR\x10hasCompensations\x12\x1b\n" +
 	"\tpassed_on\x18\a \x01(\fR\bpassedOnB\t\n" +
 	"\aoutcome\"2\n" +
 	"\aHistory\x12\x15\n" +

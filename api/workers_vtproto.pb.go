@@ -1910,16 +1910,6 @@ func (m *Finish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.PassesOnFields {
-		i--
-		if m.PassesOnFields {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.HasCompensations {
 		i--
 		if m.HasCompensations {
@@ -2849,9 +2839,6 @@ func (m *Finish) SizeVT() (n int) {
 		n += vtmsg.SizeVT()
 	}
 	if m.HasCompensations {
-		n += 2
-	}
-	if m.PassesOnFields {
 		n += 2
 	}
 	l = len(m.PassedOn)
@@ -7498,26 +7485,6 @@ func (m *Finish) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasCompensations = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassesOnFields", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassesOnFields = bool(v != 0)
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)
@@ -12553,26 +12520,6 @@ func (m *Finish) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasCompensations = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassesOnFields", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassesOnFields = bool(v != 0)
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedOn", wireType)

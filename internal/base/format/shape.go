@@ -93,12 +93,11 @@ var Since = map[protoreflect.FullName]uint32{
 	"keelson.v1.AnswerUpdate.result":    9,
 	"keelson.v1.AnswerUpdate.failure":   9,
 
-	"keelson.v1.Claim.opens_calls":       10,
-	"keelson.v1.Retry.not_begun":         10,
-	"keelson.v1.Extend.unseen":           10,
-	"keelson.v1.Step.late_for":           10,
-	"keelson.v1.Finish.passes_on_fields": 10,
-	"keelson.v1.Finish.passed_on":        10,
+	"keelson.v1.Claim.opens_calls": 10,
+	"keelson.v1.Retry.not_begun":   10,
+	"keelson.v1.Extend.unseen":     10,
+	"keelson.v1.Step.late_for":     10,
+	"keelson.v1.Finish.passed_on":  10,
 }
 
 // Shape is what a message may hold. Protocol Buffers pass over a field that they do not know, so one

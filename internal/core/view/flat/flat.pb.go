@@ -3936,11 +3936,8 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		case 5<<3 | 0:
 			d.formats |= fieldFormats[440]
 			m.HasCompensations = v != 0
-		case 6<<3 | 0:
-			d.formats |= fieldFormats[441]
-			m.PassesOnFields = v != 0
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[441]
 			m.PassedOn = raw(body)
 		default:
 			return nil
@@ -3969,18 +3966,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[442]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[443]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[444]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -3988,11 +3985,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[445]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[446]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -4021,19 +4018,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[447]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[448]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[449]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[450]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[451]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -4062,36 +4059,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[452]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[453]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[454]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[455]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[456]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[457]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[458]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[459]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -4120,26 +4117,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[460]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[461]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[462]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[463]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[464]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[465]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -4168,13 +4165,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[466]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[467]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[468]
 			m.FencingToken = v
 		default:
 			return nil
@@ -4203,19 +4200,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[469]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[470]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[471]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[472]
 			m.Uid = body
 		default:
 			return nil
@@ -4244,10 +4241,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[473]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[474]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -4280,13 +4277,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[475]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[476]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[477]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -4315,16 +4312,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[478]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[479]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[480]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[481]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -4353,32 +4350,32 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[482]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[483]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[484]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[485]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[486]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[487]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[488]
 			m.KeepBurst = v != 0
 		default:
 			return nil
@@ -4407,35 +4404,35 @@ func (d *Decoder) apiBulk(s string) *api.Bulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[489]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[490]
 			inner := d.apiListRuns(body)
 			if inner == nil || m.Filter != nil {
 				return nil
 			}
 			m.Filter = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[491]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Action = api.Bulk_Action(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[492]
 			m.Reason = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[493]
 			m.Signal = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[494]
 			m.Payload = raw(body)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[495]
 			m.PayloadDigest = raw(body)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[496]
 			m.Rate = uint32(v)
 		default:
 			return nil
@@ -4464,7 +4461,7 @@ func (d *Decoder) apiStopBulk(s string) *api.StopBulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[497]
 			m.Id = body
 		default:
 			return nil
@@ -4493,10 +4490,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[498]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[499]
 			m.Epoch = v
 		default:
 			return nil
@@ -4525,10 +4522,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[500]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[501]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -4557,19 +4554,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[502]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[503]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[504]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[505]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -4602,24 +4599,24 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[506]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[507]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[508]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[509]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[510]
 			m.ChildUid = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[511]
 			inner := d.apiSource(body)
 			if inner == nil {
 				return nil
@@ -4652,16 +4649,16 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[512]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[513]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[514]
 			m.Postponed = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[515]
 			m.NotBegun = v != 0
 		default:
 			return nil
@@ -4690,16 +4687,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[516]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[517]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[518]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[519]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -4728,34 +4725,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[520]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[521]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[522]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[523]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[524]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[525]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[526]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[527]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[528]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[529]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -4784,13 +4781,13 @@ func (d *Decoder) viewpbRecount(s string) *viewpb.Recount {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[530]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[531]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[532]
 			m.From = raw(body)
 		default:
 			return nil
@@ -4819,10 +4816,10 @@ func (d *Decoder) viewpbDeduction(s string) *viewpb.Deduction {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[533]
 			m.Key = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[534]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -4856,84 +4853,84 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[535]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[536]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[537]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[538]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[539]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[540]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[541]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[542]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[543]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[544]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[545]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[546]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[547]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[548]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[549]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[550]
 			m.ResultApart = uint32(v)
 		case 55<<3 | 2:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[551]
 			inner := d.apiSource(body)
 			if inner == nil || m.Source != nil {
 				return nil
 			}
 			m.Source = inner
 		case 56<<3 | 2:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[552]
 			m.UpdateId = body
 		case 65<<3 | 0:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[553]
 			m.NoSource = v != 0
 		default:
 			return nil
@@ -4962,47 +4959,47 @@ func (d *Decoder) apiError(s string) *api.Error {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[554]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Code = api.Code(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[555]
 			m.Message = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[556]
 			m.OutcomeUnknown = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[557]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Current != nil {
 				return nil
 			}
 			m.Current = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[558]
 			m.Offset = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[559]
 			m.TimeMs = int64(v)
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[560]
 			m.Epoch = v
 		case 41<<3 | 0:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[561]
 			m.ValueOmitted = v != 0
 		case 50<<3 | 0:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[562]
 			m.ClocksDisagree = v != 0
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[563]
 			m.NeedsFormat = uint32(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[564]
 			m.ConditionsHeld = v != 0
 		case 81<<3 | 0:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[565]
 			m.LeaderCommits = v != 0
 		default:
 			return nil
@@ -5023,13 +5020,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[566]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[567]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[568]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -5061,34 +5058,34 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[569]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[570]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[571]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[572]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[573]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[574]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[575]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[576]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[577]
 			m.KnownUid = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[578]
 			m.SharedUid = body
 		default:
 			return nil
@@ -5117,42 +5114,42 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[579]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[580]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[581]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[582]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[583]
 			m.Key = body
 		case 51<<3 | 2:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[584]
 			m.UpdateId = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[585]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[586]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[587]
 			m.NearLogTime = v != 0
 		case 63<<3 | 2:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[588]
 			inner := d.workflowpbAftermath(body)
 			if inner == nil || m.Aftermath != nil {
 				return nil
@@ -5185,20 +5182,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[589]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[590]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[591]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[593]
+			d.formats |= fieldFormats[592]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -5231,26 +5228,26 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[593]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[594]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[595]
 			m.End = v
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[596]
 			inner := d.workflowpbWinner(body)
 			if inner == nil || m.Winner != nil {
 				return nil
 			}
 			m.Winner = inner
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[597]
 			m.Incarnation = raw(body)
 		default:
 			return nil
@@ -5279,14 +5276,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[598]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[599]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -5315,14 +5312,14 @@ func (d *Decoder) workflowpbAdoption(s string) *workflowpb.Adoption {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[600]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[601]
 			m.TooLate = v != 0
 		default:
 			return nil
@@ -5351,23 +5348,23 @@ func (d *Decoder) workflowpbHeld(s string) *workflowpb.Held {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[602]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Room != nil {
 				return nil
 			}
 			m.Room = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[603]
 			m.ForMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[604]
 			m.Hops = uint32(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[605]
 			m.RunId = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[606]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
@@ -5399,21 +5396,21 @@ func (d *Decoder) workflowpbJam(s string) *workflowpb.Jam {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[607]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Kept != nil {
 				return nil
 			}
 			m.Kept = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[608]
 			inner := d.workflowpbRoom(body)
 			if inner == nil || m.Awaited != nil {
 				return nil
 			}
 			m.Awaited = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[609]
 			m.ForMs = int64(v)
 		default:
 			return nil
@@ -5434,16 +5431,16 @@ func (d *Decoder) workflowpbAftermath(s string) *workflowpb.Aftermath {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[610]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[611]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[612]
 			m.FirstMessage = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[613]
 			m.LastMessage = v
 		default:
 			return nil
@@ -5464,16 +5461,16 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[614]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[615]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[616]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[617]
 			m.Awaited = v != 0
 		default:
 			return nil
@@ -5502,36 +5499,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[618]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[619]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[620]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[621]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[622]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[623]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[624]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[625]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -5557,10 +5554,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[626]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[627]
 			m.Number = v
 		default:
 			return nil
@@ -5589,13 +5586,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[628]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[629]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[630]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -5624,22 +5621,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[631]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[632]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[633]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[634]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[635]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[636]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -5668,10 +5665,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[637]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[638]
 			m.Last = v != 0
 		default:
 			return nil
@@ -5700,20 +5697,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[639]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[640]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[641]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[642]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[643]
 			m.Provenance = body
 		default:
 			return nil
@@ -5734,10 +5731,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[644]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[645]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -5758,10 +5755,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[646]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[647]
 			m.UpTo = v
 		default:
 			return nil
@@ -5790,10 +5787,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[648]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[649]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5822,13 +5819,13 @@ func (d *Decoder) apiSource(s string) *api.Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[650]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[651]
 			m.ChildRunId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[652]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5857,29 +5854,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[654]
+			d.formats |= fieldFormats[653]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[655]
+			d.formats |= fieldFormats[654]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[656]
+			d.formats |= fieldFormats[655]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[657]
+			d.formats |= fieldFormats[656]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[658]
+			d.formats |= fieldFormats[657]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[659]
+			d.formats |= fieldFormats[658]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[660]
+			d.formats |= fieldFormats[659]
 			m.Uid = body
 		default:
 			return nil
@@ -5908,16 +5905,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[661]
+			d.formats |= fieldFormats[660]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[662]
+			d.formats |= fieldFormats[661]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[663]
+			d.formats |= fieldFormats[662]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[664]
+			d.formats |= fieldFormats[663]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5946,10 +5943,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[665]
+			d.formats |= fieldFormats[664]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[666]
+			d.formats |= fieldFormats[665]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5982,13 +5979,13 @@ func (d *Decoder) workflowpbWinner(s string) *workflowpb.Winner {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[667]
+			d.formats |= fieldFormats[666]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[668]
+			d.formats |= fieldFormats[667]
 			m.Compensating = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[669]
+			d.formats |= fieldFormats[668]
 			m.StoppedWaiting = v != 0
 		default:
 			return nil
@@ -6017,10 +6014,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[670]
+			d.formats |= fieldFormats[669]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[671]
+			d.formats |= fieldFormats[670]
 			m.Key = body
 		default:
 			return nil
@@ -6049,43 +6046,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[672]
+			d.formats |= fieldFormats[671]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[673]
+			d.formats |= fieldFormats[672]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[674]
+			d.formats |= fieldFormats[673]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[675]
+			d.formats |= fieldFormats[674]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[676]
+			d.formats |= fieldFormats[675]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[677]
+			d.formats |= fieldFormats[676]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[678]
+			d.formats |= fieldFormats[677]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[679]
+			d.formats |= fieldFormats[678]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[680]
+			d.formats |= fieldFormats[679]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[681]
+			d.formats |= fieldFormats[680]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[682]
+			d.formats |= fieldFormats[681]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[683]
+			d.formats |= fieldFormats[682]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[684]
+			d.formats |= fieldFormats[683]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -6118,28 +6115,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[685]
+			d.formats |= fieldFormats[684]
 			if !d.knows(enumFormats[12], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[686]
+			d.formats |= fieldFormats[685]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[687]
+			d.formats |= fieldFormats[686]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[688]
+			d.formats |= fieldFormats[687]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[689]
+			d.formats |= fieldFormats[688]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[690]
+			d.formats |= fieldFormats[689]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[691]
+			d.formats |= fieldFormats[690]
 			m.Queue = body
 		default:
 			return nil
@@ -6840,7 +6837,6 @@ var fieldNames = [...]string{
 	"keelson.v1.Finish.failure",
 	"keelson.v1.Finish.continue_as_new",
 	"keelson.v1.Finish.has_compensations",
-	"keelson.v1.Finish.passes_on_fields",
 	"keelson.v1.Finish.passed_on",
 	"keelson.v1.Probation.hold",
 	"keelson.v1.Probation.begin",

@@ -1544,7 +1544,7 @@ type IdempotencyRecord struct {
 	Reply       []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
 	// When it was written, on the aging clock.
 	AgingMs int64 `protobuf:"varint,3,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
-	// From format 10 on: a hash of the effects' kinds and names, and whether a codec had encoded a payload.
+	// From format 12 on: a hash of the effects' kinds and names, and whether a codec had encoded a payload.
 	Outline       uint32 `protobuf:"fixed32,4,opt,name=outline,proto3" json:"outline,omitempty"`
 	Sealed        bool   `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -109,7 +109,7 @@ type claim struct {
 	lease  uint64
 	result api.ClaimResult
 	runs   [usualClaim]*api.Activation
-	// opensCalls is the request's, from format 10 on.
+	// opensCalls is the request's, from format 12 on.
 	opensCalls bool
 	// skipped counts what it has taken that gave it no run.
 	skipped int

@@ -66,7 +66,7 @@ func (r *run) listFailedStep() {
 // mayHideCompensation tells whether the run's failure could be silent about a compensation that has returned an error.
 func (r *run) mayHideCompensation(why *api.Failure) bool {
 	text := why.GetMessage()
-	// An SDK from before format 10 adds no cause to a message that its codec hides, and a later one needs room for it.
+	// An SDK from before format 12 adds no cause to a message that its codec hides, and a later one needs room for it.
 	if strings.HasPrefix(text, sealedTextPrefix) && (!r.HolderOpensCalls || len(why.Causes) >= api.MaxCauses) {
 		return true
 	}

@@ -29,7 +29,7 @@ func (r *run) giveBackSignals(events []*api.Event) {
 	slices.SortStableFunc(unused, func(a, b *api.Event) int { return cmp.Compare(numberOf(a), numberOf(b)) })
 	for i, wait := range unused {
 		signal, receipt := r.signalIn(wait), receipts[placeName(wait.Place)]
-		if receipt == nil { // It was read before format 10, and neither its turn nor the beginning of the next wait is known.
+		if receipt == nil { // It was read before format 12, and neither its turn nor the beginning of the next wait is known.
 			if lastWaits[wait] {
 				r.listReadSignals(unused[i:i+1], api.Undelivered_REASON_IN_DOUBT, afterLostRace)
 			}

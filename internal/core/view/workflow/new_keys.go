@@ -61,7 +61,7 @@ func pushesJob(cmd *api.Command) bool {
 }
 
 // jobRepetition is for a job that becomes a run. One that was pushed again after a loss has a new number.
-// From format 10 on, its row says so itself.
+// From format 12 on, its row says so itself.
 func jobRepetition(tx *state.Tx, job *queue.Taken) *viewpb.Repetition {
 	if job.Repetition != nil && job.RunID == "" && job.Number > tx.LastLoss() && tx.Mended() {
 		return moved(job.Repetition)

@@ -130,7 +130,7 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	return rows
 }
 
-// RecheckAfterRaise has the runs from before format 10 catch up with its rules, by the last part of a recheck.
+// RecheckAfterRaise has the runs from before format 12 catch up with its rules, by the last part of a recheck.
 func RecheckAfterRaise(tx *state.Tx, before state.Time) {
 	if before.Mended() || !tx.Mended() || tx.Config().LayoutVersion == 0 || tx.Owns(api.DirectorySlot) {
 		return

@@ -28,7 +28,7 @@ func (r *run) latest() *run {
 	return s
 }
 
-// listed is the run that lists, searches and counts have for the id. Those do not know a successor from before format 10.
+// listed is the run that lists, searches and counts have for the id. Those do not know a successor from before format 12.
 func (r *run) listed() *run {
 	if r.Successor.GetCreatedAtMs() == 0 {
 		return r

@@ -158,18 +158,16 @@ type Run struct {
 	HolderOpensCalls bool `protobuf:"varint,440,opt,name=holder_opens_calls,json=holderOpensCalls,proto3" json:"holder_opens_calls,omitempty"`
 	// See Activation.events_in_doubt.
 	EventsInDoubt uint32 `protobuf:"varint,441,opt,name=events_in_doubt,json=eventsInDoubt,proto3" json:"events_in_doubt,omitempty"`
-	// From its Finish, until the next generation begins.
-	PassesOnFields bool `protobuf:"varint,442,opt,name=passes_on_fields,json=passesOnFields,proto3" json:"passes_on_fields,omitempty"`
 	// The events that were recorded since its last holder went. They are counted only while it is unsettled.
 	UnheldSteps uint32 `protobuf:"varint,190,opt,name=unheld_steps,json=unheldSteps,proto3" json:"unheld_steps,omitempty"`
 	// See Activation.seen_by_newer.
 	SeenByNewer *uint32 `protobuf:"varint,191,opt,name=seen_by_newer,json=seenByNewer,proto3,oneof" json:"seen_by_newer,omitempty"`
 	Paused      bool    `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
-	// The reasons for that, the oldest first. A pause from before format 10 has none here. See pause.go.
+	// The reasons for that, the oldest first. A pause from before format 12 has none here. See pause.go.
 	Pauses []*Pause `protobuf:"bytes,400,rep,name=pauses,proto3" json:"pauses,omitempty"`
 	// When a branch first got further since it was last blocked. See blocked.go.
 	BranchMovedAtMs int64 `protobuf:"varint,401,opt,name=branch_moved_at_ms,json=branchMovedAtMs,proto3" json:"branch_moved_at_ms,omitempty"`
-	// Why it is blocked, or was paused before format 10.
+	// Why it is blocked, or was paused before format 12.
 	Trouble *api.Failure `protobuf:"bytes,28,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Set once a cancel was asked for.
 	Cancel *api.Failure `protobuf:"bytes,29,opt,name=cancel,proto3" json:"cancel,omitempty"`
@@ -617,13 +615,6 @@ func (x *Run) GetEventsInDoubt() uint32 {
 		return x.EventsInDoubt
 	}
 	return 0
-}
-
-func (x *Run) GetPassesOnFields() bool {
-	if x != nil {
-		return x.PassesOnFields
-	}
-	return false
 }
 
 func (x *Run) GetUnheldSteps() uint32 {
@@ -1881,7 +1872,7 @@ type PendingStart struct {
 	// Of a successor that has taken the place of another: that one's uid.
 	PreviousUid string      `protobuf:"bytes,7,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
 	Membership  *Membership `protobuf:"bytes,8,opt,name=membership,proto3" json:"membership,omitempty"`
-	// Of a successor: when its start was accepted. It is set from format 10 on, and then the indexes have this run for the id.
+	// Of a successor: when its start was accepted. It is set from format 12 on, and then the indexes have this run for the id.
 	CreatedAtMs   int64 `protobuf:"varint,9,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2720,7 +2711,7 @@ type Child struct {
 	Awaited bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The partition's counter when the end came, which orders it among signals and other ends. 0 if that was before format 9.
 	EndNumber uint64 `protobuf:"varint,7,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
-	// It was started to outlive the run. It is set from format 10 on.
+	// It was started to outlive the run. It is set from format 12 on.
 	Detached      bool `protobuf:"varint,8,opt,name=detached,proto3" json:"detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2988,7 +2979,7 @@ type Scope struct {
 	SharesLimit bool `protobuf:"varint,6,opt,name=shares_limit,json=sharesLimit,proto3" json:"shares_limit,omitempty"`
 	// The members that have lost a race, and the sweeps that are looking for more of those.
 	Losers uint32 `protobuf:"varint,7,opt,name=losers,proto3" json:"losers,omitempty"`
-	// The same for each race. Those that have lost before format 10 are in none.
+	// The same for each race. Those that have lost before format 12 are in none.
 	Races []*Race `protobuf:"bytes,8,rep,name=races,proto3" json:"races,omitempty"`
 	// The members that are no runs.
 	Remnants uint32 `protobuf:"varint,9,opt,name=remnants,proto3" json:"remnants,omitempty"`
@@ -3368,7 +3359,7 @@ type Membership struct {
 	Slot   uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	Scope  uint64                 `protobuf:"varint,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	Number uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
-	// No compensation has started the member. It is set from format 10 on, and only where the member keeps it.
+	// No compensation has started the member. It is set from format 12 on, and only where the member keeps it.
 	Awaited       bool `protobuf:"varint,4,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3761,7 +3752,7 @@ type Schedule struct {
 	MadeUp uint32 `protobuf:"varint,13,opt,name=made_up,json=madeUp,proto3" json:"made_up,omitempty"`
 	// While it rests between two batches of missed starts: when it is on the agenda, in place of next_at_ms.
 	RestsUntilMs int64 `protobuf:"varint,14,opt,name=rests_until_ms,json=restsUntilMs,proto3" json:"rests_until_ms,omitempty"`
-	// It was set, or has come due, in format 10 or later. So no history that a restore has lost has moved its times.
+	// It was set, or has come due, in format 12 or later. So no history that a restore has lost has moved its times.
 	KeepsTimes bool `protobuf:"varint,15,opt,name=keeps_times,json=keepsTimes,proto3" json:"keeps_times,omitempty"`
 	// The earlier expressions that have yet to make up for missed times, oldest first. They have no workflow or input of their own.
 	Replaced []*Schedule `protobuf:"bytes,16,rep,name=replaced,proto3" json:"replaced,omitempty"`
@@ -3972,7 +3963,7 @@ type Bulk struct {
 	Treated uint64 `protobuf:"varint,10,opt,name=treated,proto3" json:"treated,omitempty"`
 	Refused uint64 `protobuf:"varint,11,opt,name=refused,proto3" json:"refused,omitempty"`
 	Refusal string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// When its retention began, on the aging clock, or 0 if that was before format 10.
+	// When its retention began, on the aging clock, or 0 if that was before format 12.
 	KeptSinceMs   int64 `protobuf:"varint,13,opt,name=kept_since_ms,json=keptSinceMs,proto3" json:"kept_since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4229,7 +4220,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xcb&\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xa0&\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4277,8 +4268,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x0enewest_version\x18J \x01(\rR\rnewestVersion\x12&\n" +
 	"\x0eholder_version\x18\x8f\x01 \x01(\rR\rholderVersion\x12-\n" +
 	"\x12holder_opens_calls\x18\xb8\x03 \x01(\bR\x10holderOpensCalls\x12'\n" +
-	"\x0fevents_in_doubt\x18\xb9\x03 \x01(\rR\reventsInDoubt\x12)\n" +
-	"\x10passes_on_fields\x18\xba\x03 \x01(\bR\x0epassesOnFields\x12\"\n" +
+	"\x0fevents_in_doubt\x18\xb9\x03 \x01(\rR\reventsInDoubt\x12\"\n" +
 	"\funheld_steps\x18\xbe\x01 \x01(\rR\vunheldSteps\x12(\n" +
 	"\rseen_by_newer\x18\xbf\x01 \x01(\rH\x00R\vseenByNewer\x88\x01\x01\x12\x16\n" +
 	"\x06paused\x18\x1b \x01(\bR\x06paused\x125\n" +

@@ -147,18 +147,6 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
-	if m.PassesOnFields {
-		i--
-		if m.PassesOnFields {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1b
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.EventsInDoubt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EventsInDoubt))
 		i--
@@ -4686,9 +4674,6 @@ func (m *Run) SizeVT() (n int) {
 	if m.EventsInDoubt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EventsInDoubt))
 	}
-	if m.PassesOnFields {
-		n += 3
-	}
 	if len(m.LentTo) > 0 {
 		for _, s := range m.LentTo {
 			l = len(s)
@@ -8821,26 +8806,6 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 442:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassesOnFields", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassesOnFields = bool(v != 0)
 		case 470:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LentTo", wireType)
@@ -19168,26 +19133,6 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 442:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassesOnFields", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassesOnFields = bool(v != 0)
 		case 470:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LentTo", wireType)

@@ -159,7 +159,7 @@ export type Layout = Message<"keelson.v1.Layout"> & {
   formerAddrs: string[];
 
   /**
-   * For partitions that were down meanwhile. Oldest first, and at most 8. It is set from format 10 on.
+   * For partitions that were down meanwhile. Oldest first, and at most 8. It is set from format 12 on.
    *
    * @generated from field: repeated keelson.v1.LoweredRetentions lowered_retentions = 120;
    */

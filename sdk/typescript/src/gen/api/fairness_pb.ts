@@ -67,6 +67,7 @@ export type Limit = Message<"keelson.v1.Limit"> & {
 
   /**
    * How many jobs may be leased, or runs may have begun and not ended, at once. 0 is any number.
+   * A parent lends its room to a child that it waits for.
    *
    * @generated from field: uint32 concurrency = 2;
    */
@@ -124,6 +125,7 @@ export type LimitChange = Message<"keelson.v1.LimitChange"> & {
 
   /**
    * How many jobs may be leased, or runs may have begun and not ended, at once. It must be above 0.
+   * A parent lends its room to a child that it waits for.
    *
    * @generated from field: optional uint32 concurrency = 2;
    */
