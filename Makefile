@@ -7,6 +7,8 @@ export CGO_ENABLED ?= 0
 export GOFLAGS += -trimpath
 # Tests make the costly checks of internal/base/invariant too.
 compile-tests test test-short race stress sim-seeds sim-heavy sim-replay mutants: GOFLAGS += -tags=keelson_invariants
+# Property tests draw the same cases each time, except under "make stress". 0 draws new ones.
+test test-short race: export RAPID_SEED ?= 1
 
 # Some tests use cgo. Debian's gcc only recommends the C library's headers, whose package also has gencat.
 C_COMPILER = gcc:gcc gencat:libc6-dev
