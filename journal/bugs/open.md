@@ -79,9 +79,10 @@ Python's and TypeScript's own tests have more.
 - CB1\*: TypeScript rounds a long decimal that it copies to another key, a job or a result. A number there cannot carry its digits, and to refuse the read would block code that only computes ("a decimal that is copied elsewhere keeps its digits"). So does a pydantic model outside of a `Decimal`, also in a next input (`test_a_model_keeps_the_digits_of_a_float_in_a_next_input`)
 - CN7\*: Python refuses a value with a lazy cache that only a method fills. To try the method could repeat an effect (`test_the_lazy_cache_of_a_method_is_not_data`)
 - CX4\*: Python blocks a sound cleanup if only running its helper would show that it fails the run (`test_a_cleanup_may_fail_the_run_through_a_function_that_a_helper_looks_up`)
-- GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of an inner object that it has copied. No fix is possible, since a copy looks like a new object. It also drops them if its type rewrites what it reads, and all before the raise. That goes only for fields of a first input (`test_an_unknown_field_of_a_copied_inner_object_is_passed_on`)
+- GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of an inner object that it has copied. No fix is possible, since a copy looks like a new object. It also drops them if its type rewrites what it reads, in Python within a set, a `RootModel` or a dict with times as keys (SY6), and all before the raise. That goes only for fields of a first input (`test_an_unknown_field_of_a_copied_inner_object_is_passed_on`)
 - PT5\*: On Python 3.11, a worker can lose leases to threads that the user's code starts. On any version it can to a thousand calls that compute at one instant (`test_pings_go_on_while_many_threads_compute`)
 - PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception. No fix is possible, since that can depend on the step's own outcome (`test_no_step_is_taken_by_an_exit_that_only_might_end_a_bug`)
+- SY5: Older Python or TypeScript code is not blocked for a newer field that has the name of one which was passed on from a first input, and so can drop it as in GO6, which is new in format 12 (`test_a_passed_on_field_does_not_hide_its_namesake_elsewhere`)
 
 ## Without a test
 

@@ -13,7 +13,7 @@ import pytest
 from conftest import await_status, eventually, running
 
 import keelson
-from keelson._pass_on import pass_on, places_in
+from keelson._pass_on import pass_on, passed_on, places_in, without_passed_on
 from keelson._values import Values
 
 SCALARS = {
@@ -229,3 +229,9 @@ def test_objects_that_are_linked_many_times_over_are_not_walked_by_every_path():
     for _ in range(12):
         task = {"first": task, "second": task}
     assert len(places_in(task)) <= 4 * 12
+
+
+@pytest.mark.xfail(reason="SY5: a passed-on field is known only by its name", strict=True, raises=AssertionError)
+def test_a_passed_on_field_does_not_hide_its_namesake_elsewhere():
+    values, names = Values(dict[str, Subscription]), passed_on(b'{"discount":1}', b"{}")
+    assert values.unknown_fields(without_passed_on(values, b'{"ann":{"months":1,"discount":20}}', names))
