@@ -12,3 +12,6 @@ unless its code has a higher version.
 
 **Tests.** `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn`, `TestOlderCodeIsBlockedForANewerFieldAndNotForOneThatWasPassedOn`,
 and its twins in Python and TypeScript.
+
+**Left.** An independent test showed the older SDK's block (SY4), and that a bare name also excuses its namesake at another depth (SY5).
+To hash the path should mend the second, and was not tried.

@@ -87,3 +87,7 @@ Python's and TypeScript's own tests have more.
 ## Without a test
 
 What is left of these bugs has no test. The checks with which some were found show only the part that is fixed.
+
+This one has no test.
+
+- SY4: An SDK of format 9 is blocked for a field that a newer SDK has passed on from a first input, unless its code has a higher version, which is new in format 12. It is the price of CY2's fix
