@@ -482,6 +482,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [GO3-a-first-call-is-made-for-a-lost-job](GO3-a-first-call-is-made-for-a-lost-job.md) | A run's first call is made for a popped job that another consumer has already acked |
 | [CY2-a-passed-on-field-ended-the-guard](CY2-a-passed-on-field-ended-the-guard.md) | An extra field in a first input let older code erase newer data later |
 | [CY6-a-rollback-to-the-last-sdk-dropped-a-field](CY6-a-rollback-to-the-last-sdk-dropped-a-field.md) | After a rollback, the Go SDK of format 9 erased a newer field of a run's input |
+| [SY3-a-long-number-stopped-a-python-run](SY3-a-long-number-stopped-a-python-run.md) | A long number in a model's float stopped a Python run |
+| [SY4-a-passed-on-field-blocks-an-older-sdk](SY4-a-passed-on-field-blocks-an-older-sdk.md) | A passed-on field blocks a worker with the SDK of format 9 |
+| [SY6-python-drops-the-fields-of-some-inner-objects](SY6-python-drops-the-fields-of-some-inner-objects.md) | Python drops the unknown fields of some inner objects that it has not touched |
 | [GO6-older-code-erases-a-field-of-a-first-input](GO6-older-code-erases-a-field-of-a-first-input.md) | After a rollback, older code erases a field of a run's first input when it continues as new |
 | [GO7-a-slow-codec-fails-a-call-that-has-succeeded](GO7-a-slow-codec-fails-a-call-that-has-succeeded.md) | A slow payload codec makes a call that has succeeded fail with a time-out |
 | [GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended](GO8-a-misuse-in-a-branch-or-a-compensation-cannot-be-mended.md) | A misuse of the SDK fails the run for good in a compensation, and cannot be mended in a `Parallel` |

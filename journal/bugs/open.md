@@ -6,7 +6,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 
 ## With a check
 
-`make open-checks` shows each of these on real processes.
+`make open-checks` shows each of these on real processes. It needs root, and CI does not run it.
 
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
 - KN9\*: With default options, a call of over five minutes is begun again beside itself, and its result is dropped if the second attempt ends first. No fix is possible, since a slow call looks like one that hangs
@@ -21,6 +21,8 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - NY1: A process with lone replicas that is cut off alone and replaced acknowledges lost writes for about 14 seconds. This is a part of CR1, and no fix was tried
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 12. No fix is possible, since an edit and a move can leave the same memory
 - SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 12. No fix is possible, for the same reason
+- SY4: An SDK of format 9 is blocked for a field that a newer SDK has passed on from a first input, unless its code has a higher version, which is new in format 12. It is the price of CY2's fix
+- SY6: Older Python code that continues as new drops a first input's unknown fields within a set, a `RootModel` or a dict with times as keys. This is a part of GO6, and no fix was tried
 - TS8: In TypeScript, a typo under `try` lets the `finally` block record its step, and mended code can then never continue the run. Two attempts at a fix failed
 - ZX1\*: After a parallel step, a call is made for a lost job if the branch that popped it has already made a call for it. No fix is possible, since a branch that leaves its job on purpose has the same history
 - ZX2\*: Older Go code is refused an edit that makes a struct equal to one with other unknown fields, which is new in format 12. No fix is possible, since an assignment leaves the same memory
@@ -79,15 +81,7 @@ Python's and TypeScript's own tests have more.
 - CB1\*: TypeScript rounds a long decimal that it copies to another key, a job or a result. A number there cannot carry its digits, and to refuse the read would block code that only computes ("a decimal that is copied elsewhere keeps its digits"). So does a pydantic model outside of a `Decimal`, also in a next input (`test_a_model_keeps_the_digits_of_a_float_in_a_next_input`)
 - CN7\*: Python refuses a value with a lazy cache that only a method fills. To try the method could repeat an effect (`test_the_lazy_cache_of_a_method_is_not_data`)
 - CX4\*: Python blocks a sound cleanup if only running its helper would show that it fails the run (`test_a_cleanup_may_fail_the_run_through_a_function_that_a_helper_looks_up`)
-- GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of an inner object that it has copied. No fix is possible, since a copy looks like a new object. It also drops them if its type rewrites what it reads, in Python within a set, a `RootModel` or a dict with times as keys (SY6), and all before the raise. That goes only for fields of a first input (`test_an_unknown_field_of_a_copied_inner_object_is_passed_on`)
+- GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of an inner object that it has copied. No fix is possible, since a copy looks like a new object. It also drops them if its type rewrites what it reads, and all before the raise. That goes only for fields of a first input (`test_an_unknown_field_of_a_copied_inner_object_is_passed_on`)
 - PT5\*: On Python 3.11, a worker can lose leases to threads that the user's code starts. On any version it can to a thousand calls that compute at one instant (`test_pings_go_on_while_many_threads_compute`)
 - PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception. No fix is possible, since that can depend on the step's own outcome (`test_no_step_is_taken_by_an_exit_that_only_might_end_a_bug`)
 - SY5: Older Python or TypeScript code is not blocked for a newer field that has the name of one which was passed on from a first input, and so can drop it as in GO6, which is new in format 12 (`test_a_passed_on_field_does_not_hide_its_namesake_elsewhere`)
-
-## Without a test
-
-What is left of these bugs has no test. The checks with which some were found show only the part that is fixed.
-
-This one has no test.
-
-- SY4: An SDK of format 9 is blocked for a field that a newer SDK has passed on from a first input, unless its code has a higher version, which is new in format 12. It is the price of CY2's fix

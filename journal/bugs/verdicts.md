@@ -7,15 +7,15 @@ leads, which are named by the test's letters and a number after a space. An id w
 An item that is fixed only in part is *open*. *No fix* means that two stories look alike to the system, and *a feature* that the
 remedy would be one. **Read** marks a verdict that rests only on reading or reasoning, with no run of the item's own case.
 *Not tried* says nothing about whether the fault is real. An item is also *open* if it concerns only speed or a test, or
-if a trial has settled nothing, so not every open row is among the open bugs.
+if a trial has settled nothing, so not every open row is among the open bugs. Some rows with *no fix* or *a feature* are among them too.
 
 | | fixed | refuted | no fix | a feature | open | not tried | all |
 |---|---|---|---|---|---|---|---|
-| known items | 23 | 6 | 14 | 7 | 37 | 5 | 92 |
-| leads | 93 | 24 | 4 | 5 | 30 | 4 | 160 |
+| known items | 22 | 6 | 14 | 7 | 39 | 4 | 92 |
+| leads | 93 | 25 | 4 | 5 | 31 | 2 | 160 |
 | from a review | 1 | 0 | 0 | 0 | 1 | 0 | 2 |
-| caveats | 8 | 1 | 7 | 5 | 7 | 0 | 28 |
-| all | 125 | 31 | 25 | 17 | 75 | 9 | 282 |
+| caveats | 7 | 1 | 7 | 5 | 8 | 0 | 28 |
+| all | 123 | 32 | 25 | 17 | 79 | 6 | 282 |
 
 | item | what | verdict | evidence |
 |---|---|---|---|

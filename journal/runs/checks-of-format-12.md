@@ -1,0 +1,81 @@
+# The check of every promise, and the tests of the fixes for format 12
+
+## Every promise
+
+One independent test judged all 251 promises at `8216216e`: 188 held, 52 were broken and 11 were not judged. It used ten records of clients' requests
+under faults, two runs of `verify` and its drills, the checks of 56 known bugs and of the open ones, and 16 checks of its own. No record had a complaint,
+and those 56 checks held. *Held* means that this evidence showed no breach, and it often covers only a part of a promise.
+
+Unlike [the last such check](checks-of-format-11.md), this one counts a promise as broken if an open bug breaks it, shown or not. A check showed 15:
+
+| broken by | promises | the bug now |
+|---|---|---|
+| CY1 | D130 | fixed in part |
+| CY3, CY4, CY5, CY6 | D25, D126, D6, D131 | fixed, but open bugs still break all except D126 |
+| DK3 | D90 | open |
+| GO26 | D68 | fixed |
+| KN13 | D123 | open until the raise |
+| KN21 | D8, D132 | open |
+| OY2 | B18, D90 | fixed, but open bugs still break both |
+| PM1 | D216 | fixed |
+| TS8 | D67, D205 | open |
+| ZX1 | B10 | open |
+
+The other 37 rest on reading [the open bugs](../bugs/open.md): B2, B8, B9, B11, B12, B17, B19, D3, D18, D31, D34, D45, D52, D55, D71, D76, D78, D80, D91,
+D92, D96, D102, D111, D112, D114, D115, D117, D125, D127, D136, D159, D164, D170, D208, D209, D225 and D229.
+
+These were not judged: D137, D146, D152, D178, D185, D193, D218 and D224, and the withdrawn D166, D167 and D180.
+D230 and D231 held only by the project's own tests.
+
+The test adapted its checkers to the changes that the changelog names. Its check of D213 failed once at its own limit of 100 s, which it then
+raised to 240 s, since the promise names no time. Nobody has reviewed either change.
+
+## Who found what
+
+| an independent test of | at | found | left [open](../bugs/open.md) |
+|---|---|---|---|
+| every promise | `8216216e` | PM1 | none |
+| the SDKs | `59259252` | CY1 to CY6 | a part of CY1 |
+| the operator's tools and disks | `59259252` | OY1 to OY3 | OY3, and a part of OY1 as CR1 |
+| the fixes in nodes and disks | `52c556e2` | NY1 | NY1 |
+| the fixes in the SDKs' values | `7a5598fe` to `4f2a7344` | SY1 to SY6 | SY4 to SY6 |
+| the fixes in workflows and workers | `4ba811c5`, `74347fe4` | WY1 | none |
+
+CY1 to CY6, OY1, SY1 to SY5 and WY1 were caused by fixes. A part of CB1's fix was taken back over SY3.
+The checks of CY1 to CY6 and PM1 held at `ec347c40`, and those of SY1 and SY2 at `4f2a7344`. OY1's held at `8216216e`, and OY2's at `52c556e2`.
+
+## What held
+
+- About 8,000 random workflows that all three SDKs served together, and 4,400 ordered jobs, under kills, pauses and splits.
+- Upgrades from formats 5 and 9 under load and faults, over 50 damages to a node's log, and ten kills on nearly full disks.
+- Thirty shapes of parent under a full limit, in each SDK. A node of `59259252` hung 21 of those 150 cases.
+
+## What was not tried
+
+What is left of CR1, DK3, EV1, KN11, KN18, KN28, KN35, KN37, KN44, KN50, OY3, PR8 and TS8 was given up after reading alone. No code for it was tried for format 12.
+Nor was any for NY1, SY4 and SY6, which were found late.
+
+No independent test tried to break:
+
+- the latest changes for CB3, CX6, KN11, SX5, TY5, ZX1, ZX2 and ZX4, or that of KN31 on three nodes;
+- passed-on fields in a fork, under a codec or before the raise;
+- OY2's fix on ext4, or through a power cut;
+- reading ahead from a cold disk, a salvage that succeeds, or systemd, Compose and Kubernetes;
+- the examples and tutorials as they are written.
+
+## Leads that are left
+
+- In a rolling upgrade, six signals were neither used nor listed. The four that were printed were of runs from before the raise. That is probably KN1, and was not examined.
+- Four runs of carts in nested races, on overloaded cores, had not drained in time and were not checked to their end.
+- By reading, a TypeScript run that passes a call's whole context to `transact` or `update.ask` is stuck. It worked in format 9.
+- In Python, `except ValueError: await run.wait(...); raise` inside `except keelson.Timeout` is blocked, where it completed. That is the price of PT15's fix.
+- Python reads the `list[T]` of a generic base that is given no arguments as dicts, where `59259252` used the subclass's type.
+- Go refuses a get and put of a generic `Optional[T]` with its own JSON, if the stored value spells out an `omitempty` zero. So does format 9.
+- SY5 was not tried in Go, nor WY1 with other timings in Go or Python.
+- PM1 was not tried on three nodes. A failed open might be taken for damage.
+- OY2's fix refused data with 345 of 800 MiB free. Overwrites might keep a small, quiet disk refusing, and one run on 300 MiB was ended 31 s into a refusal.
+- Tidy compactions and a split's rewriting were not tried on a nearly full disk, nor repeated damage to the log of a lone replica.
+- After all clocks were a day fast, backups name a time a day ahead, and a TTL of 40 s lived over 80 s across a restore. That is outside the assumptions.
+- If `stream consume --limit` fills a socket exactly, a reader that takes all lines and closes before the end gets them all again.
+- Removing a schedule on a full disk drops the starts that it owes, as it does after an outage.
+- D136's `unavailable` keys and D139's refusal over later numbers were not reached on real processes.
