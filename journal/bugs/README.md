@@ -656,6 +656,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OY1-a-drain-let-a-cut-off-lone-voter-go-on](OY1-a-drain-let-a-cut-off-lone-voter-go-on.md) | With one of three nodes drained, a cut-off lone voter went on |
 | [NY1-a-cut-off-lone-voter-goes-on-for-14-seconds](NY1-a-cut-off-lone-voter-goes-on-for-14-seconds.md) | A cut-off lone voter goes on for about 14 seconds |
 | [PM1-a-burst-of-connections-took-all-open-files](PM1-a-burst-of-connections-took-all-open-files.md) | A burst of connections took all of a node's open files |
+| [WY1-hanging-branches-kept-the-room-from-a-child](WY1-hanging-branches-kept-the-room-from-a-child.md) | Hanging branches kept a limit's room from a child |
 | [KN55-a-source-that-freezes](KN55-a-source-that-freezes.md) | A node that froze in a transfer held up a backup for 30 s |
 | [an-arriving-replica-counted-twice](an-arriving-replica-counted-twice.md) | A drain took a full disk though another had room |
 | [python-confused-type-variables](python-confused-type-variables.md) | Python read a field of a generic class as another type |

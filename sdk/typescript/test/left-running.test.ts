@@ -65,6 +65,20 @@ test("a worker holds a run through its back-off while the abandoned code runs, a
   });
 });
 
+test("a run with many hanging branches is still let go now and then", { timeout: 120_000 }, async (t) => {
+  const [attempts, letGo] = [Array<number>(12).fill(0), new AbortController()];
+  const hang = (i: number) => new Promise(() => attempts[i]!++);
+  const many = workflow("many", (run) => {
+    if (attempts.every((count) => count > 4)) letGo.abort();
+    const options = (i: number) => ({ timeoutMs: 5, firstDelayMs: 1000 + 90 * i, maxDelayMs: 1000 + 90 * i });
+    return run.parallel(
+      "all",
+      attempts.map((_, i) => (arm: typeof run) => arm.call(`call ${i}`, () => hang(i), options(i))),
+    );
+  });
+  await Promise.all([once(letGo.signal, "abort"), many.start(await serve(t, [many]), "r", undefined)]);
+});
+
 test("a late success in a branch is recorded once the call beside it has ended", { timeout: 180_000 }, async (t) => {
   const answers = { slow: new AbortController(), beside: new AbortController() };
   const [slow, beside] = [once(answers.slow.signal, "abort"), once(answers.beside.signal, "abort")];

@@ -50,6 +50,8 @@ export class Execution {
   historyFull = false;
   /** Set once a step has started one. */
   hasChildren = false;
+  /** The one branch that may keep the run beside its abandoned code. Several would hardly ever let go at once. */
+  keeper: string | undefined;
   stopped = false;
   /** The last step that the code asked for, and that the history has no outcome of. */
   asked?: Step;

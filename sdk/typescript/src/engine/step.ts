@@ -592,7 +592,8 @@ export class Step {
     const isWorthIt =
       (!this.branch.path && !this.#run.hasChildren) ||
       (this.failures >= COSTLY_STAY_CYCLE && (this.failures + 1) % COSTLY_STAY_CYCLE !== 0);
-    const staysBesideCode = patienceMs === 0 && !!step.retry && isWorthIt && !!this.#leftRunning?.();
+    const wouldStay = patienceMs === 0 && !!step.retry && isWorthIt && !!this.#leftRunning?.();
+    const staysBesideCode = wouldStay && (!this.branch.path || (this.#run.keeper ??= this.branch.path) === this.branch.path);
     step.yield = patienceMs === 0 && this.#run.alone && !staysBesideCode;
     const sentMs = leaseClock(); // The answer may be a stored one, and as old as this.
     let outcome = await this.#apply(command);
