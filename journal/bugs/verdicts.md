@@ -50,21 +50,21 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN29 | A slow transaction never commits | open | Two fixes were taken back. Reserving the key held up writes of other keys: `TestATransactionEndsBesidePlainPuts`. |
 | KN30 | A crowd of swaps takes minutes | open | It concerns speed. 3,000 runs on one key, with syncs of 5 ms, ended in 98 s and each counted once. |
 | KN31 | Logs have no bound for a node | fixed | They have one: `TestANodesLogsShareABudgetThatShrinksAsItsDiskFills`. Placement heeds room, and so do schedules: `TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom`. |
-| KN32 | A node's memory is not bounded | open | Three leaks are fixed. `--memory` is no hard bound, and no container's limit was tried. |
+| KN32 | A node's memory is not bounded | open | Three leaks are fixed. `--memory` is no hard bound, as its check shows, and no container's limit was tried. |
 | KN33 | A wave after an outage drains slowly | open | It concerns only speed. In one run of `storm.json` at 1,000 bookings a second, with three nodes on three crowded cores, 500,000 leases and 60,000 timers drained 94 s after the outage, and the audit passed. A run at 3,000 was stopped for want of disk while its backlog was shrinking. |
 | KN34 | Innocent runs are paused | fixed | For cuts and freezes in Go and TypeScript, and for the loss of a Python worker's node: `TestAWorkerThatWasOnlyCutOffEndsItsSuspectsPause`, `TestARunIsNotPausedForTheLossOfAPythonWorkersNode`. Four real kills still count. |
 | KN35 | One entry steps over a split's other half | open | `TestABulkActionDoesNotHoldUpAHalfOfALopsidedSplit`. No fix was tried. |
-| KN36 | A leader with lossy links keeps the lead | open | Fixed for loss: `TestALeaderWithLossyLinksHandsOver`, and after 5 s on real processes at 15%. A starved leader still keeps its lead. Links that were bad from the start, and clients' links, were not tried. |
-| KN37 | A second `stream consume --limit` hangs | open | It [waits a minute](KN37-a-second-consume-hung.md), and still gets the same lines. |
+| KN36 | A leader with lossy links keeps the lead | open | Fixed for loss: `TestALeaderWithLossyLinksHandsOver`, and after 5 s on real processes at 15%. A starved leader still keeps its lead: `TestAStarvedNodeSeesThatItsLinksAreLossy`. Links that were bad from the start, and clients' links, were not tried. |
+| KN37 | A second `stream consume --limit` hangs | open | It [waits a minute](KN37-a-second-consume-hung.md), and still gets the same lines, as its check shows. |
 | KN38 | A change of members waits for its flush | fixed | `TestTheFlushOfANewTableIsNotPutOff`. |
 | KN39 | Sound groups wait after a power cut | no fix | [Only the wait is right](KN39-KN73-a-sound-group-waits-for-its-steps-home.md). The item's waits after a vouch were not tried. |
 | KN40 | A very large partition cannot be rebuilt | fixed | `TestASnapshotWithMoreFilesThanFitInAMessageComesInPages`, with a limit of eight files. No terabyte was tried. |
-| KN41 | Workers lose leases or fill up | open | [Two copies of the SDK](KN41-two-copies-of-the-sdk.md) are fixed. In one run, a TypeScript worker that was stopped for 95% of 25 s lost no lease of 300 runs, but finished none meanwhile, where Go finished 200. A job's lease of 2 s was not tried again. |
+| KN41 | Workers lose leases or fill up | open | [Two copies of the SDK](KN41-two-copies-of-the-sdk.md) are fixed. In one run, a TypeScript worker that was stopped for 95% of 25 s lost no lease of 300 runs, but finished none meanwhile, where Go finished 200. With less time it loses leases, as its check shows. A job's lease of 2 s was not tried again. |
 | KN42 | One token takes the cluster down | a feature | Disks no longer fill to a halt. One namespace can get all writes refused, as its check shows, and that needs quotas. |
 | KN43 | Dependencies were never checked | open | The database of vulnerabilities could not be reached. |
 | KN44 | A revoked token works again | open | Fixed for [a restore and a node that starts](KN44-a-revoked-token-worked-again.md). No fix is known for a recovery without the revocation, or for a node that reaches nobody: `TestANodeThatReachesNobodyRefusesARevokedToken`. |
-| KN45 | An operator's certificate cannot be revoked | a feature | It needs a new kind of revocation. |
-| KN46 | A stolen token's tokens survive it | a feature | It needs a new kind of revocation. |
+| KN45 | An operator's certificate cannot be revoked | a feature | It needs a new kind of revocation: `TestAnOperatorsCertificateCanBeRevoked`. |
+| KN46 | A stolen token's tokens survive it | a feature | It needs a new kind of revocation: `TestTheTokensThatAStolenTokenHasMadeEndWithIt`. |
 | KN47 | A codec accepts plain values | a feature | It needs a strict mode: `TestAClientWithACodecDoesNotBelieveAPlantedValue`. |
 | KN48 | Smaller leaks | a feature | **Read:** using the lease in a history needs the right to write, which can pop and ack anyway. `--token` and a node without `--certs` are each chosen, and the latter listens only on the loopback. A limit on handshakes would be new. |
 | KN49 | A backlog has no bound | a feature | Bounded backlogs were withdrawn. KN56 is the question of whether one ends. |
@@ -243,7 +243,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | TS 8 | A bug inside another error ends the run | fixed | [For an `AggregateError`](typescript-after-a-long-outage-and-typos-in-groups.md). A `cause` counts as wrapped on purpose. |
 | TS 9 | A stale sync gives up a stream | refuted | **Read:** only a stopping member's sync frees a stream that it does not list, and such a member begins no record. |
 | TS 10 | A swap encodes its value again | fixed | [It showed](a-typescript-swap-stored-a-later-value.md) after an injected conflict. |
-| TS 11 | Twins of GO6, GO14, GO17 and PT19 | open | [The first two showed](GO6-GO14-in-typescript-and-python.md), and are fixed but for the unknown fields of inner objects that are copied. GO17's was fixed before. **Read:** the cluster now knows a repeat with other escapes. |
+| TS 11 | Twins of GO6, GO14, GO17 and PT19 | open | [The first two showed](GO6-GO14-in-typescript-and-python.md), and are fixed but for the unknown fields of inner objects that are copied, and for SY6. GO17's was fixed before. **Read:** the cluster now knows a repeat with other escapes. |
 | TS 12 | Secured clusters, versions and recoveries | open | The conformance suite has tokens, mixed versions, restores and recoveries for TypeScript. A trial with a codec and with one route under lost replies was cut short, and has no verdict. |
 | US 1 | A codec that is turned on later | open | It showed as CB3, and is fixed in part: `TestAStartsRepeatIsKnownAfterACodecIsTurnedOn`. |
 | US 2 | A delayed run's fork begins at once | fixed | For a paused source: `TestTheForkOfADelayedRunKeepsTheDelay`. A terminate ends the delay. |

@@ -52,12 +52,12 @@ The checks of CY1 to CY6 and PM1 held at `ec347c40`, and those of SY1 and SY2 at
 
 ## What was not tried
 
-What is left of CR1, DK3, EV1, KN11, KN18, KN28, KN35, KN37, KN44, KN50, OY3, PR8 and TS8 was given up after reading alone. No code for it was tried for format 12.
-Nor was any for NY1, SY4 and SY6, which were found late.
+What is left of CR1, DK3, EV1, KN11, KN18, KN28, KN35, KN37, KN44, KN50, OY3, PR8 and TS8 was given up after reading alone: since `59259252`, no code
+was tried for it. Each bug's own file has any earlier attempts. No fix was tried for NY1, SY4 and SY6, which were found late.
 
 No independent test tried to break:
 
-- the latest changes for CB3, CX6, KN11, SX5, TY5, ZX1, ZX2 and ZX4, or that of KN31 on three nodes;
+- the latest changes for CB3, CX6, KN11, TY5, ZX2 and ZX4, or that of KN31 on three nodes;
 - passed-on fields in a fork, under a codec or before the raise;
 - OY2's fix on ext4, or through a power cut;
 - reading ahead from a cold disk, a salvage that succeeds, or systemd, Compose and Kubernetes;
