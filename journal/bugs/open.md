@@ -68,7 +68,7 @@ sentence of its line.
 - PR4\*: Under a limit of one, a busy parent can work in the middle of a child that waits for another's signal. No fix is possible, as for KN26
 - PR8\*: After a signal's `not_found`, another sender's first copy can apply late. After a `run_ended`, different senders' clocks are still compared
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
-- ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. This id is a lead's, and not the bug ST1
+- ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. Its test passes now and then. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops a working child hangs with that child, which is new in format 12
 - TY5\*: A compensation whose code has handled a failed step is still listed after a terminate. So it is for a race's loser, under an older SDK's codec, and if the run's error may have been cut
 - SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields. No fix is possible, since an assignment looks like an edit. This is also what is left of GO2 and CL2

@@ -40,6 +40,7 @@ raised to 240 s, since the promise names no time. Nobody has reviewed either cha
 | the fixes in nodes and disks | `52c556e2` | NY1 | NY1 |
 | the fixes in the SDKs' values | `7a5598fe` to `4f2a7344` | SY1 to SY6 | SY4 to SY6 |
 | the fixes in workflows and workers | `4ba811c5`, `74347fe4` | WY1 | none |
+| upgrades, and the fixes of PM1 and ZX4 | `8435d907`, `1146efd2` | nothing | none |
 
 CY1 to CY6, OY1, SY1 to SY5 and WY1 were caused by fixes. A part of CB1's fix was taken back over SY3.
 The checks of CY1 to CY6 and PM1 held at `ec347c40`, and those of SY1 and SY2 at `4f2a7344`. OY1's held at `8216216e`, and OY2's at `52c556e2`.
@@ -48,7 +49,12 @@ The checks of CY1 to CY6 and PM1 held at `ec347c40`, and those of SY1 and SY2 at
 
 - About 8,000 random workflows that all three SDKs served together, and 4,400 ordered jobs, under kills, pauses and splits.
 - Upgrades from formats 5 and 9 under load and faults, over 50 damages to a node's log, and ten kills on nearly full disks.
+- Five rolling upgrades from formats 5 and 9, with the raise, under bookings. Each passed its audit, and the longest gap was 485 ms.
 - Thirty shapes of parent under a full limit, in each SDK. A node of `59259252` hung 21 of those 150 cases.
+
+## The tests of open bugs
+
+At `09a98e51`, 43 of the 44 tests of `make open-bugs` failed as expected, on three crowded cores. That of ST 1 passed, and then failed in four runs of four.
 
 ## What was not tried
 
@@ -57,10 +63,11 @@ was tried for it. Each bug's own file has any earlier attempts. No fix was tried
 
 No independent test tried to break:
 
-- the latest changes for CB3, CX6, KN11, TY5, ZX2 and ZX4, or that of KN31 on three nodes;
+- the latest changes for CB3, CX6, TY5 and ZX2, or that of KN31 on three nodes;
 - passed-on fields in a fork, under a codec or before the raise;
 - OY2's fix on ext4, or through a power cut;
 - reading ahead from a cold disk, a salvage that succeeds, or systemd, Compose and Kubernetes;
+- the last rolling upgrades with TLS, or with Python's or TypeScript's workers;
 - the examples and tutorials as they are written.
 
 ## Leads that are left
@@ -72,7 +79,8 @@ No independent test tried to break:
 - Python reads the `list[T]` of a generic base that is given no arguments as dicts, where `59259252` used the subclass's type.
 - Go refuses a get and put of a generic `Optional[T]` with its own JSON, if the stored value spells out an `omitempty` zero. So does format 9.
 - SY5 was not tried in Go, nor WY1 with other timings in Go or Python.
-- PM1 was not tried on three nodes. A failed open might be taken for damage.
+- A failed open, as in PM1, might be taken for damage.
+- Under endless connections on a crowded machine, `cluster wait` timed out in 2 of 11 restarts, and nodes logged that they could not reach a peer directly. Both happened before PM1's fix too.
 - OY2's fix refused data with 345 of 800 MiB free. Overwrites might keep a small, quiet disk refusing, and one run on 300 MiB was ended 31 s into a refusal.
 - Tidy compactions and a split's rewriting were not tried on a nearly full disk, nor repeated damage to the log of a lone replica.
 - After all clocks were a day fast, backups name a time a day ahead, and a TTL of 40 s lived over 80 s across a restore. That is outside the assumptions.
