@@ -13,5 +13,5 @@ unless its code has a higher version.
 **Tests.** `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn`, `TestOlderCodeIsBlockedForANewerFieldAndNotForOneThatWasPassedOn`,
 and its twins in Python and TypeScript.
 
-**Left.** An independent test showed the older SDK's block (SY4), and that a bare name also excuses its namesake at another depth (SY5).
-To hash the path should mend the second, and was not tried.
+**Left.** An independent test showed the older SDK's block (SY4), and that a bare name also excused its namesake at another depth.
+[The fix of SY5](SY5-a-passed-on-field-hid-its-namesake.md) hashes the path instead.

@@ -484,6 +484,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [CY6-a-rollback-to-the-last-sdk-dropped-a-field](CY6-a-rollback-to-the-last-sdk-dropped-a-field.md) | After a rollback, the Go SDK of format 9 erased a newer field of a run's input |
 | [SY3-a-long-number-stopped-a-python-run](SY3-a-long-number-stopped-a-python-run.md) | A long number in a model's float stopped a Python run |
 | [SY4-a-passed-on-field-blocks-an-older-sdk](SY4-a-passed-on-field-blocks-an-older-sdk.md) | A passed-on field blocks a worker with the SDK of format 9 |
+| [SY5-a-passed-on-field-hid-its-namesake](SY5-a-passed-on-field-hid-its-namesake.md) | A passed-on field let older code erase a newer field of the same name |
 | [SY6-python-drops-the-fields-of-some-inner-objects](SY6-python-drops-the-fields-of-some-inner-objects.md) | Python drops the unknown fields of some inner objects that it has not touched |
 | [GO6-older-code-erases-a-field-of-a-first-input](GO6-older-code-erases-a-field-of-a-first-input.md) | After a rollback, older code erases a field of a run's first input when it continues as new |
 | [GO7-a-slow-codec-fails-a-call-that-has-succeeded](GO7-a-slow-codec-fails-a-call-that-has-succeeded.md) | A slow payload codec makes a call that has succeeded fail with a time-out |

@@ -84,4 +84,4 @@ Python's and TypeScript's own tests have more.
 - GO6\*: Older Python or TypeScript code that continues as new drops the unknown fields of an inner object that it has copied. No fix is possible, since a copy looks like a new object. It also drops them if its type rewrites what it reads, and all before the raise. That goes only for fields of a first input (`test_an_unknown_field_of_a_copied_inner_object_is_passed_on`)
 - PT5\*: On Python 3.11, a worker can lose leases to threads that the user's code starts. On any version it can to a thousand calls that compute at one instant (`test_pings_go_on_while_many_threads_compute`)
 - PT15\*: A Python step is taken during a bug if an exit or an `except` might end the exception. No fix is possible, since that can depend on the step's own outcome (`test_no_step_is_taken_by_an_exit_that_only_might_end_a_bug`)
-- SY5: Older Python or TypeScript code is not blocked for a newer field that has the name of one which was passed on from a first input, and so can drop it as in GO6, which is new in format 12 (`test_a_passed_on_field_does_not_hide_its_namesake_elsewhere`)
+- SY5\*: If over 1,024 fields were passed on from a first input, older code is not blocked for a newer field with the name of one of them. So it can drop that as in GO6, which is new in format 12 (`test_many_passed_on_fields_do_not_hide_their_namesake`)

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strconv"
 
 	"keelson.dev/keelson/api"
 )
@@ -16,8 +17,13 @@ func PassedOn(full, own []byte) (names []byte) {
 	if bytes.Equal(full, own) {
 		return nil
 	}
-	sums := map[uint32]bool{}
-	eachExtraField(readTree(full), readTree(own), func(_ map[string]any, name string) { sums[crc32.ChecksumIEEE([]byte(name))] = true })
+	sums, bare := map[uint32]bool{}, map[uint32]bool{}
+	eachExtraField(readTree(full), readTree(own), 0, func(_ map[string]any, name string, path uint32) {
+		sums[path], bare[crc32.ChecksumIEEE([]byte(name))] = true, true
+	})
+	if crc32.Size*len(sums) > api.MaxTextBytes { // A field that is left out would block the run.
+		sums = bare
+	}
 	for _, sum := range slices.Sorted(maps.Keys(sums)) {
 		names = binary.BigEndian.AppendUint32(names, sum)
 	}
@@ -35,8 +41,8 @@ func WithoutPassedOn[T any](data []byte, decoded T, names []byte) []byte {
 	}
 	own, _ := spell(&decoded) // Without it, nothing is taken out.
 	tree, changed := readTree(data), false
-	eachExtraField(tree, readTree(own), func(object map[string]any, name string) {
-		if sums[crc32.ChecksumIEEE([]byte(name))] {
+	eachExtraField(tree, readTree(own), 0, func(object map[string]any, name string, path uint32) {
+		if sums[path] || sums[crc32.ChecksumIEEE([]byte(name))] {
 			delete(object, name)
 			changed = true
 		}
@@ -54,22 +60,23 @@ func readTree(data []byte) (tree any) {
 	return tree
 }
 
-// eachExtraField visits the outermost fields that full has, and own lacks.
-func eachExtraField(full, own any, visit func(object map[string]any, name string)) {
+// eachExtraField visits the outermost fields that full has, and own lacks, each with the sum of its path.
+func eachExtraField(full, own any, path uint32, visit func(object map[string]any, name string, path uint32)) {
+	pathTo := func(step string) uint32 { return crc32.Update(path, crc32.IEEETable, []byte("/"+step)) }
 	switch own := own.(type) {
 	case map[string]any:
 		object, _ := full.(map[string]any)
 		for name, part := range object {
 			if known, ok := own[name]; ok {
-				eachExtraField(part, known, visit)
+				eachExtraField(part, known, pathTo(name), visit)
 			} else {
-				visit(object, name)
+				visit(object, name, pathTo(name))
 			}
 		}
 	case []any:
 		list, _ := full.([]any)
 		for i := range min(len(list), len(own)) {
-			eachExtraField(list[i], own[i], visit)
+			eachExtraField(list[i], own[i], pathTo(strconv.Itoa(i)), visit)
 		}
 	}
 }

@@ -221,7 +221,7 @@ async def test_older_code_is_blocked_for_a_newer_field_and_not_for_one_that_was_
         await eventually(is_decided, True)
         failure = (await client.runs.describe("r")).failure
     assert "would drop discount" in str(failure) if newer is Discounted else not failure
-    assert (await client._connection.ask(history={"run_id": "r"})).history.passed_on.hex() == "5f8a7f73"
+    assert (await client._connection.ask(history={"run_id": "r"})).history.passed_on.hex() == "4ad148db"
 
 
 def test_objects_that_are_linked_many_times_over_are_not_walked_by_every_path():
@@ -231,7 +231,23 @@ def test_objects_that_are_linked_many_times_over_are_not_walked_by_every_path():
     assert len(places_in(task)) <= 4 * 12
 
 
-@pytest.mark.xfail(reason="SY5: a passed-on field is known only by its name", strict=True, raises=AssertionError)
+def guarded_fields(passed: int, written: int) -> list[str]:
+    """Every row has a discount. The input's maker has passed on the first ones, and written the others."""
+    values, row = Values(list[Subscription]), {"months": 1, "discount": 20}
+    full, own = (json.dumps([first] * passed + [row] * written).encode() for first in (row, {"months": 1}))
+    return values.unknown_fields(without_passed_on(values, full, passed_on(full, own)))
+
+
 def test_a_passed_on_field_does_not_hide_its_namesake_elsewhere():
-    values, names = Values(dict[str, Subscription]), passed_on(b'{"discount":1}', b"{}")
-    assert values.unknown_fields(without_passed_on(values, b'{"ann":{"months":1,"discount":20}}', names))
+    assert guarded_fields(1024, 1) == ["discount"]
+    assert passed_on('{"é":[{"b":1}]}'.encode(), '{"é":[{}]}'.encode()).hex() == "23486517"
+
+
+@pytest.mark.parametrize("count", [1024, 1025])
+def test_many_passed_on_fields_block_no_run(count):
+    assert not guarded_fields(count, 0)
+
+
+@pytest.mark.xfail(reason="SY5: over 1,024 passed-on fields are known only by their names", strict=True, raises=AssertionError)
+def test_many_passed_on_fields_do_not_hide_their_namesake():
+    assert guarded_fields(1025, 1)

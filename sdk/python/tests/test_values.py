@@ -352,6 +352,15 @@ def test_a_class_and_its_base_may_give_one_variable_different_types():
     assert Values(Note[str]).decode(b'{"at":"2020-01-01","text":"2020-01-01"}') == Note(date(2020, 1, 1), "2020-01-01")
 
 
+def test_a_base_without_arguments_shares_the_variable_of_its_heir():
+    @dataclass
+    class Counted(Wrapped, Generic[T]):
+        count: int
+
+    values, value = Values(Counted[Point]), Counted(Point(1), 2)
+    assert values.decode(values.encode(value)) == value
+
+
 @pytest.mark.parametrize("head", ["@dataclass\nclass Listing[T]", "class Listing[T](TypedDict)"])
 def test_a_hint_that_is_a_string_names_its_class_s_variable_and_not_the_module_s(head):
     scope = dict(globals())

@@ -134,15 +134,20 @@ export function passOn<T>(codec: Codec<T>, first: Input, next: Input): Uint8Arra
   return unknown.length > 0 && readsAs(full, next) ? write(full) : inner;
 }
 
-/** Gives the outermost fields that `full` has and `own` lacks, each with its object. */
-function extraFields(full: unknown, own: unknown): [holder: Record<string, unknown>, name: string][] {
+/** Gives the outermost fields that `full` has and `own` lacks, each with its object and the sum of its path. */
+function extraFields(full: unknown, own: unknown, path = 0): [holder: Record<string, unknown>, name: string, path: number][] {
   if (!isObject(full) || !isObject(own)) return [];
-  return Object.keys(full).flatMap((name) => (Object.hasOwn(own, name) ? extraFields(full[name], own[name]) : [[full, name]]));
+  return Object.keys(full).flatMap((name) => {
+    const inner = crc32(`/${name}`, path);
+    return Object.hasOwn(own, name) ? extraFields(full[name], own[name], inner) : [[full, name, inner]];
+  });
 }
 
 /** @internal Gives `Finish.passedOn` for an input that the code has made as `own`. */
 export function namesPassedOn(full: Uint8Array, own: Uint8Array): Uint8Array {
-  const sums = [...new Set(extraFields(read(full), read(own)).map(([, name]) => crc32(name)))].slice(0, MAX_NAMES);
+  const fields = extraFields(read(full), read(own));
+  const pathsFit = fields.length <= MAX_NAMES; // A field that is left out would block the run.
+  const sums = [...new Set(fields.map(([, name, path]) => (pathsFit ? path : crc32(name))))].slice(0, MAX_NAMES);
   const names = Buffer.alloc(4 * sums.length);
   sums.forEach((sum, i) => names.writeUInt32BE(sum, 4 * i));
   return names;
@@ -153,6 +158,7 @@ export function withoutPassedOn<T>(codec: Codec<T>, data: Uint8Array, passedOn: 
   if (passedOn.length === 0 || droppedPart(codec, data) === undefined) return data;
   const [names, stored] = [Buffer.from(passedOn), read(data)];
   const sums = new Set(Array.from({ length: names.length >> 2 }, (_, i) => names.readUInt32BE(4 * i)));
-  for (const [holder, name] of extraFields(stored, read(codec.encode(codec.decode(data))))) if (sums.has(crc32(name))) delete holder[name];
+  for (const [holder, name, path] of extraFields(stored, read(codec.encode(codec.decode(data)))))
+    if (sums.has(path) || sums.has(crc32(name))) delete holder[name];
   return write(stored);
 }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { checked, json, runWorker, signal, workflow, type Codec } from "keelson";
 import { droppedPart } from "../src/dropped.js";
-import { namesPassedOn, passOn, placesIn } from "../src/pass-on.js";
+import { namesPassedOn, passOn, placesIn, withoutPassedOn } from "../src/pass-on.js";
 import { open, serve, until } from "./fixture.js";
 
 /** `make` gives a value of the newer schema, and `strip` is the older one's `parse`. */
@@ -159,11 +159,21 @@ test("older code is blocked for a newer field, and not for one that was passed o
     const { failure, status } = await until(client, "r", (run) => run.failure ?? run.endedAt);
     assert.match(failure?.message ?? status, newer.version ? /^completed$/ : /would drop "discount"/);
   }
-  assert.equal(Buffer.from(namesPassedOn(json.encode({ source: "web" }), json.encode({}))).toString("hex"), "5f8a7f73");
+  assert.equal(Buffer.from(namesPassedOn(json.encode({ source: "web" }), json.encode({}))).toString("hex"), "4ad148db");
 });
 
 test("objects that are linked many times over are not walked by every path", () => {
   let task = {};
   for (let i = 0; i < 12; i++) task = { first: task, second: task };
   assert.ok(placesIn(task).length <= 4 * 12);
+});
+
+test("a passed-on field does not hide its namesake elsewhere, and many block no run", () => {
+  const [codec, row] = [checked(parseRows), { n: 1, discount: 20 }];
+  const guarded = (passed: number, written: number) => {
+    const rows = (first: object) => json.encode([...Array(passed).fill(first), ...Array(written).fill(row)]);
+    return droppedPart(codec, withoutPassedOn(codec, rows(row), namesPassedOn(rows(row), rows({ n: 1 }))));
+  };
+  assert.deepEqual([guarded(1024, 1), guarded(1024, 0), guarded(1025, 0)], ["[].discount", undefined, undefined]);
+  assert.equal(Buffer.from(namesPassedOn(json.encode({ é: [{ b: 1 }] }), json.encode({ é: [{}] }))).toString("hex"), "23486517");
 });

@@ -164,34 +164,39 @@ def pass_on(inputs: Values[Any], first: bytes, following: bytes, before: list[Pl
     return full if unknown and written_back(full) == written_back(following) else inner
 
 
-def _extra_fields(full: Any, own: Any) -> Iterator[tuple[dict[str, Any], str]]:
-    """Yields the outermost fields that `full` has and `own` lacks, each with its object."""
+def _extra_fields(full: Any, own: Any, path: int = 0) -> Iterator[tuple[dict[str, Any], str, int]]:
+    """Yields the outermost fields that `full` has and `own` lacks, each with its object and the sum of its path."""
     if isinstance(full, dict) and isinstance(own, dict):
         for name, part in list(full.items()):
-            yield from _extra_fields(part, own[name]) if name in own else [(full, name)]
+            inner = _sum_of(f"/{name}", path)
+            yield from _extra_fields(part, own[name], inner) if name in own else [(full, name, inner)]
     elif isinstance(full, list) and isinstance(own, list):
-        for pair in zip(full, own, strict=False):
-            yield from _extra_fields(*pair)
+        for index, (part, known) in enumerate(zip(full, own, strict=False)):
+            yield from _extra_fields(part, known, _sum_of(f"/{index}", path))
 
 
-def _sum_of(name: str) -> bytes:
-    return zlib.crc32(name.encode(errors="replace")).to_bytes(4)
+def _sum_of(text: str, before: int = 0) -> int:
+    return zlib.crc32(text.encode(errors="replace"), before)
 
 
 def passed_on(full: bytes, own: bytes) -> bytes:
     """Gives `Finish.passed_on` for an input that the code has made as `own`."""
-    return b"".join(sorted({_sum_of(name) for _, name in _extra_fields(_read(full), _read(own))}))[:_MAX_NAMES_BYTES]
+    fields = list(_extra_fields(_read(full), _read(own)))
+    sums = {path for _, _, path in fields}
+    if 4 * len(sums) > _MAX_NAMES_BYTES:  # A field that is left out would block the run.
+        sums = {_sum_of(name) for _, name, _ in fields}
+    return b"".join(each.to_bytes(4) for each in sorted(sums))[:_MAX_NAMES_BYTES]
 
 
 def without_passed_on(inputs: Values[Any], data: bytes, names: bytes) -> bytes:
     """Takes the fields that the type lacks out of an input, if its maker had only passed them on."""
-    if not (sums := {names[at : at + 4] for at in range(0, len(names), 4)}):
+    if not (sums := {int.from_bytes(names[at : at + 4]) for at in range(0, len(names), 4)}):
         return data
     try:
         stored, known = _read(data), _read(inputs.encode(inputs.decode(data)))
     except (DecodeError, Misuse, ValueError):
         return data
-    for holder, name in _extra_fields(stored, known):
-        if _sum_of(name) in sums:
+    for holder, name, path in _extra_fields(stored, known):
+        if path in sums or _sum_of(name) in sums:
             del holder[name]
     return _write(stored)

@@ -10,7 +10,7 @@ import re
 import sys
 import types
 import typing
-from collections import Counter, abc, deque
+from collections import ChainMap, Counter, abc, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from contextvars import Context, ContextVar, copy_context
@@ -444,11 +444,15 @@ class _Planner:
         return _Plan(dump, lambda data: whole({load_name(n): _within(n, item.load, v) for n, v in _or_empty(data, dict).items()}, data))
 
     def _record(self, kind: Any, bound: dict[Any, _Plan]) -> _Plan:
-        bound_in = {kind: bound}  # A class and its base may use one variable for different types.
+        bare: dict[Any, dict[Any, _Plan]] = {}  # A base that is given no arguments shares the variables of its heir.
+        given = {kind: bound}  # A class and its base may use one variable for different types.
+        bound_in = ChainMap(given, bare)
         for heir in _lineage(kind):
             for base in _bases(heir):
                 arguments = zip(getattr(origin := typing.get_origin(base), "__parameters__", ()), typing.get_args(base), strict=False)
-                bound_in.setdefault(origin, {name: self.plan(arg, bound_in.get(heir, {})) for name, arg in arguments})
+                given.setdefault(origin, {name: self.plan(arg, bound_in.get(heir, {})) for name, arg in arguments})
+                if origin is None:
+                    bare.setdefault(base, bound_in.get(heir, {}))
         hints, is_class = _hints(kind), dataclasses.is_dataclass(kind)
         declared = dataclasses.fields(kind) if is_class else ()
         stored = {f.name: f.metadata.get("json", f.name) for f in declared} if is_class else {name: name for name in hints}
