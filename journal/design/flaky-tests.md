@@ -357,8 +357,8 @@ A slow dial of `TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt` coun
 ## An allocation budget with no room left
 
 The fixes had used up the margin of `TestARunAllocatesLittle`. It measured about 13,750 bytes of its 14,000, and up to 13,968 on three cores beside 18 busy loops,
-probably from renewals and pings, which go by the clock. It was not seen to fail. An attempt's struct is now one size class smaller, and a count that is
-over the limit is taken up to twice more. The limits are the same.
+probably from renewals and pings, which go by the clock. It was not seen to fail. An attempt's struct is now one size class smaller.
+The limits are the same. To take a count again when it was over the limit was tried, and taken back as weaker.
 
 Under the race detector, the case "sleeps" of `TestAFullHistoryBlocksItsRunUntilACancelOrNewCode` takes 43 s of its 120 on three cores. Its profile
 shows no hot spot, only 20,000 steps. It is unchanged, so a machine that is three times slower would fail it.

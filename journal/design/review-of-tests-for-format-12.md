@@ -22,7 +22,7 @@ the demand for a join. The first six seeds, which are those of CI, caught neithe
 
 | Test | Verdict |
 |---|---|
-| `TestARunAllocatesLittle`, and the other budgets of the Go SDK | Weaker. The limits are the same, but the best of three counts now decides, and a later count has had a longer warm-up. An excess that comes only now and then, or only early, can pass. A retake does not depend on a measured stall, and the old test [was never seen to fail](flaky-tests.md#an-allocation-budget-with-no-room-left). A steady excess still fails. |
+| `TestARunAllocatesLittle`, and the other budgets of the Go SDK | Unchanged in the end. To let the best of three counts decide was weaker, and [was taken back](flaky-tests.md#an-allocation-budget-with-no-room-left). |
 | Python's test that a run is blocked if a model would round its next input | The old one demanded SY3, and went with that block. Its successor demands the digits, but is expected to fail, so the number is now rounded in silence (CB1). |
 | The property tests | Each run is as strict, but `make test` and `make race` now draw the same cases every time. Only `make stress` and a plain `go test` draw new ones. |
 

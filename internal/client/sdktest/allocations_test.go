@@ -93,5 +93,5 @@ func checkAllocations(t *testing.T, limit allocations.Amount, do func(i int) err
 		}
 		return "the node"
 	}
-	allocations.Budget{WarmUp: 50, Rounds: 200, Units: 1, Retries: 2, Owner: owner, Limits: map[string]allocations.Amount{"the SDK": limit}}.Check(t, do)
+	allocations.Budget{WarmUp: 50, Rounds: 200, Units: 1, Owner: owner, Limits: map[string]allocations.Amount{"the SDK": limit}}.Check(t, do)
 }

@@ -11,7 +11,7 @@ import (
 // Every call is opened at its run's home before its code starts. So a history shows all the calls that may have had an effect,
 // and no worker has to guess what a former holder did. Only a history that was lost, or a worker of an earlier release, leaves a doubt.
 
-// openedCallsSince is the first format with Claim.opens_calls, Retry.not_begun and Finish.passes_on_fields.
+// openedCallsSince is the first format with Claim.opens_calls, Retry.not_begun and Finish.passed_on.
 const openedCallsSince = 10
 
 // Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.

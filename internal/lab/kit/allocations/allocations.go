@@ -24,8 +24,6 @@ func (a Amount) plus(objects, bytes int64) Amount {
 
 // Budget is what some work may allocate.
 type Budget struct {
-	// Retries is for work on a real clock, to whose count a slow machine adds renewals and pings.
-	Retries int
 	// WarmUp rounds are not counted. In each round, the work does so many Units.
 	WarmUp, Rounds, Units int
 	// Owner is given the functions of an allocation's stack, from the innermost, and says whose it is.
@@ -36,17 +34,6 @@ type Budget struct {
 
 // Check fails the test if the work goes over the budget.
 func (b Budget) Check(t *testing.T, work func(round int) error) {
-	t.Helper()
-	problems := b.measure(t, work)
-	for try := 1; try <= b.Retries && len(problems) > 0; try++ {
-		problems = b.measure(t, func(round int) error { return work(try*(b.WarmUp+b.Rounds) + round) })
-	}
-	for _, problem := range problems {
-		t.Error(problem)
-	}
-}
-
-func (b Budget) measure(t *testing.T, work func(round int) error) (problems []string) {
 	t.Helper()
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // Pools are filled for each thread.
@@ -77,10 +64,9 @@ func (b Budget) measure(t *testing.T, work func(round int) error) (problems []st
 			t.Errorf("no allocation was put down to %s", owner)
 		}
 		if limit := b.Limits[owner]; total.Objects/units > limit.Objects || total.Bytes/units > limit.Bytes {
-			problems = append(problems, fmt.Sprintf("the limits of %s are %d objects and %d bytes", owner, limit.Objects, limit.Bytes))
+			t.Errorf("the limits of %s are %d objects and %d bytes", owner, limit.Objects, limit.Bytes)
 		}
 	}
-	return problems
 }
 
 // soFar reads the heap profile, and sums it by owner, and then by the innermost line of this module.
