@@ -70,7 +70,7 @@ sentence of its line.
 - PT19\*, TY9\*: A true repeat is refused if it has a nil slice for `[]`, or respells a lone float, a keyed request of over 256 KiB, or anything under a codec. No fix is possible for the first two, which may be other values
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. Its test passes now and then. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops a working child hangs with that child, which is new in format 12
-- TY5\*: A compensation whose code has handled a failed step is still listed after a terminate. So it is for a race's loser, under an older SDK's codec, and if the run's error may have been cut
+- TY5\*: A compensation whose code has handled a failed step is still listed after a terminate. So it is for a race's loser, even if its run completes, under an older SDK's codec, and if the run's error may have been cut. The listing is new in format 12
 - SX5\*: In older Go code, a struct that is assigned over another can inherit its unknown fields. No fix is possible, since an assignment looks like an edit. This is also what is left of GO2 and CL2
 - TY7\*: Go refuses older code's put that changes two structs by value of one type, if their unknown fields differ, which is new in format 12. No fix is possible, as for SD3
 - UP4\*: After a restore, a run that never continues as new has each of its jobs without a run id paused. No fix is possible, since nothing says which the lost history had

@@ -22,7 +22,6 @@ the demand for a join. The first six seeds, which are those of CI, caught neithe
 
 | Test | Verdict |
 |---|---|
-| `TestARunAllocatesLittle`, and the other budgets of the Go SDK | Unchanged in the end. To let the best of three counts decide was weaker, and [was taken back](flaky-tests.md#an-allocation-budget-with-no-room-left). |
 | Python's test that a run is blocked if a model would round its next input | The old one demanded SY3, and went with that block. Its successor demands the digits, but is expected to fail, so the number is now rounded in silence (CB1). |
 | The property tests | Each run is as strict, but `make test` and `make race` now draw the same cases every time. Only `make stress` and a plain `go test` draw new ones. |
 
@@ -40,5 +39,7 @@ the demand for a join. The first six seeds, which are those of CI, caught neithe
 | `TestARunWithBranchesOrAChildIsNotHeldBesideItsFirstAbandonedCode`, `TestARunStaysBesideItsAbandonedCodeButMakesWayForBranchesAndChildren` | Both were renamed, and keep all their cases. The second has two more. |
 | The tests of a renamed field in both `pairs` files | As strict. They demand the same bytes through a new helper, and Python's has one more case. |
 | `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn` | Stricter. Its first form demanded that code of the same version be told nothing, which was a part of CY2. It now demands the exact version and names for all code, in a fork too. |
+| `TestARunAllocatesLittle`, and the other budgets of the Go SDK | Unchanged in the end. To let the best of three counts decide was weaker, and [was taken back](flaky-tests.md#an-allocation-budget-with-no-room-left). |
+| `test_a_passed_on_field_does_not_hide_its_namesake_elsewhere` | It went from an expected failure to a test with SY5's fix. Its namesake is now in another row of a list, and no longer at another depth. The hashes that two tests demand follow that fix. |
 | The check of ZX4 | It went with its bug. `TestADeadNodeThatIsEmptiedWaitsForNoRoomInItsZone` has its case, but without real processes. |
 | The check of GO26 | It went with its bug. The conformance suite demands that a branch and a parent are held, but no test has one of them kill its workers until it is paused. |

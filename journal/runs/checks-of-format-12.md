@@ -28,7 +28,10 @@ These were not judged: D137, D146, D152, D178, D185, D193, D218 and D224, and th
 D230 and D231 held only by the project's own tests.
 
 The test adapted its checkers to the changes that the changelog names. Its check of D213 failed once at its own limit of 100 s, which it then
-raised to 240 s, since the promise names no time. Nobody has reviewed either change.
+raised to 240 s, since the promise names no time. A second reader found that no change hides a new breach, but that two hide known ones:
+
+- The checker lets a compensation be listed as failed. Its workflows handle every such failure, so all four such entries show TY5. Two were for runs that had completed.
+- It lets a run whose keys may be new stay paused after a release. The changelog names that pause, but it breaks D209, whatever becomes of UP4.
 
 ## Who found what
 
@@ -38,12 +41,13 @@ raised to 240 s, since the promise names no time. Nobody has reviewed either cha
 | the SDKs | `59259252` | CY1 to CY6 | a part of CY1 |
 | the operator's tools and disks | `59259252` | OY1 to OY3 | OY3, and a part of OY1 as CR1 |
 | the fixes in nodes and disks | `52c556e2` | NY1 | NY1 |
-| the fixes in the SDKs' values | `7a5598fe` to `4f2a7344` | SY1 to SY6 | SY4 to SY6 |
+| the fixes in the SDKs' values | `7a5598fe` to `4f2a7344` | SY1 to SY6 | SY4, SY6, and a part of SY5 |
 | the fixes in workflows and workers | `4ba811c5`, `74347fe4` | WY1 | none |
 | upgrades, and the fixes of PM1 and ZX4 | `8435d907`, `1146efd2` | nothing | none |
 
 CY1 to CY6, OY1, SY1 to SY5 and WY1 were caused by fixes. A part of CB1's fix was taken back over SY3.
-The checks of CY1 to CY6 and PM1 held at `ec347c40`, and those of SY1 and SY2 at `4f2a7344`. OY1's held at `8216216e`, and OY2's at `52c556e2`.
+The checks of CY3 to CY5 and PM1 held at `ec347c40`, and those of CY1, CY2, CY6, SY1 to SY3, SY5 and WY1 at `8d46c265`.
+OY1's held at `8216216e`, and OY2's at `52c556e2`.
 
 ## What held
 
@@ -63,7 +67,7 @@ was tried for it. Each bug's own file has any earlier attempts. No fix was tried
 
 No independent test tried to break:
 
-- the latest changes for CB3, CX6, TY5 and ZX2, or that of KN31 on three nodes;
+- the latest changes for CB3, CX6, SY5, TY5, WY1 and ZX2, or that of KN31 on three nodes;
 - passed-on fields in a fork, under a codec or before the raise;
 - OY2's fix on ext4, or through a power cut;
 - reading ahead from a cold disk, a salvage that succeeds, or systemd, Compose and Kubernetes;
@@ -76,9 +80,9 @@ No independent test tried to break:
 - Four runs of carts in nested races, on overloaded cores, had not drained in time and were not checked to their end.
 - By reading, a TypeScript run that passes a call's whole context to `transact` or `update.ask` is stuck. It worked in format 9.
 - In Python, `except ValueError: await run.wait(...); raise` inside `except keelson.Timeout` is blocked, where it completed. That is the price of PT15's fix.
-- Python reads the `list[T]` of a generic base that is given no arguments as dicts, where `59259252` used the subclass's type.
+- After two recoveries and a release, one run was paused twice and another three times over keys that may be new, apparently once for each generation. The cause was not examined.
 - Go refuses a get and put of a generic `Optional[T]` with its own JSON, if the stored value spells out an `omitempty` zero. So does format 9.
-- SY5 was not tried in Go, nor WY1 with other timings in Go or Python.
+- WY1 was not tried with other timings in Go or Python.
 - A failed open, as in PM1, might be taken for damage.
 - Under endless connections on a crowded machine, `cluster wait` timed out in 2 of 11 restarts, and nodes logged that they could not reach a peer directly. Both happened before PM1's fix too.
 - OY2's fix refused data with 345 of 800 MiB free. Overwrites might keep a small, quiet disk refusing, and one run on 300 MiB was ended 31 s into a refusal.
