@@ -17,7 +17,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN37\*: A second `stream consume --limit` can wait for a minute, and then gets the first one's unread lines too. For a socket that is new in format 12, as the price of KN4's fix
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
-- NX4\*: `stream consume` into a socket, as under Node.js, is up to twenty times slower, which is new in format 12. It is the price of KN4's fix
+- NX4\*: `stream consume` into a socket, as under Node.js, is up to twenty times slower, which is new in format 12. It is the price of KN4's fix. Its check does not show it every time
 - NY1: A process with lone replicas that is cut off alone and replaced acknowledges lost writes for about 14 seconds. This is a part of CR1, and no fix was tried
 - SD3: Older Go code is refused an edit of two embedded statuses, which is new in format 12. No fix is possible, since an edit and a move can leave the same memory
 - SX6: Older Go code is refused edits behind pointers if one struct gets the content that another had, which is new in format 12. No fix is possible, for the same reason

@@ -33,6 +33,18 @@ raised to 240 s, since the promise names no time. A second reader found that no 
 - The checker lets a compensation be listed as failed. Its workflows handle every such failure, so all four such entries show TY5. Two were for runs that had completed.
 - It lets a run whose keys may be new stay paused after a release. The changelog names that pause, but it breaks D209, whatever becomes of UP4.
 
+## Every promise again
+
+That second reader repeated the whole check at `1146efd2`, with four more records, and found no new bug: 187 held, 53 were broken and the same 11 were not judged.
+A check showed 24 of the 53. D68, D126 and D216 now held, and it also counted B4, D51, D116 and D144 as broken by open bugs.
+Its 14 records had 10.7 million judgments, 44 power cuts and 6 losses of a majority, and no complaint. The fixes of WY1 and SY5 came later.
+
+- A further record, of TypeScript under recoveries, had 457 complaints under D24 and one under D23. Its client had retried a `truncated` watch with the old cursor.
+  With a client that starts a new watch, the same seed was clean, and that record is counted. Nobody has reviewed that change.
+- All 11 entries for failed compensations were false (TY5): ten were for a race's loser, and one followed a terminate.
+- Of 17 checks of open bugs, 16 showed theirs. That of NX4 held, though `consume` was still 3.9 times slower than in format 9.
+- OY2's check held by its log, but one disk briefly had only 16 MiB free.
+
 ## Who found what
 
 | an independent test of | at | found | left [open](../bugs/open.md) |
@@ -44,6 +56,7 @@ raised to 240 s, since the promise names no time. A second reader found that no 
 | the fixes in the SDKs' values | `7a5598fe` to `4f2a7344` | SY1 to SY6 | SY4, SY6, and a part of SY5 |
 | the fixes in workflows and workers | `4ba811c5`, `74347fe4` | WY1 | none |
 | upgrades, and the fixes of PM1 and ZX4 | `8435d907`, `1146efd2` | nothing | none |
+| every promise, again | `1146efd2` | nothing | none |
 
 CY1 to CY6, OY1, SY1 to SY5 and WY1 were caused by fixes. A part of CB1's fix was taken back over SY3.
 The checks of CY3 to CY5 and PM1 held at `ec347c40`, and those of CY1, CY2, CY6, SY1 to SY3, SY5 and WY1 at `8d46c265`.
