@@ -1956,7 +1956,7 @@ type Finish struct {
 	// With continue_as_new: the code has compensations, which the next generation could not do. If the run is canceled
 	// before that generation begins, it keeps its history and is ready again, so that the code can do them.
 	HasCompensations bool `protobuf:"varint,5,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
-	// With continue_as_new: the names of the input's fields that the code lacks, and has only passed on.
+	// With continue_as_new: the paths of the input's fields that the code lacks, and has only passed on.
 	// Each is the four bytes of its CRC-32, the highest first. At most 4096 bytes.
 	PassedOn      []byte `protobuf:"bytes,7,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields

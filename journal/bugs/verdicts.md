@@ -11,11 +11,11 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 
 | | fixed | refuted | no fix | a feature | open | not tried | all |
 |---|---|---|---|---|---|---|---|
-| known items | 22 | 6 | 14 | 7 | 39 | 4 | 92 |
+| known items | 22 | 6 | 14 | 7 | 43 | 0 | 92 |
 | leads | 93 | 25 | 4 | 5 | 31 | 2 | 160 |
 | from a review | 1 | 0 | 0 | 0 | 1 | 0 | 2 |
 | caveats | 7 | 1 | 7 | 5 | 8 | 0 | 28 |
-| all | 123 | 32 | 25 | 17 | 79 | 6 | 282 |
+| all | 123 | 32 | 25 | 17 | 83 | 2 | 282 |
 
 | item | what | verdict | evidence |
 |---|---|---|---|
@@ -81,13 +81,13 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN60 | A record was not linearizable | refuted | As far as a new record can: it passed whole, and failed at 30 of 50 random cuts. The checker is unchanged. |
 | KN61 | Chaos seeds fail on crowded cores | open | On four crowded cores, seed 1 passed. In seeds 10 and 53 the crowd of KN30 had not drained after 90 s, and steps were still being recorded. |
 | KN62 | A stall after the raise | open | **Read:** it concerns speed. All replicas flush and drop their older logs at about one time. |
-| KN63 | `failover.json` once did not recover | not tried | |
+| KN63 | `failover.json` once did not recover | open | [It passed its audit twice](../runs/costs-of-format-12.md), but fell behind in the run that lost 10% of its machine. |
 | KN64 | Clients leave sound links | fixed | Three causes were found: `TestAnAnswerThatComesDuringASweepLeavesNoTrouble`. The run with 400 workers was not repeated. |
 | KN65 | A blocked run did not go on | open | The lossy story passed 8 of 8 times in each SDK on crowded cores. The old proxy was not tried, so the cause is not traced. |
 | KN66 | Older sightings | open | The test passed 40 times of 40 on a crowded machine, and its one failure stays unexplained. The other two sightings concern speed. |
-| KN67 | Two tests lost leases in CI | not tried | |
-| KN68 | `make stress` was not run | not tried | |
-| KN69 | Tests fail on a crowded machine | not tried | |
+| KN67 | Two tests lost leases in CI | open | Neither failed in one run of `make stress`. The cause is not traced. |
+| KN68 | `make stress` was not run | open | [It ran once](../runs/checks-of-format-12.md#the-last-runs), and not 20 times. |
+| KN69 | Tests fail on a crowded machine | open | None failed for that reason in one run of `make stress` on four cores, which shows little. |
 | KN70 | Tests try again until they pass | open | The test of a Python worker's node and [two of TypeScript's](KN70-two-typescript-tests-excused-any-lost-lease.md) now excuse only a measured stall. The test of traces, and TypeScript's of a roused lease and of a block in an outage, still begin again. |
 | KN71 | A test avoids the order that failed | fixed | `TestARunThatMeetsALimitIsCompensated` plays any order again. |
 | KN72 | The simulator's limit was raised | refuted | [A second reader](../design/review-of-fault-tests-for-format-8.md) found the new limit stricter for short seeds and about equal for a storm. |

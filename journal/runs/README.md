@@ -25,3 +25,4 @@
 | [cold-left-to-drain](cold-left-to-drain.md) | `cold.json` at its full load, left to drain |
 | [costs-of-format-11](costs-of-format-11.md) | What the fixes of format 11 cost |
 | [checks-of-format-12](checks-of-format-12.md) | The check of every promise, and the tests of the fixes for format 12 |
+| [costs-of-format-12](costs-of-format-12.md) | What the fixes of format 12 cost |

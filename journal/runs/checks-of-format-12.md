@@ -57,6 +57,7 @@ Its 14 records had 10.7 million judgments, 44 power cuts and 6 losses of a major
 | the fixes in workflows and workers | `4ba811c5`, `74347fe4` | WY1 | none |
 | upgrades, and the fixes of PM1 and ZX4 | `8435d907`, `1146efd2` | nothing | none |
 | every promise, again | `1146efd2` | nothing | none |
+| the fixes of SY5 and WY1, for 17 minutes | `ec6ad101` | nothing | none |
 
 CY1 to CY6, OY1, SY1 to SY5 and WY1 were caused by fixes. A part of CB1's fix was taken back over SY3.
 The checks of CY3 to CY5 and PM1 held at `ec347c40`, and those of CY1, CY2, CY6, SY1 to SY3, SY5 and WY1 at `8d46c265`.
@@ -73,6 +74,15 @@ OY1's held at `8216216e`, and OY2's at `52c556e2`.
 
 At `09a98e51`, 43 of the 44 tests of `make open-bugs` failed as expected, on three crowded cores. That of ST 1 passed, and then failed in four runs of four.
 
+## The last runs
+
+- Of the 192 checks of known bugs, 186 held at `2a8c65a7`, which has every fix. Those of KN9, KN13, KN21 and TS8 were broken, and those of BU11 and US2 could not tell.
+- At `8440d9fe`, 2,000 new seeds of the simulator passed: 1,600 from 91,270,001 on, and 400 from 1,091,270,001 on, which begin in format 9.
+- Every mutant was caught at `d443175e`.
+- `make stress` ran once, and not its usual 20 times, on four cores at `52c556e2`, before most of these fixes. Only the two installs by npm failed,
+  since the suite has no network and npm's cache was empty. `tools/stress` now fills that cache first, and has not been run in full since.
+- [`failover.json` and `storm.json`](costs-of-format-12.md) passed their audits at full size.
+
 ## What was not tried
 
 What is left of CR1, DK3, EV1, KN11, KN18, KN28, KN35, KN37, KN44, KN50, OY3, PR8 and TS8 was given up after reading alone: since `59259252`, no code
@@ -80,7 +90,7 @@ was tried for it. Each bug's own file has any earlier attempts. No fix was tried
 
 No independent test tried to break:
 
-- the latest changes for CB3, CX6, SY5, TY5, WY1 and ZX2, or that of KN31 on three nodes;
+- the latest changes for CB3, CX6, KN11, TY5 and ZX2, or that of KN31 on three nodes;
 - passed-on fields in a fork, under a codec or before the raise;
 - OY2's fix on ext4, or through a power cut;
 - reading ahead from a cold disk, a salvage that succeeds, or systemd, Compose and Kubernetes;
@@ -95,7 +105,7 @@ No independent test tried to break:
 - In Python, `except ValueError: await run.wait(...); raise` inside `except keelson.Timeout` is blocked, where it completed. That is the price of PT15's fix.
 - After two recoveries and a release, one run was paused twice and another three times over keys that may be new, apparently once for each generation. The cause was not examined.
 - Go refuses a get and put of a generic `Optional[T]` with its own JSON, if the stored value spells out an `omitempty` zero. So does format 9.
-- WY1 was not tried with other timings in Go or Python.
+- WY1 was not tried with other timings in Go or Python. By reading, a TypeScript branch that has ended can keep another from holding the run in that activation.
 - A failed open, as in PM1, might be taken for damage.
 - Under endless connections on a crowded machine, `cluster wait` timed out in 2 of 11 restarts, and nodes logged that they could not reach a peer directly. Both happened before PM1's fix too.
 - OY2's fix refused data with 345 of 800 MiB free. Overwrites might keep a small, quiet disk refusing, and one run on 300 MiB was ended 31 s into a refusal.

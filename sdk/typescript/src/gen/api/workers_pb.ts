@@ -1247,7 +1247,7 @@ export type Finish = Message<"keelson.v1.Finish"> & {
   hasCompensations: boolean;
 
   /**
-   * With continue_as_new: the names of the input's fields that the code lacks, and has only passed on.
+   * With continue_as_new: the paths of the input's fields that the code lacks, and has only passed on.
    * Each is the four bytes of its CRC-32, the highest first. At most 4096 bytes.
    *
    * @generated from field: bytes passed_on = 7;
