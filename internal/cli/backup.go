@@ -111,7 +111,7 @@ is verified before anything is sent. If the command is interrupted, run it again
 // restoreWarning is told the format of the new cluster, since the nodes of earlier releases suspend no token.
 func restoreWarning(founded uint32) string {
 	tokens := `Tokens are refused until you run "keelson token reinstate".`
-	if founded <= format.Last {
+	if founded < 12 {
 		tokens = "Tokens that were revoked since then work again."
 	}
 	return `All that happened after the backup is gone. Stream offsets are given out again, and a run that began since then

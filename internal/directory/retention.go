@@ -2,7 +2,6 @@ package directory
 
 import (
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/base/format"
 )
 
 // maxLowered bounds the layout. Beyond it, the oldest retentions are taken to have lasted as long as the next.
@@ -15,7 +14,7 @@ func noteLowered(layout, parent *api.Layout) {
 		Version: parent.Version, IdempotencyRetentionMs: parent.Settings.GetIdempotencyRetentionMs(), RunRetentionMs: parent.Settings.GetRunRetentionMs(),
 	}
 	lowers := layout.Settings.GetIdempotencyRetentionMs() < was.IdempotencyRetentionMs || layout.Settings.GetRunRetentionMs() < was.RunRetentionMs
-	if !lowers || layout.Format <= format.Last {
+	if !lowers || layout.Format < 12 {
 		return
 	}
 	layout.LoweredRetentions = append(layout.LoweredRetentions, was)

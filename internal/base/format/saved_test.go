@@ -70,7 +70,7 @@ func unpack(t *testing.T, f uint32) (dir string) {
 
 func eachFormat(t *testing.T, test func(t *testing.T, f uint32, dir string)) {
 	t.Parallel()
-	for _, f := range []uint32{format.Oldest, format.Last, format.Newest} {
+	for _, f := range []uint32{format.Oldest, 9, format.Newest} {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) {
 			t.Cleanup(func() {
 				if t.Failed() {
@@ -175,7 +175,7 @@ func commandFields() (lines []string) {
 }
 
 func TestEveryFieldOfACommandKnowsItsFormat(t *testing.T) {
-	for _, f := range []uint32{format.Oldest, format.Last, format.Newest} {
+	for _, f := range []uint32{format.Oldest, 9, format.Newest} {
 		now, then := commandFields(), strings.Split(strings.TrimSpace(savedText(t, f, "fields.txt")), "\n")
 		for _, line := range now {
 			name, _, _ := strings.Cut(line, " ")

@@ -114,7 +114,7 @@ func Upgrade(layout *api.Layout, statuses Statuses, to uint32) *api.Error {
 			return api.Errorf(api.Code_CODE_CONFLICT, "node %d does not say whether it knows format %d: start it, or remove it", n.Id, to)
 		case build.NewestFormat < to:
 			return api.Errorf(api.Code_CODE_CONFLICT, "node %d knows only up to format %d: restart it with a newer build", n.Id, build.NewestFormat)
-		case build.NewestFormat > to && to != format.Last: // A build knows only its newest format, and the released ones.
+		case build.NewestFormat > to && !format.IsReleased(to): // A build knows only its newest format, and the released ones.
 			return api.Errorf(api.Code_CODE_CONFLICT, "node %d can go on to format %d, and not to %d", n.Id, build.NewestFormat, to)
 		}
 	}

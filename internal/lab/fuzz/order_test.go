@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/base/format"
 	core "keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -92,10 +91,10 @@ func (p *partition) tokensIn(stream string) (tokens []string) {
 
 func TestTheOrderOfEffectsIsFoundWrongInFormat9(t *testing.T) {
 	t.Parallel()
-	open := func(s *store.Store) view.StateMachine { return core.OpenViews(format.Last, s, nil) }
+	open := func(s *store.Store) view.StateMachine { return core.OpenViews(9, s, nil) }
 	for seed := range uint64(40) {
 		w := newTrial(seed, open, open)
-		if w.commands.Format, w.judgesOrder = format.Last, true; w.commands.OnlyTame && strings.HasPrefix(play(w), "order: ") {
+		if w.commands.Format, w.judgesOrder = 9, true; w.commands.OnlyTame && strings.HasPrefix(play(w), "order: ") {
 			t.Log("seed", seed)
 			return
 		}

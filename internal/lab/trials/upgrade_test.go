@@ -47,7 +47,7 @@ func (t *trial) useNewField() error {
 func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(t *testing.T) {
 	t.Parallel()
 	t.Run("from format 5", func(t *testing.T) { upgradeUnderLoad(t, process.Format5, format.Oldest) })
-	t.Run("from format 9", func(t *testing.T) { upgradeUnderLoad(t, process.Format9, format.Last) })
+	t.Run("from format 9", func(t *testing.T) { upgradeUnderLoad(t, process.Format9, 9) })
 }
 
 func upgradeUnderLoad(tt *testing.T, release process.Release, from uint32) {

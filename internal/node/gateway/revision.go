@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/base/format"
 )
 
 // markBytes of a session's id tell which connection's greeting it comes from. Beside a token's prefix, that leaves 8 at random.
 const markBytes = 4
 
 // NeedsRevision tells whether a cluster refuses every client that states no revision. Until then, a probe refuses the oldest.
-func NeedsRevision(layout *api.Layout) bool { return layout.GetFormat() > format.Last }
+func NeedsRevision(layout *api.Layout) bool { return layout.GetFormat() >= 12 }
 
 // ErrOldSDK is what such a client is told.
 var ErrOldSDK = api.Errorf(api.Code_CODE_INVALID,

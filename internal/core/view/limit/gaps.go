@@ -60,7 +60,7 @@ func countAfresh(tx *state.Tx, mark uint64, recount func(*state.Tx)) {
 	if mark > lossMark(tx) {
 		tx.Put(gapKey(tx), binary.BigEndian.AppendUint64(nil, mark))
 		AskAgain(tx)
-		if passMark(tx); tx.Mended() {
+		if passMark(tx); tx.HasFormat(12) {
 			recount(tx)
 		}
 	}

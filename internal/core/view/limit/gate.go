@@ -86,7 +86,7 @@ const unheardMs = 10_000
 // catchUp counts afresh if there has been a loss.
 func (g *gate) catchUp(sendersMark uint64) {
 	if recovered := max(sendersMark, lossMark(g.tx)); recovered > g.Recovered {
-		if g.tx.Mended() && g.Out > 0 {
+		if g.tx.HasFormat(12) && g.Out > 0 {
 			g.Unheard, g.UnheardUntilMs = g.Unheard+g.Out, g.tx.Steady+unheardMs
 		}
 		g.Recovered, g.Out, g.Unused = recovered, 0, 0

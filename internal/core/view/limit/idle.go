@@ -105,7 +105,7 @@ func (g *gate) recall() (rows int) {
 // that nobody pops may come faster than that. So they get a grant without a permit, which makes them recalled jobs at once.
 // It stops at the turn of a job that a pop has asked for.
 func (g *gate) dismiss(waiting int) (rows int) {
-	if !g.tx.Mended() || waiting < patientTurns || !g.Selective && g.tx.Steady-g.RecallingSinceMs < patientTurns*firstIdleMs {
+	if !g.tx.HasFormat(12) || waiting < patientTurns || !g.Selective && g.tx.Steady-g.RecallingSinceMs < patientTurns*firstIdleMs {
 		return 0
 	}
 	var askers []*viewpb.Asker

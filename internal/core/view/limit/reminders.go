@@ -22,7 +22,7 @@ func sendAsk(tx *state.Tx, ask *viewpb.LimitMessage_Ask) {
 // AskAgain follows a recovery anywhere in the cluster.
 func AskAgain(tx *state.Tx) {
 	scheduleReminders(tx, lossMark(tx), state.Key{byte(asks)})
-	if tx.Mended() {
+	if tx.HasFormat(12) {
 		scheduleReminders(tx, lossMark(tx), state.Key{byte(Gates)})
 	}
 }

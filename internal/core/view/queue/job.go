@@ -241,7 +241,7 @@ func (j *job) fail(tx *state.Tx, delayMs int64) {
 // uncount takes the last attempt back, which also keeps the job from becoming a dead letter.
 func (j *job) uncount(tx *state.Tx) {
 	j.Attempts--
-	if tx.Mended() {
+	if tx.HasFormat(12) {
 		j.Secret, j.Unseen = 0, false // It cannot be taken back again.
 	}
 }

@@ -24,7 +24,7 @@ func (j *job) lapseKey(tx *state.Tx, secret uint64) state.Key {
 
 // lapse ends a lease without its holder's word.
 func (j *job) lapse(tx *state.Tx) {
-	if j.Extended && tx.Mended() {
+	if j.Extended && tx.HasFormat(12) {
 		key := j.lapseKey(tx, j.Secret)
 		tx.Insert(key, nil)
 		tx.Reschedule(state.Chores, key, 0, tx.Aging()+LapseRetention.Milliseconds())
@@ -34,7 +34,7 @@ func (j *job) lapse(tx *state.Tx) {
 
 // hasLapsed needs only the job's number and slot.
 func (j *job) hasLapsed(tx *state.Tx, secret uint64) (marked bool) {
-	if tx.Mended() {
+	if tx.HasFormat(12) {
 		_, marked = tx.Get(j.lapseKey(tx, secret))
 	}
 	return marked

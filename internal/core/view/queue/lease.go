@@ -38,7 +38,7 @@ func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
 		return err
 	}
 	j.LeaseEndMs = max(j.LeaseEndMs, leaseEnd(tx, extend.LeaseMs))
-	j.Extended, j.Unseen = true, j.Unseen || extend.Unseen && tx.Mended()
+	j.Extended, j.Unseen = true, j.Unseen || extend.Unseen && tx.HasFormat(12)
 	j.scheduleLeaseEnd(tx, j.key(tx, Jobs))
 	j.save(tx)
 	return nil
@@ -204,7 +204,7 @@ func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
 
 // loadLapsed loads the job of a lease that is over, if that was its last and has not been given back.
 func loadLapsed(tx *state.Tx, lease string) *job {
-	if !tx.Mended() {
+	if !tx.HasFormat(12) {
 		return nil
 	}
 	shown, number, route, _ := api.ParseLease(lease)

@@ -61,9 +61,9 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 		RunId: push.RunId, FairnessKey: push.FairnessKey, Priority: push.Priority, OrderKey: push.OrderKey,
 		ByRoute: push.Route != "" || push.RunId == "", MaxAttempts: push.MaxAttempts, Trace: tx.Trace, InputDigest: push.InputDigest,
 	}}
-	if push.RunId != "" || tx.Mended() {
+	if push.RunId != "" || tx.HasFormat(12) {
 		j.Repetition = tx.Repetition
-		if j.Repetition != nil && j.RunId == "" && tx.Mended() { // Its run would be named by its number, which a lost history had otherwise.
+		if j.Repetition != nil && j.RunId == "" && tx.HasFormat(12) { // Its run would be named by its number, which a lost history had otherwise.
 			j.Repetition = state.Either(j.Repetition, &viewpb.Repetition{MayHaveMoved: true})
 		}
 	}
@@ -295,7 +295,7 @@ func askAgain(tx *state.Tx, queue, route string, wanted int) {
 			urgent = max(urgent, j.Priority)
 		}
 	}
-	if urgent > 0 && tx.Mended() {
+	if urgent > 0 && tx.HasFormat(12) {
 		recallBelow(tx, queue, route, urgent, recalls)
 	}
 	if len(items) > 0 {

@@ -18,10 +18,10 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	}
 	key := idempotencyKey(tx, cmd)
 	digest := cmd.RequestDigest
-	if tx.Mended() && hasNoPayload(cmd) { // It is the same request with a codec and without.
+	if tx.HasFormat(12) && hasNoPayload(cmd) { // It is the same request with a codec and without.
 		digest = nil
 	}
-	fingerprint := fingerprintOf(tx, cmd, digest, tx.Mended())
+	fingerprint := fingerprintOf(tx, cmd, digest, tx.HasFormat(12))
 	record := state.Borrow[viewpb.IdempotencyRecord](tx)
 	if tx.Load(key, record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), record) {
 		if record.Fingerprint != fingerprint && !isOfBytes(tx, record, cmd) && !differsByCodec(tx, record, cmd) {
@@ -33,7 +33,7 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	reply := run()
 	if reply != nil {
 		record.Fingerprint, record.Reply, record.AgingMs = fingerprint, reply, tx.Aging()
-		if tx.Mended() {
+		if tx.HasFormat(12) {
 			record.Outline, record.Sealed = outline(cmd), isSealed(tx, cmd)
 		}
 		tx.Create(key, record)
@@ -56,7 +56,7 @@ func fingerprintOf(tx *state.Tx, cmd *api.Command, digest []byte, inAnySpelling 
 
 // isOfBytes tells whether a record has a fingerprint that format 9 would have given to the request, with a codec or without.
 func isOfBytes(tx *state.Tx, first *viewpb.IdempotencyRecord, cmd *api.Command) bool {
-	return tx.Mended() &&
+	return tx.HasFormat(12) &&
 		(first.Fingerprint == fingerprintOf(tx, cmd, cmd.RequestDigest, false) || first.Fingerprint == fingerprintOf(tx, cmd, nil, false))
 }
 
@@ -67,7 +67,7 @@ func hasNoPayload(cmd *api.Command) bool {
 // differsByCodec tells whether two requests write to the same names, and only one has been through a codec. Their payloads
 // cannot be compared, so the key decides.
 func differsByCodec(tx *state.Tx, first *viewpb.IdempotencyRecord, cmd *api.Command) bool {
-	return tx.Mended() && first.Outline == outline(cmd) && first.Sealed != isSealed(tx, cmd)
+	return tx.HasFormat(12) && first.Outline == outline(cmd) && first.Sealed != isSealed(tx, cmd)
 }
 
 func isSealed(tx *state.Tx, cmd *api.Command) bool {

@@ -110,7 +110,7 @@ func (tx *Tx) ShouldYield() bool { return tx.meter.item() > YieldWork }
 
 // CheckBudget refuses a transaction that has done too much to begin another operation.
 func (tx *Tx) CheckBudget() *api.Error {
-	if tx.meter.item() <= api.MaxWorkBytes && (tx.meter.itemNumbers <= manyNumbers || !tx.Mended()) {
+	if tx.meter.item() <= api.MaxWorkBytes && (tx.meter.itemNumbers <= manyNumbers || !tx.HasFormat(12)) {
 		return nil
 	}
 	return api.Errorf(api.Code_CODE_TOO_LARGE, "the transaction or step reads and writes more than %d bytes of stored data: "+
@@ -123,7 +123,7 @@ func (tx *Tx) BeginPhase() { tx.meter.phaseFrom, tx.meter.phaseNumbers = tx.mete
 // PhaseSpent tells whether the present phase must leave its remaining items to a later entry.
 func (tx *Tx) PhaseSpent() bool {
 	m := &tx.meter
-	return m.total-m.phaseFrom > PhaseWork || m.numbers > manyNumbers && (m.phaseNumbers > fewNumbers || m.numbers > mostNumbers) && tx.Mended()
+	return m.total-m.phaseFrom > PhaseWork || m.numbers > manyNumbers && (m.phaseNumbers > fewNumbers || m.numbers > mostNumbers) && tx.HasFormat(12)
 }
 
 // Batch calls do for the first keys of [from, to): for the first that it finds, and then until StepRows or ShouldYield says to

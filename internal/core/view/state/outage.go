@@ -9,7 +9,7 @@ func (tx *Tx) WatchForOutage(at Time, term, countedSinceTerm uint64, mayHaveSlep
 	switch {
 	case !at.Uncertain():
 		tx.head.UnmeasuredAfter = 0
-	case term != tx.head.Term && countedSinceTerm != tx.head.Term, mayHaveSlept && at.Mended():
+	case term != tx.head.Term && countedSinceTerm != tx.head.Term, mayHaveSlept && at.HasFormat(12):
 		tx.head.UnmeasuredAfter = tx.head.Counter
 	}
 }

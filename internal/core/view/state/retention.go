@@ -37,21 +37,21 @@ func (tx *Tx) NoteRetentions(formerKeyMs, formerRunMs int64) {
 	if formerRunMs != 0 && runMs > formerRunMs {
 		tx.head.EarlyRemovalsUntilMs = max(tx.head.EarlyRemovalsUntilMs, tx.Aged(runMs))
 	}
-	if tx.Mended() && runMs < formerRunMs {
+	if tx.HasFormat(12) && runMs < formerRunMs {
 		tx.head.FormerRunRetentions = tx.withLowered(tx.head.FormerRunRetentions, formerRunMs)
 	}
-	if tx.Mended() && tx.Settings().GetIdempotencyRetentionMs() < formerKeyMs {
+	if tx.HasFormat(12) && tx.Settings().GetIdempotencyRetentionMs() < formerKeyMs {
 		tx.head.FormerKeyRetentions = tx.withLowered(tx.head.FormerKeyRetentions, formerKeyMs)
 	}
 }
 
 // noteMissedRetentions is for those that were raised and lowered again between two configs.
 func (tx *Tx) noteMissedRetentions(config *viewpb.Config) {
-	if ms := config.LoweredRunRetentionMs; tx.Mended() && ms > config.Settings.GetRunRetentionMs() {
+	if ms := config.LoweredRunRetentionMs; tx.HasFormat(12) && ms > config.Settings.GetRunRetentionMs() {
 		tx.head.EarlyRemovalsUntilMs = max(tx.head.EarlyRemovalsUntilMs, tx.Aged(ms))
 		tx.head.FormerRunRetentions = tx.withLowered(tx.head.FormerRunRetentions, ms)
 	}
-	if ms := config.LoweredKeyRetentionMs; tx.Mended() && ms > config.Settings.GetIdempotencyRetentionMs() {
+	if ms := config.LoweredKeyRetentionMs; tx.HasFormat(12) && ms > config.Settings.GetIdempotencyRetentionMs() {
 		tx.head.FormerKeyRetentions = tx.withLowered(tx.head.FormerKeyRetentions, ms)
 	}
 }

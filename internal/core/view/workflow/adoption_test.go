@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/base/format"
 )
 
 func TestTheRaisePutsOlderChildrenInTheirParentsScopes(t *testing.T) {
 	c, kid, orphan := newCluster(t), in(site, "payment"), in(third, "orphan")
 	newest := c.at.Format
-	c.at.Format = format.Last
+	c.at.Format = 9
 	var parent *held
 	c.beforeTheRaise(func() {
 		w := c.worker(home, longLease)
@@ -96,7 +95,7 @@ func TestAForkIsPausedIfItsParentHasOnlyCommittedCompensations(t *testing.T) {
 func TestASignalThatALoserReadBeforeTheRaiseKeepsItsKey(t *testing.T) {
 	c := newCluster(t)
 	newest := c.at.Format
-	c.at.Format = format.Last
+	c.at.Format = 9
 	h := c.worker(home, longLease).begin("cart")
 	c.pay(h.id(), "k")
 	h.step("0.0/0", signalOr("pay", minute))
@@ -113,7 +112,7 @@ func TestASignalThatALoserReadBeforeTheRaiseKeepsItsKey(t *testing.T) {
 func TestTheRaiseReachesTheChildOfAMiddleGeneration(t *testing.T) {
 	c, kid := newCluster(t), in(site, "payment")
 	newest := c.at.Format
-	c.at.Format = format.Last
+	c.at.Format = 9
 	c.beforeTheRaise(func() {
 		w := c.worker(home, longLease)
 		w.begin("parent").continueAsNew("")
@@ -133,7 +132,7 @@ func TestTheRaiseReachesTheChildOfAMiddleGeneration(t *testing.T) {
 func cancelOlderFork(t *testing.T, then func(*cluster, *worker)) {
 	c, kid, fork := newCluster(t), in(site, "payment"), in(home, "fork")
 	newest := c.at.Format
-	c.at.Format = format.Last
+	c.at.Format = 9
 	c.beforeTheRaise(func() {
 		w := c.worker(home, longLease)
 		parent := w.begin("parent")

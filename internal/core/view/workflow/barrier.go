@@ -60,7 +60,7 @@ func (r *run) takesEffect(step *api.Step) bool {
 
 // holdBack looks at a step that is about to be taken, and gives its answer if it has to wait.
 func (r *run) holdBack(step *api.Step) *api.StepOutcome {
-	if !r.tx.Mended() || !step.Compensating && (step.Kind != api.StepKind_STEP_KIND_JOIN || len(r.Winners) == 0) {
+	if !r.tx.HasFormat(12) || !step.Compensating && (step.Kind != api.StepKind_STEP_KIND_JOIN || len(r.Winners) == 0) {
 		return nil
 	}
 	undoesRun := step.Compensating && !undoesOnlyItself(r.Winners, step.Place.Branch)

@@ -51,7 +51,7 @@ func (r *run) unblock() {
 // getFurther is for a step that the holder takes. One in a branch says nothing of the sibling that has blocked the run. So the block
 // lasts until all branches wait or are joined, or until they have gone on for longer than any back-off without another.
 func (r *run) getFurther(place *api.Place) {
-	if r.Blocks > 0 && place.Branch != "" && r.tx.Mended() {
+	if r.Blocks > 0 && place.Branch != "" && r.tx.HasFormat(12) {
 		if r.BranchMovedAtMs = cmp.Or(r.BranchMovedAtMs, r.tx.Now); r.tx.Now-r.BranchMovedAtMs < maxBlockedBackOffMs {
 			return
 		}

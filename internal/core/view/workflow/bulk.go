@@ -152,7 +152,7 @@ func (b *bulk) save() {
 	tx.Reschedule(b.wasAgenda, b.key, b.ScheduledMs, 0)
 	switch {
 	case b.overEverywhere():
-		if b.ScheduledMs = tx.Aged(tx.Settings().RunRetentionMs + b.graceMs()); tx.Mended() {
+		if b.ScheduledMs = tx.Aged(tx.Settings().RunRetentionMs + b.graceMs()); tx.HasFormat(12) {
 			b.KeptSinceMs = tx.Aging()
 		}
 	case !b.over():
@@ -174,7 +174,7 @@ func (b *bulk) graceMs() int64 {
 // expire removes a share whose chore has come, unless the retention has been raised.
 func (b *bulk) expire(at int64) {
 	tx := b.tx
-	if tx.Mended() && b.KeptSinceMs == 0 && tx.MayBeEarlyRemoval(at) { // Format 9 has not noted when the retention began.
+	if tx.HasFormat(12) && b.KeptSinceMs == 0 && tx.MayBeEarlyRemoval(at) { // Format 9 has not noted when the retention began.
 		b.KeptSinceMs = at
 	}
 	if b.KeptSinceMs != 0 {
@@ -216,7 +216,7 @@ func (b *bulk) takeTurn() (rows int) {
 	filter.Unfinished, filter.Page, filter.Limit = true, b.Page, state.StepRows
 	filter.CreatedBeforeMs = min(cmp.Or(filter.CreatedBeforeMs, b.CameAtMs+1), b.CameAtMs+1)
 	s, r := newSearch(tx, state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}, filter), state.Borrow[run](tx)
-	s.alsoPausing = tx.Mended() && filter.Status == api.RunStatus_RUN_STATUS_PAUSED
+	s.alsoPausing = tx.HasFormat(12) && filter.Status == api.RunStatus_RUN_STATUS_PAUSED
 
 	if !b.Begun {
 		b.stagger(b.CameAtMs * 1000)
@@ -255,7 +255,7 @@ func (b *bulk) takeTurn() (rows int) {
 func (b *bulk) treat(id string) {
 	what := b.Order.Bulk
 	err := b.tx.Atomically(func() (err *api.Error) {
-		if what.Action == api.Bulk_ACTION_RESUME && b.tx.Mended() && what.Reason != api.KeyInDoubtCode {
+		if what.Action == api.Bulk_ACTION_RESUME && b.tx.HasFormat(12) && what.Reason != api.KeyInDoubtCode {
 			if err := load(b.tx, id).checkBulkResume(); err != nil {
 				return err
 			}
@@ -268,7 +268,7 @@ func (b *bulk) treat(id string) {
 	})
 	if err != nil {
 		b.Refused, b.Refusal = b.Refused+1, err.Message
-		if what.Action == api.Bulk_ACTION_SIGNAL && b.tx.Mended() {
+		if what.Action == api.Bulk_ACTION_SIGNAL && b.tx.HasFormat(12) {
 			undeliveredSignal(b.tx, &api.Signal{RunId: id, Name: what.Signal, Payload: what.Payload}, api.Undelivered_REASON_FAILED, err.Message)
 		}
 	} else {
@@ -279,7 +279,7 @@ func (b *bulk) treat(id string) {
 
 // stagger puts the next run off by the partition's place among the slots. All partitions would otherwise treat their runs in step.
 func (b *bulk) stagger(fromUs int64) {
-	if _, one := b.onlySlot(); !one && b.tx.Mended() {
+	if _, one := b.onlySlot(); !one && b.tx.HasFormat(12) {
 		b.NextUs = fromUs + b.microsPerRun()*int64(b.Slot)/api.Slots
 	}
 }

@@ -237,7 +237,7 @@ func (r *run) waitingFollowers() (n int) {
 	for _, f := range r.Followers {
 		if !f.Gone && !f.Asked && !counted[f.RunId] {
 			n++
-			counted[f.RunId] = r.tx.Mended()
+			counted[f.RunId] = r.tx.HasFormat(12)
 		}
 	}
 	return n
@@ -367,7 +367,7 @@ func (r *run) putChild(id, uid string, child *pb.Child) {
 // follow sends a start or a follow, and makes the row that its answer will find. known, which may be nil, says what the child needs.
 func (r *run) follow(notice *pb.Notice, uid string, origin []byte, known *pb.Child) {
 	child := &pb.Child{Uid: notice.Uid, NeedsNoRoom: known.GetNeedsNoRoom(), Needs: known.GetNeeds(), Awaited: known.GetAwaited()}
-	child.Detached = r.tx.Mended() && (known.GetDetached() || notice.GetStart().GetDetached())
+	child.Detached = r.tx.HasFormat(12) && (known.GetDetached() || notice.GetStart().GetDetached())
 	r.putChild(notice.RunId, uid, child)
 	notice.Follower = r.asFollower(uid, child.Ticket)
 	r.outbox = append(r.outbox, noticeMessage(notice, origin))

@@ -133,7 +133,7 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	}
 	c, wasIdle := state.Borrow[claim](tx), isIdle(tx, req.Lease)
 	c.tx, c.lease, c.began, c.result.Runs = tx, req.Lease, tx.Work(), c.runs[:0]
-	c.opensCalls = req.OpensCalls && tx.Mended()
+	c.opensCalls = req.OpensCalls && tx.HasFormat(12)
 	room := int(min(max(req.Limit, 1), api.MaxPage))
 	blocked, _ := blockedSupplies(tx, req)
 	all := append(supplies(tx, req), blocked...)
@@ -366,10 +366,10 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.InputVersion, a.PassedOn = r.InputVersion, r.PassedOnFields
 		// A revoked hold is handed over too, since only its worker can yield it. The opening of a call then tells of the pause.
 		a.OpenCallsFirst = r.repeatsLostSteps() || r.KeysMayBeNew || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() ||
-			r.Revoked && tx.Mended() || r.Roomless
+			r.Revoked && tx.HasFormat(12) || r.Roomless
 		a.RefuseNewCalls = r.isFull() && r.isSettled() && !r.repeatsLostSteps() && !r.CallInDoubt
-		a.Settled = r.Steps > 0 && (r.isSettled() || tx.Mended() && !r.Unsettled)
-		a.CallsInDoubt, a.EventsInDoubt = tx.Mended() && (r.repeatsLostSteps() || r.CallInDoubt), r.EventsInDoubt
+		a.Settled = r.Steps > 0 && (r.isSettled() || tx.HasFormat(12) && !r.Unsettled)
+		a.CallsInDoubt, a.EventsInDoubt = tx.HasFormat(12) && (r.repeatsLostSteps() || r.CallInDoubt), r.EventsInDoubt
 		a.OpenCommitsFirst = r.mustShowAttempts()
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace

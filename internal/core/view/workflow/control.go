@@ -30,7 +30,7 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 	case api.Control_ACTION_PAUSE:
 		r.pause(byOperator, failure(api.Failure_KIND_APPLICATION, cmp.Or(c.Reason, "paused")))
 	case api.Control_ACTION_RESUME:
-		if c.Reason != api.KeyInDoubtCode || !tx.Mended() {
+		if c.Reason != api.KeyInDoubtCode || !tx.HasFormat(12) {
 			r.resume()
 		} else if r.isPaused(overKeyInDoubt) {
 			r.endPauses(overKeyInDoubt)
@@ -47,7 +47,7 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 // terminate ends a run from outside. If a fork takes it over, copied counts the events that the fork has.
 func (r *run) terminate(why string, copied int) {
 	r.setAsideUnusedSignals(copied)
-	if r.tx.Mended() {
+	if r.tx.HasFormat(12) {
 		r.listLosersSignals()
 	}
 	if r.Lease != 0 {

@@ -52,7 +52,7 @@ func (r *run) takeSearch(notice *pb.Notice, search *pb.CycleSearch) (further []*
 				"they could wait for each other without end, so give the child another id", r.id, link.Follower.RunId)
 			// The heights must still be raised, which a new search does. It reaches that follower after the refusal, and stops there.
 			further, search = append(further, refusalMessage(r.id, link.Follower, err)), nil
-			if r.tx.Mended() && link.Follower.SharedUid == "" { // It has its answer, and so will never say that it has gone.
+			if r.tx.HasFormat(12) && link.Follower.SharedUid == "" { // It has its answer, and so will never say that it has gone.
 				further = append(further, noticeMessage(&pb.Notice{RunId: r.id, Follower: &pb.Follower{RunId: link.Follower.RunId, Ticket: link.Follower.Ticket},
 					Kind: &pb.Notice_Unfollow{Unfollow: true}}, nil))
 			}

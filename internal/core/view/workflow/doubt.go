@@ -35,7 +35,7 @@ func (r *run) noteOutcome(event *api.Event) {
 	open := r.openAt(event.Place).GetStep()
 	slept := open.GetKind() == api.StepKind_STEP_KIND_WAIT && open.Signal == "" && open.ChildRunId == "" && len(open.Sources) == 0 &&
 		event.Failure.GetKind() == api.Failure_KIND_TIMEOUT
-	advised := event.Kind == api.StepKind_STEP_KIND_VALUE && event.Name == "keelson: continue as new" && r.tx.Mended()
+	advised := event.Kind == api.StepKind_STEP_KIND_VALUE && event.Name == "keelson: continue as new" && r.tx.HasFormat(12)
 	if !slept && !advised && event.Kind != api.StepKind_STEP_KIND_JOIN {
 		r.MayHaveDiverged = true
 	}
@@ -67,13 +67,13 @@ func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
 
 // rememberDoubt is for when a doubt over the run's calls ends. Those calls may have been made all the same.
 func (r *run) rememberDoubt() {
-	if r.tx.Mended() {
+	if r.tx.HasFormat(12) {
 		r.EventsInDoubt = r.Steps
 	}
 }
 
 func (r *run) decideDoubt() {
-	r.OutlivedLoss = r.OutlivedLoss || r.repeatsLostSteps() && r.tx.Mended()
+	r.OutlivedLoss = r.OutlivedLoss || r.repeatsLostSteps() && r.tx.HasFormat(12)
 	r.endDoubt()
 }
 
@@ -125,7 +125,7 @@ func (r *run) isReleasedFor(workflow string) bool {
 // endPauseIfReleased is for a run that the sender of a release cannot have found among those to resume: it had a step out, or
 // another reason for its pause.
 func (r *run) endPauseIfReleased() {
-	if r.tx.Mended() && r.isPaused(overKeyInDoubt) && (r.isReleasedFor("") || r.isReleasedFor(r.Workflow)) {
+	if r.tx.HasFormat(12) && r.isPaused(overKeyInDoubt) && (r.isReleasedFor("") || r.isReleasedFor(r.Workflow)) {
 		r.endPauses(overKeyInDoubt)
 	}
 }

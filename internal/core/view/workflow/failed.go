@@ -11,7 +11,7 @@ import (
 
 // hasFailedUnrecorded tells whether only compensations and a failure may follow. After a cancel, nothing else takes effect anyway.
 func (r *run) hasFailedUnrecorded() bool {
-	return r.tx.Mended() && r.Undoing && r.ChildrenCanceledAt != 0 && r.Cancel == nil
+	return r.tx.HasFormat(12) && r.Undoing && r.ChildrenCanceledAt != 0 && r.Cancel == nil
 }
 
 // blockPastFailure takes the run from a worker whose code does something else.

@@ -23,7 +23,7 @@ func isFailedCompensation(e *api.Event) bool {
 
 // noteIfCompensationFails looks at an event that is about to be recorded. The code may yet handle the error, as with a fallback.
 func (r *run) noteIfCompensationFails(e *api.Event) {
-	r.HasFailedCompensation = r.HasFailedCompensation || r.tx.Mended() && isFailedCompensation(e)
+	r.HasFailedCompensation = r.HasFailedCompensation || r.tx.HasFormat(12) && isFailedCompensation(e)
 }
 
 // listUndoneWork is for the end of a run or of a generation.

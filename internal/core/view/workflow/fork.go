@@ -34,7 +34,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	for _, event := range events {
 		r.extendHistory(event)
 	}
-	if tx.Mended() {
+	if tx.HasFormat(12) {
 		r.inheritSignalKeys(source, events)
 		r.DroppedCompensations = source.DroppedCompensations
 		if !source.Begun && source.WakeAtMs != 0 && source.Blocks == 0 { // It is paused within its delay.
@@ -50,16 +50,16 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		}
 	}
 	// A fork is the remedy for a key in doubt, so the source must not use that key later.
-	remedies := tx.Mended() && (source.isPaused(overKeyInDoubt) || source.isPaused(overNewKey))
+	remedies := tx.HasFormat(12) && (source.isPaused(overKeyInDoubt) || source.isPaused(overNewKey))
 	takesOver := slices.ContainsFunc(events, couldBeUndone) || remedies && !slices.ContainsFunc(source.events(), couldBeUndone)
 	if takesOver {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
 		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
-		if tx.Mended() {
+		if tx.HasFormat(12) {
 			r.Permits, source.Permits = limit.Withdraw(tx, source.Permits), nil
 		}
 		r.takeOverScope(source)
-		if (source.IsChild || tx.Mended() && source.isFollowed()) && !source.ended() {
+		if (source.IsChild || tx.HasFormat(12) && source.isFollowed()) && !source.ended() {
 			r.standInFor(source)
 		}
 		r.SharesLimit = source.SharesLimit
@@ -68,7 +68,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 			r.enlistStrayCall("", false)
 		}
 	}
-	if tx.Mended() && !r.IsChild {
+	if tx.HasFormat(12) && !r.IsChild {
 		r.seekAdoption(source)
 	}
 	if n := len(events); n > 0 && isSignal(events[n-1]) && (!takesOver || source.ended() || !source.isUnusedSignal(events[n-1])) {
@@ -177,7 +177,7 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 
 // startsCanceledChild tells whether an event is the start of a child that the run's cancel or failure has reached in time.
 func (r *run) startsCanceledChild(e *api.Event) bool {
-	if !r.tx.Mended() || e.Kind != api.StepKind_STEP_KIND_CHILD || e.Failure != nil || !r.hasCanceledChildren() {
+	if !r.tx.HasFormat(12) || e.Kind != api.StepKind_STEP_KIND_CHILD || e.Failure != nil || !r.hasCanceledChildren() {
 		return false
 	}
 	start := e.Effects[len(e.Effects)-1]

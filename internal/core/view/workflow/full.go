@@ -30,7 +30,7 @@ const adviceStep = "keelson: continue as new"
 // wouldUseUpReserve tells whether a failure or a value would take a place that is kept for the steps of a cancel. No worker
 // refuses such steps, and nothing is lost if one is taken again. A call may have been made, and so is not among them.
 func (r *run) wouldUseUpReserve(step *api.Step) bool {
-	if int(r.Steps)+len(r.Open) < api.MaxHistorySteps+api.ReserveHistorySteps/2 || !r.tx.Mended() ||
+	if int(r.Steps)+len(r.Open) < api.MaxHistorySteps+api.ReserveHistorySteps/2 || !r.tx.HasFormat(12) ||
 		step.Compensating || r.cancelOf(step.Place.Branch, false) != nil {
 		return false
 	}

@@ -31,7 +31,7 @@ func (r *run) tellHeldInMs() int64 {
 }
 
 func (r *run) planTellingHeld() {
-	if !r.tx.Mended() || !limit.Asking(r.Permits) || !r.isFollowed() && r.Membership == nil && len(r.LentTo) == 0 && !r.mayTryWithoutRoom() ||
+	if !r.tx.HasFormat(12) || !limit.Asking(r.Permits) || !r.isFollowed() && r.Membership == nil && len(r.LentTo) == 0 && !r.mayTryWithoutRoom() ||
 		r.AwaitsRoomBack && !r.wantsWorker() {
 		r.HeldSinceMs, r.TellHeldAtMs = 0, 0
 	} else if r.TellHeldAtMs == 0 {

@@ -122,7 +122,7 @@ func TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
 func TestARunThatWasHeldBeforeTheRaiseTellsItsFollower(t *testing.T) {
 	c, kid := newCluster(t), in(site, "kid")
 	newest := c.at.Format
-	c.at.Format = format.Last
+	c.at.Format = 9
 	c.limitKey("a", 1)
 	h := c.beginWithKey(in(home, "parent"), "a")
 	c.do(&api.Start{RunId: kid, Workflow: flow, FairnessKey: "a"})

@@ -24,7 +24,7 @@ func (r *run) record(event *api.Event) {
 	event.TimeMs = cmp.Or(event.TimeMs, r.tx.Now)
 	place := event.Place
 	event.Version = r.versionAt(place)
-	event.NoSource = r.tx.Mended() && event.Source == nil && len(r.openAt(place).GetStep().GetSources()) > 0
+	event.NoSource = r.tx.HasFormat(12) && event.Source == nil && len(r.openAt(place).GetStep().GetSources()) > 0
 	r.noteOutcome(event)
 	r.judgeStrayCall(event)
 	r.noteIfCompensationFails(event)

@@ -88,7 +88,7 @@ func (r *run) finish(f *api.Finish) {
 		ending.Status, ending.Failure = api.RunStatus_RUN_STATUS_FAILED, outcome.Failure
 	case *api.Finish_ContinueAsNew:
 		ending.Result, ending.HasCompensations = outcome.ContinueAsNew, f.HasCompensations
-		if r.tx.Mended() {
+		if r.tx.HasFormat(12) {
 			ending.PassedOn = f.PassedOn
 		}
 	default:
@@ -121,7 +121,7 @@ func (r *run) conclude() {
 		r.Ending, r.Wanted = nil, true
 		return
 	}
-	if r.tx.Mended() {
+	if r.tx.HasFormat(12) {
 		r.listCanceledSignals()
 		r.listUndoneWork()
 		r.dropReceipts()

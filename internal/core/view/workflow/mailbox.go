@@ -96,7 +96,7 @@ func (r *run) newReceipt(s *api.Signal, number uint64) *pb.Receipt {
 
 // receiptOf is for a signal that a wait is about to take from its mailbox. It gives nil if the wait could never give that back.
 func (r *run) receiptOf(s unreadSignal, wait *pb.Open) *pb.Receipt {
-	if wait.Step.Place.Branch == "" || !r.tx.Mended() {
+	if wait.Step.Place.Branch == "" || !r.tx.HasFormat(12) {
 		return nil
 	}
 	receipt := &pb.Receipt{Number: s.number, TimeMs: s.TimeMs}

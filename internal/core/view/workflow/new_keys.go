@@ -24,7 +24,7 @@ const maxStartsSinceRelease = 4
 
 // mayHaveLeftLostPath tells whether a lost history may have had this generation with other steps.
 func (r *run) mayHaveLeftLostPath() bool {
-	return (r.MayHaveDiverged || r.OutlivedLoss) && r.tx.Mended()
+	return (r.MayHaveDiverged || r.OutlivedLoss) && r.tx.HasFormat(12)
 }
 
 // pauseIfKeyMayBeNew is for a step that uses keys.
@@ -63,7 +63,7 @@ func pushesJob(cmd *api.Command) bool {
 // jobRepetition is for a job that becomes a run. One that was pushed again after a loss has a new number.
 // From format 12 on, its row says so itself.
 func jobRepetition(tx *state.Tx, job *queue.Taken) *viewpb.Repetition {
-	if job.Repetition != nil && job.RunID == "" && job.Number > tx.LastLoss() && tx.Mended() {
+	if job.Repetition != nil && job.RunID == "" && job.Number > tx.LastLoss() && tx.HasFormat(12) {
 		return moved(job.Repetition)
 	}
 	return job.Repetition

@@ -14,7 +14,7 @@ func beginNextWait(tx *state.Tx, call *api.Step, outcome *api.StepOutcome) {
 	if outcome.Event == nil || outcome.Yielded || outcome.Event.SizeVT() > maxCarrierBytes {
 		return
 	}
-	if tx.Mended() && tx.Limited() && load(tx, call.Hold.RunId).OwesRoom { // The wait would not begin.
+	if tx.HasFormat(12) && tx.Limited() && load(tx, call.Hold.RunId).OwesRoom { // The wait would not begin.
 		return
 	}
 	cmd, wait, place := state.Borrow[api.Command](tx), state.Borrow[api.Step](tx), state.Borrow[api.Place](tx)

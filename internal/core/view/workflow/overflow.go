@@ -26,7 +26,7 @@ const (
 // full history, or a fan-out would depend on the order in which its branches run.
 func (r *run) continuesFanOut(step *api.Step) bool {
 	forChild := step.Kind == api.StepKind_STEP_KIND_CHILD || step.Wait.GetChildRunId() != "" && step.Wait.Signal == ""
-	return forChild && step.Place.Branch != "" && r.tx.Mended() &&
+	return forChild && step.Place.Branch != "" && r.tx.HasFormat(12) &&
 		r.Overflow.GetChunkBytes()+uint64(len(r.Open)+1)*api.MaxValueBytes <= maxOverflowBytes
 }
 

@@ -31,7 +31,7 @@ func (r *run) pause(kind pb.Pause_Kind, why *api.Failure) {
 		r.Revoked = true
 		r.addNews()
 	}
-	if !r.tx.Mended() {
+	if !r.tx.HasFormat(12) {
 		r.pauseInFormat9(why)
 		return
 	}
@@ -61,7 +61,7 @@ func (r *run) isPaused(kind pb.Pause_Kind) bool {
 // endPauses resumes the run unless it is paused for a reason of another kind.
 func (r *run) endPauses(kinds ...pb.Pause_Kind) {
 	left := slices.DeleteFunc(slices.Clone(r.pauses()), func(p *pb.Pause) bool { return slices.Contains(kinds, p.Kind) })
-	if len(left) == 0 || !r.tx.Mended() {
+	if len(left) == 0 || !r.tx.HasFormat(12) {
 		r.resume()
 	} else {
 		r.Pauses, r.Trouble = left, nil

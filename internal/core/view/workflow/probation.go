@@ -40,7 +40,7 @@ const (
 
 // Probation notes what a worker says about the probation of a run that it holds.
 func Probation(tx *state.Tx, p *api.Probation) (*api.ProbationResult, *api.Error) {
-	if stage, ok := p.Stage.(*api.Probation_Begin); ok && !stage.Begin && tx.Mended() {
+	if stage, ok := p.Stage.(*api.Probation_Begin); ok && !stage.Begin && tx.HasFormat(12) {
 		load(tx, p.Hold.RunId).excuse(p.Hold)
 		return new(api.ProbationResult), nil
 	}
@@ -90,7 +90,7 @@ func (r *run) loseLease() {
 	crashed := losses.OnProbation || losses.Crashes >= aloneAfter && !losses.Survived && r.hasAbandonedCode()
 	lastAttempt := losses.LastAttempt
 	if crashed {
-		if losses.Crashes++; r.tx.Mended() {
+		if losses.Crashes++; r.tx.HasFormat(12) {
 			holds := losses.CrashedHolds
 			losses.CrashedHolds = append(slices.Clone(holds[len(holds)-min(len(holds), int(losses.Crashes)-1):]), r.Epoch)
 		}
@@ -159,7 +159,7 @@ func (r *run) hasAbandonedCode() bool {
 
 // leavesCodeRunning tells whether an attempt has failed because its code was abandoned. Released workers say that only in words.
 func (r *run) leavesCodeRunning(attemptsError string) bool {
-	return r.tx.Mended() && strings.Contains(attemptsError, "its code did not return when its context ended")
+	return r.tx.HasFormat(12) && strings.Contains(attemptsError, "its code did not return when its context ended")
 }
 
 // mustShowAttempts tells whether the run's calls and commits are to be opened before they begin. Home could otherwise not know

@@ -120,7 +120,7 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	if recheck.From == nil {
 		recheck.From = tableAfter(from.Table())
 	}
-	if recheck.From == nil || !tx.Mended() && state.Key(recheck.From).Table() == Listed {
+	if recheck.From == nil || !tx.HasFormat(12) && state.Key(recheck.From).Table() == Listed {
 		tx.Delete(recheckKey)
 		return rows
 	}
@@ -132,7 +132,7 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 
 // RecheckAfterRaise has the runs from before format 12 catch up with its rules, by the last part of a recheck.
 func RecheckAfterRaise(tx *state.Tx, before state.Time) {
-	if before.Mended() || !tx.Mended() || tx.Config().LayoutVersion == 0 || tx.Owns(api.DirectorySlot) {
+	if before.HasFormat(12) || !tx.HasFormat(12) || tx.Config().LayoutVersion == 0 || tx.Owns(api.DirectorySlot) {
 		return
 	}
 	tx.Enter("")

@@ -38,7 +38,7 @@ func onceRefusalKey(tx *state.Tx, cmd *api.Command) state.Key {
 // NoteRefusal is for a command whose failure has been undone. why is nil for one that only confirms the reads behind its sender's own failure.
 func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
 	code := why.GetCode()
-	if !tx.Mended() || cmd.Step != nil || code == api.Code_CODE_CONFLICT {
+	if !tx.HasFormat(12) || cmd.Step != nil || code == api.Code_CODE_CONFLICT {
 		return
 	}
 	windowMs := api.RetryWindow.Milliseconds()
@@ -70,7 +70,7 @@ func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
 // Such a transaction gets a conflict, so that a sender who is still there makes it again.
 func CheckNotOvertaken(tx *state.Tx, cmd *api.Command) *api.Error {
 	sentByMs := cmd.Id.GetFirstSentMs() + senderClockMs
-	if !tx.Mended() || cmd.Id == nil || sentByMs >= tx.Now {
+	if !tx.HasFormat(12) || cmd.Id == nil || sentByMs >= tx.Now {
 		return nil
 	}
 	if row := onceRefusalKey(tx, cmd); row != nil && len(cmd.Effects) > 0 {

@@ -55,7 +55,7 @@ func (r *run) enlistSent(matches func(*pb.Member) bool) {
 
 // noteStrayCalls is for a holder that loses the run without having said that its code has returned.
 func (r *run) noteStrayCalls() {
-	if r.tx.Mended() && r.mayHaveUnrecordedCall() {
+	if r.tx.HasFormat(12) && r.mayHaveUnrecordedCall() {
 		r.StrayCalls = new(pb.Grace)
 		r.StrayCalls.UntilMs, r.StrayCalls.Doubt = r.tx.Delay(strayCallMs)
 	}
@@ -120,7 +120,7 @@ func remnantDue(tx *state.Tx, row state.Key) {
 
 // aftermath goes with the run's end to its followers. It is nil if the run has left no remnants.
 func (r *run) aftermath() *pb.Aftermath {
-	if !r.tx.Mended() || r.Scope == 0 && len(r.Sent) == 0 {
+	if !r.tx.HasFormat(12) || r.Scope == 0 && len(r.Sent) == 0 {
 		return nil
 	}
 	a := &pb.Aftermath{Slot: r.slot, Scope: r.Scope}

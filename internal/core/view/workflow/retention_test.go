@@ -115,7 +115,7 @@ func TestARaisedRetentionStillHoldsAfterItWasLoweredAgain(t *testing.T) {
 }
 
 func TestABulkActionIsKeptForARaisedRetention(t *testing.T) {
-	for _, endedIn := range []uint32{format.Last, format.Newest} {
+	for _, endedIn := range []uint32{9, format.Newest} {
 		c := newCluster(t)
 		h := c.worker(home, longLease).begin("account")
 		credit := func() int {

@@ -143,7 +143,7 @@ func sameDigest(a, b []byte) bool { return len(a) > 0 && bytes.Equal(a, b) }
 // beganWith tells whether a start has the run's first input.
 func (r *run) beganWith(s *api.Start) bool {
 	return sameDigest(r.InputDigest, s.InputDigest) || r.hasFirstInput(s.Input) ||
-		r.tx.Mended() && r.hasFirstValue(s.Input)
+		r.tx.HasFormat(12) && r.hasFirstValue(s.Input)
 }
 
 // hasFirstValue is hasFirstInput in any spelling. Only a few can be tried against a hash of format 9, which is that of the bytes.
@@ -167,7 +167,7 @@ func (r *run) hasFirstInput(input []byte) bool {
 func (r *run) rememberBeginning() {
 	if r.Generation == 0 {
 		input := r.readTape(r.Input)
-		if r.tx.Mended() {
+		if r.tx.HasFormat(12) {
 			input = spelling.CanonicalInput(input)
 		}
 		r.FirstIncarnation, r.FirstInputHash = r.Incarnation, hash(input, "")
@@ -189,7 +189,7 @@ func (r *run) takeID(next *pb.PendingStart) {
 	if !r.endDecided() {
 		r.terminate(whyReplaced, 0)
 	}
-	if r.tx.Mended() && r.hasRemoteStep() {
+	if r.tx.HasFormat(12) && r.hasRemoteStep() {
 		r.unlist()
 		next.CreatedAtMs = r.tx.Now
 	}

@@ -27,7 +27,7 @@ func awaitsRoom(step *api.OpenStep) bool { return step.WakeAtMs == untilRoom && 
 
 // endBackOff lets a step's next attempt begin. A worker need not ask before that, so without room the step stays put off.
 func (r *run) endBackOff(step *api.OpenStep) {
-	if step.WakeAtMs = 0; r.StandsAside && hasCode(step.Kind) && r.tx.Mended() {
+	if step.WakeAtMs = 0; r.StandsAside && hasCode(step.Kind) && r.tx.HasFormat(12) {
 		step.WakeAtMs = untilRoom
 	}
 }

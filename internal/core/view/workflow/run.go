@@ -241,7 +241,7 @@ func (r *run) reindex(now *indexState) {
 	}
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
 	r.updateCohort(r.was.live(), now.live())
-	if now.started && !now.live() && !r.was.started && r.tx.Mended() { // It has ended as it began.
+	if now.started && !now.live() && !r.was.started && r.tx.HasFormat(12) { // It has ended as it began.
 		r.updateCohort(false, true)
 		r.updateCohort(true, false)
 	}

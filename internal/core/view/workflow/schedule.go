@@ -30,12 +30,12 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 		return nil
 	}
 	// A program that sets its schedules each time it starts must not put off, skip or move their runs.
-	if s.Cron == old.Schedule.GetCron() && (!tx.Mended() || readsAsCrontab(tx, old)) {
+	if s.Cron == old.Schedule.GetCron() && (!tx.HasFormat(12) || readsAsCrontab(tx, old)) {
 		old.Schedule = s
 		tx.Save(key, old)
 		return nil
 	}
-	row := &pb.Schedule{Schedule: s, Crontab: true, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging(), KeepsTimes: tx.Mended()}
+	row := &pb.Schedule{Schedule: s, Crontab: true, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging(), KeepsTimes: tx.HasFormat(12)}
 	var err error
 	if row.NextAtMs, err = nextTime(tx, row, tx.Now); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
@@ -59,7 +59,7 @@ const maxReplaced = 64
 // stillOwing gives the expressions of a row that is being replaced whose times have come and have no runs yet.
 func stillOwing(tx *state.Tx, old *pb.Schedule) []*pb.Schedule {
 	earlier := old.Replaced
-	if old.Schedule == nil || old.NextAtMs > tx.Now || old.UncertainUpToMs != 0 || !tx.Mended() {
+	if old.Schedule == nil || old.NextAtMs > tx.Now || old.UncertainUpToMs != 0 || !tx.HasFormat(12) {
 		return earlier
 	}
 	old.Schedule, old.Replaced, old.ReplacedAtMs = &api.Schedule{Cron: old.Schedule.Cron}, nil, tx.Now
@@ -159,13 +159,13 @@ func scheduleDue(tx *state.Tx, name string, due int64) {
 	key, row := scheduleKey(tx, name), new(pb.Schedule)
 	switch {
 	case !tx.Load(key, row) || onAgendaAt(row) != due:
-	case tx.ShortOfRoom && tx.Mended() && (len(row.Replaced) > 0 || row.UncertainUpToMs == 0):
+	case tx.ShortOfRoom && tx.HasFormat(12) && (len(row.Replaced) > 0 || row.UncertainUpToMs == 0):
 		restForRoom(tx, key, row)
 	case len(row.Replaced) > 0:
 		makeUpForReplaced(tx, key, row)
 	case row.UncertainUpToMs != 0:
 		settleFirstTime(tx, key, row)
-	case !tx.Mended():
+	case !tx.HasFormat(12):
 		scheduleDueInFormat9(tx, key, row)
 	default:
 		startScheduled(tx, row.Schedule, row, scheduleRepetition(tx, row))
@@ -218,7 +218,7 @@ func scheduleRepetition(tx *state.Tx, row *pb.Schedule) *viewpb.Repetition {
 
 // endSchedule removes a schedule that has no next time, and leaves its input among the undelivered messages.
 func endSchedule(tx *state.Tx, key state.Key, row *pb.Schedule, why error) {
-	if tx.Delete(key); !tx.Mended() {
+	if tx.Delete(key); !tx.HasFormat(12) {
 		return
 	}
 	reportUnstarted(tx, row.Schedule, row.NextAtMs,

@@ -75,7 +75,7 @@ func TestAnIntervalWithAFractionIsRefusedHoweverItIsSpaced(t *testing.T) {
 
 // The lost history of an older format may have counted the interval from the end of an outage.
 func TestTheRunsThatAnIntervalMakesUpAfterALossAreHeldIfItsTimesMayHaveMoved(t *testing.T) {
-	for of, free := range map[uint32]int{format.Oldest: 1, format.Last: 100, format.Newest: 121} {
+	for of, free := range map[uint32]int{format.Oldest: 1, 9: 100, format.Newest: 121} {
 		c := newCluster(t)
 		set := func() { c.do(&api.Schedule{Name: in(site, "rent"), Cron: "@every 1m", Workflow: flow}) }
 		if c.at.Format = of; of == format.Oldest {

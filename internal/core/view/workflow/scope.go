@@ -87,7 +87,7 @@ func (r *run) addMember(member *pb.Member, sharesLimit bool) *pb.Membership {
 	}
 	if !member.Compensating {
 		s.Awaited++
-		if member.Rival = sharesLimit && r.tx.Mended() && (s.Rivals > 0 || !s.SharesLimit); member.Rival {
+		if member.Rival = sharesLimit && r.tx.HasFormat(12) && (s.Rivals > 0 || !s.SharesLimit); member.Rival {
 			s.Rivals++
 		}
 		s.SharesLimit = s.SharesLimit || sharesLimit
@@ -102,7 +102,7 @@ func (r *run) addMember(member *pb.Member, sharesLimit bool) *pb.Membership {
 	}
 	s.save()
 	m := s.membership(number)
-	m.Awaited = r.tx.Mended() && !member.Compensating
+	m.Awaited = r.tx.HasFormat(12) && !member.Compensating
 	r.tx.Create(memberKey(r.tx, m), member)
 	return m
 }
@@ -115,7 +115,7 @@ func (r *run) stopChildren(order api.Failure_Kind, reason string) {
 	if s == nil {
 		return
 	}
-	if r.tx.Mended() && order == api.Failure_KIND_CANCELED {
+	if r.tx.HasFormat(12) && order == api.Failure_KIND_CANCELED {
 		r.ChildrenCanceledAt = cmp.Or(r.ChildrenCanceledAt, r.tx.Last())
 	}
 	s.Reason = reason
@@ -184,7 +184,7 @@ func orderAgain(tx *state.Tx, key state.Key) {
 func takeOrder(tx *state.Tx, notice *pb.Notice, order *api.Failure) (further []*pb.Message) {
 	r := findMember(tx, notice)
 	switch {
-	case r == nil && tx.Mended() && lingersInHeir(tx, notice):
+	case r == nil && tx.HasFormat(12) && lingersInHeir(tx, notice):
 		return nil
 	case r == nil:
 		return []*pb.Message{leftMessage(notice.Membership)}
@@ -222,7 +222,7 @@ func (r *run) membership() *pb.Membership {
 
 // rejoin is for a child whose start is repeated. The caller saves one that has not ended.
 func (r *run) rejoin(m *pb.Membership) {
-	if r.tx.Mended() && r.Membership != nil && (m == nil || !r.holds(m)) { // The parent may have adopted it meanwhile.
+	if r.tx.HasFormat(12) && r.Membership != nil && (m == nil || !r.holds(m)) { // The parent may have adopted it meanwhile.
 		r.outbox = append(r.outbox, leftMessage(r.Membership))
 	}
 	if r.Membership = m; r.ended() {
@@ -238,7 +238,7 @@ func (r *run) holds(m *pb.Membership) bool {
 
 // passesOnTermination tells whether a run has ended, or is about to, and its parent's termination must still reach its children.
 func (r *run) passesOnTermination() bool {
-	if !r.tx.Mended() {
+	if !r.tx.HasFormat(12) {
 		return r.ended()
 	}
 	return r.endDecided() && (!r.ended() || !r.hasCompleted())
@@ -257,7 +257,7 @@ func (r *run) leaveParent() {
 	}
 	r.enlistSent(func(*pb.Member) bool { return true })
 	s := r.scope()
-	if r.Membership = nil; r.tx.Mended() {
+	if r.Membership = nil; r.tx.HasFormat(12) {
 		r.ParentsScope = m.Scope
 	}
 	if !s.keepsMembership(r.hasCompleted()) {
@@ -267,7 +267,7 @@ func (r *run) leaveParent() {
 	if r.Guardian != nil { // The scope may still have that of the fork's source.
 		r.outbox = append(r.outbox, s.endMembership()...)
 	}
-	if s.Membership = m; r.tx.Mended() {
+	if s.Membership = m; r.tx.HasFormat(12) {
 		// This goes ahead of the run's result, after which the parent may complete.
 		r.outbox = slices.Insert(r.outbox, 0, noticeMessage(&pb.Notice{Membership: m, Kind: &pb.Notice_Lingers{Lingers: true}}, nil))
 		r.outbox = slices.Insert(r.outbox, 1, s.tellOfRemnants()...)
@@ -344,7 +344,7 @@ func takeLeft(tx *state.Tx, m *pb.Membership) (further []*pb.Message) {
 
 // addLoser counts a member that a winner has stopped, or its sweep. It gives the name that dropLoser must be given.
 func (s *scope) addLoser(winner string) (lostTo string) {
-	if s.Losers++; !s.tx.Mended() {
+	if s.Losers++; !s.tx.HasFormat(12) {
 		return ""
 	}
 	if s.race(winner) == nil {
@@ -400,7 +400,7 @@ func (r *run) takeOverScope(source *run) {
 	r.Sent, source.Sent = source.Sent, nil
 	if s := r.scope(); s != nil {
 		s.RunId = r.id
-		if !r.tx.Mended() {
+		if !r.tx.HasFormat(12) {
 			r.outbox = append(r.outbox, s.endMembership()...)
 		}
 		s.save()

@@ -14,7 +14,7 @@ import (
 
 // shareEntry tells whether an entry of the same follower will answer for this one too. The search that follows gives its row the uid.
 func (r *run) shareEntry(follower *pb.Follower) bool {
-	if !r.tx.Mended() || len(r.Followers) < api.MaxFollowers || follower.ChildUid == "" {
+	if !r.tx.HasFormat(12) || len(r.Followers) < api.MaxFollowers || follower.ChildUid == "" {
 		return false
 	}
 	for _, f := range r.Followers {

@@ -31,7 +31,7 @@ func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
 	r, s := readerOf(tx, s)
 	// An update's outcome may be kept for longer than its run.
 	isKnown := func() bool {
-		return tx.Mended() && s.UpdateId != "" && loadUpdate(tx, r.id, s.Name, s.UpdateId).counts()
+		return tx.HasFormat(12) && s.UpdateId != "" && loadUpdate(tx, r.id, s.Name, s.UpdateId).counts()
 	}
 	if !r.started() && !s.BeforeStart && s.Start == nil && !isKnown() {
 		return nil, errNoRun(s.RunId)
@@ -58,7 +58,7 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 	result.Accepted, result.Started = true, s.Start != nil && (!r.started() || r.ended())
 	if result.Started {
 		r.begin(r.pendingStart(s.Start))
-	} else if s.Start != nil && r.tx.Mended() && r.latest().endDecided() {
+	} else if s.Start != nil && r.tx.HasFormat(12) && r.latest().endDecided() {
 		result.Started = r.succeedBySignal(s)
 		return result, nil
 	}
@@ -145,7 +145,7 @@ func (r *run) recordSignal(o *pb.Open, name string, signal *pb.Arrival, receipt 
 		if signal.UpdateId != "" {
 			r.takeUpdate(name, signal.UpdateId)
 		}
-		if o.Step.Place.Branch != "" && r.tx.Mended() {
+		if o.Step.Place.Branch != "" && r.tx.HasFormat(12) {
 			r.keepReceipt(o.Step.Place, receipt)
 		}
 		if o.Relative {
@@ -288,7 +288,7 @@ func (r *run) oldKey(tape *pb.Tape, sum []byte) (state.Key, *pb.OldSignalKey) {
 	if row := r.oldKeyRow(tape, sum); r.tx.Load(row, old) {
 		return row, old
 	}
-	if row := r.oldKeyRow(tape, withoutMark(sum)); r.tx.Mended() && r.tx.Load(row, old) {
+	if row := r.oldKeyRow(tape, withoutMark(sum)); r.tx.HasFormat(12) && r.tx.Load(row, old) {
 		return row, old
 	}
 	return nil, nil
@@ -303,7 +303,7 @@ func (r *run) keepOldKey(tape *pb.Tape, sum []byte) {
 	}
 	tx, row := r.tx, r.oldKeyRow(tape, sum)
 	old := &pb.OldSignalKey{SinceMs: tx.Aging(), ScheduledMs: tx.Aged(tx.Settings().IdempotencyRetentionMs)}
-	if tx.Mended() {
+	if tx.HasFormat(12) {
 		row, old.PayloadMark = r.oldKeyRow(tape, withoutMark(sum)), sum[keyBytes:]
 	}
 	tx.Save(row, old)

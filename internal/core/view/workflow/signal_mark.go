@@ -21,7 +21,7 @@ const (
 // markOf gives nil for a signal that cannot be compared.
 func (r *run) markOf(s *api.Signal) []byte {
 	switch {
-	case !r.tx.Mended() || s.Key == "":
+	case !r.tx.HasFormat(12) || s.Key == "":
 		return nil
 	case len(s.PayloadDigest) > 0:
 		return appendHash([]byte{'d'}, s.PayloadDigest, "")[:payloadMarkBytes]
@@ -62,7 +62,7 @@ func markIn(end, sum []byte) []byte {
 
 // keptMark is the mark of a signal that has been accepted earlier.
 func (r *run) keptMark(name, key string) (mark []byte) {
-	if r.tx.Mended() {
+	if r.tx.HasFormat(12) {
 		mark, _ = r.findKey(name, key)
 	}
 	return mark

@@ -9,7 +9,7 @@ import (
 
 // valueOf is what a payload and its repeat are compared by.
 func valueOf(tx *state.Tx, payload []byte) []byte {
-	if !tx.Mended() {
+	if !tx.HasFormat(12) {
 		return payload
 	}
 	return spelling.Canonical(payload)

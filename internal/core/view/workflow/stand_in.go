@@ -83,7 +83,7 @@ func findAddressee(tx *state.Tx, id, uid string, matches func(*run) bool) *run {
 // the signals for the child's id, unless the child has had them. An update is not passed on, since its answer lies under its id.
 func readerOf(tx *state.Tx, s *api.Signal) (*run, *api.Signal) {
 	r := load(tx, s.RunId)
-	if !tx.Mended() || s.Start != nil || s.UpdateId != "" {
+	if !tx.HasFormat(12) || s.Start != nil || s.UpdateId != "" {
 		return r, s
 	}
 	for depth := 0; r.StandInUid != "" && depth < api.MaxForkDepth && (s.Uid == "" || s.Uid == r.uid()) && !r.isDuplicate(s.Name, s.Key); depth++ {

@@ -24,7 +24,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 
 func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step := cmd.Step
-	if len(step.LateFor) > 0 && tx.Mended() {
+	if len(step.LateFor) > 0 && tx.HasFormat(12) {
 		return recordLate(tx, cmd, execute)
 	}
 	if step.AtSite {
@@ -58,7 +58,7 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) || r.pauseIfKeyInDoubt(cmd) || r.pauseIfCallInDoubt(step) {
 		return tooEarly, nil
 	}
-	if !tx.Mended() {
+	if !tx.HasFormat(12) {
 		if outcome := r.yieldIfChildrenGoOn(step); outcome != nil {
 			return outcome, nil
 		}
@@ -116,11 +116,11 @@ func (r *run) answerOutOfPlace(step *api.Step) (*api.StepOutcome, *api.Error) {
 // takeStep records a step that has passed all checks, or leaves it open.
 func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	tx, step := r.tx, cmd.Step
-	if step.Compensating && tx.Mended() {
+	if step.Compensating && tx.HasFormat(12) {
 		invariant.Assert(!r.takesEffect(step) || !r.wouldOvertake(r.scope(), step.Place, true),
 			"no compensation takes effect while the work that it undoes still can")
 	}
-	if step.Kind == api.StepKind_STEP_KIND_JOIN && step.Retry == nil && tx.Mended() {
+	if step.Kind == api.StepKind_STEP_KIND_JOIN && step.Retry == nil && tx.HasFormat(12) {
 		r.settleRace(step.Place)
 	}
 	var event *api.Event
@@ -142,7 +142,7 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		o.Step.WakeAtMs, o.Doubt = tx.Delay(step.Retry.AfterMs)
 		if step.Retry.Postponed {
 			o.Step.LastError = cmp.Or(step.Retry.Error, "the step was put off") // isShown goes by it.
-			o.Step.NotBegun = step.Retry.NotBegun && tx.Mended()
+			o.Step.NotBegun = step.Retry.NotBegun && tx.HasFormat(12)
 		} else {
 			o.Step.Attempts++
 		}
@@ -290,7 +290,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 		return r.sendRequest(former, request), nil
 	}
 	// Behind a backlog, the step goes the way of what earlier ones have sent.
-	if step.OpenAt != "" || route != "" && (!tx.Owns(site) || tx.Mended() && relay.HasBacklog(tx, site)) {
+	if step.OpenAt != "" || route != "" && (!tx.Owns(site) || tx.HasFormat(12) && relay.HasBacklog(tx, site)) {
 		return r.sendRequest(site, request), nil
 	}
 	reachesItself := slices.ContainsFunc(cmd.Effects, r.mayBeReachedBy)
@@ -314,7 +314,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 // another run, since that one tells its followers and its children at once.
 func (r *run) mayBeReachedBy(effect *api.Effect) bool {
 	signal, start := effect.GetSignal(), effect.GetStart()
-	mayStandIn := r.tx.Mended() && len(r.Predecessors) > 0
+	mayStandIn := r.tx.HasFormat(12) && len(r.Predecessors) > 0
 	return signal.GetRunId() == r.id || signal != nil && mayStandIn || signal.GetStart() != nil ||
 		start.GetIfRunning() != api.IdPolicy_ID_POLICY_UNSPECIFIED || start.GetIfEnded() != api.IdPolicy_ID_POLICY_UNSPECIFIED
 }
@@ -379,7 +379,7 @@ func (r *run) recordSuccess(event *api.Event, siteMarks []uint64, sent []*api.Ef
 		r.save()
 		return
 	}
-	r.isSending = r.tx.Mended() && r.Membership != nil
+	r.isSending = r.tx.HasFormat(12) && r.Membership != nil
 	r.save()
 	origin = slices.Concat(origin, []byte{sentMark}) // The step's own effects have had the bare one.
 	first := r.tx.Last() + 1
@@ -388,7 +388,7 @@ func (r *run) recordSuccess(event *api.Event, siteMarks []uint64, sent []*api.Ef
 			sendEffect(r.tx, effect, OriginOf(origin, startedBefore, sent, i), execute)
 		}
 	}
-	if r.isSending && r.Ending != nil || r.tx.Mended() && relay.HasUnsent(r.tx, first, r.tx.Last()) {
+	if r.isSending && r.Ending != nil || r.tx.HasFormat(12) && relay.HasUnsent(r.tx, first, r.tx.Last()) {
 		r = load(r.tx, r.id)
 		r.noteSent(event, first)
 		r.save()

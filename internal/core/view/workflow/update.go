@@ -48,7 +48,7 @@ func (r *run) judgeRepeat(s *api.Signal) (duplicate bool, _ *api.Error) {
 	}
 	u := loadUpdate(r.tx, r.id, s.Name, s.UpdateId)
 	// If only one of the two has been through a codec, they cannot be compared, and the id decides.
-	differByCodec := r.tx.Mended() && (len(u.PayloadDigest) == 0) != (len(s.PayloadDigest) == 0)
+	differByCodec := r.tx.HasFormat(12) && (len(u.PayloadDigest) == 0) != (len(s.PayloadDigest) == 0)
 	if u.counts() && !differByCodec &&
 		!sameDigest(u.PayloadDigest, s.PayloadDigest) && !bytes.Equal(u.PayloadHash, hash(s.Payload, "")) &&
 		!bytes.Equal(u.PayloadHash, hash(valueOf(r.tx, s.Payload), "")) {
@@ -137,7 +137,7 @@ func (r *run) noteGivenBack(s *api.Signal, m *pb.Mailbox, number uint64) {
 
 // retakeUpdates is for a mailbox that is about to be closed. A step that is still out may answer an update that was given back.
 func (r *run) retakeUpdates() {
-	if !r.tx.Mended() || r.Signals.GetUpdates() == 0 || !r.hasRemoteStep() {
+	if !r.tx.HasFormat(12) || r.Signals.GetUpdates() == 0 || !r.hasRemoteStep() {
 		return
 	}
 	for _, e := range r.events() {

@@ -29,7 +29,7 @@ func (r *run) wait(step *api.Step) *api.Event {
 	if o.Relative {
 		o.BeganInTerm = r.tx.Term()
 	}
-	if r.Trace != nil || r.tx.Mended() && o.Step.Place.Branch != "" { // unusedSignals needs it in a race.
+	if r.Trace != nil || r.tx.HasFormat(12) && o.Step.Place.Branch != "" { // unusedSignals needs it in a race.
 		o.BeganMs = r.tx.Now
 	}
 
@@ -161,7 +161,7 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 	}
 	needed := eventBytes(step) + size
 	// Other branches may be in the middle of calls. But the margin is there for outcomes that are too small to be kept apart.
-	if step.Place.Branch != "" && !step.Compensating && (size > tailBytes || !r.tx.Mended()) {
+	if step.Place.Branch != "" && !step.Compensating && (size > tailBytes || !r.tx.HasFormat(12)) {
 		needed += overflowMargin
 	}
 	step.Kind = api.StepKind_STEP_KIND_CALL // Like a call, it has begun while there was room. The next step blocks the run.
