@@ -150,7 +150,9 @@ type Bulk struct {
 	// As Start.input_digest.
 	PayloadDigest []byte `protobuf:"bytes,7,opt,name=payload_digest,json=payloadDigest,proto3" json:"payload_digest,omitempty"`
 	// The most runs a second, which partitions share by their slots. 0 means 2,000.
-	Rate          uint32 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
+	Rate uint32 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
+	// If set, only the runs with these uids are treated, and they too must match. At most 1,000. It needs format 13.
+	Uids          []string `protobuf:"bytes,9,rep,name=uids,proto3" json:"uids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Bulk) GetRate() uint32 {
 	return 0
 }
 
+func (x *Bulk) GetUids() []string {
+	if x != nil {
+		return x.Uids
+	}
+	return nil
+}
+
 // StopBulk ends a bulk action early in one partition, which passes that on to those with higher slots.
 type StopBulk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +297,7 @@ func (x *StopBulk) GetId() string {
 
 type BulkInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without its payload.
+	// Without its payload and its uids.
 	Bulk        *Bulk           `protobuf:"bytes,1,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	Status      BulkInfo_Status `protobuf:"varint,2,opt,name=status,proto3,enum=keelson.v1.BulkInfo_Status" json:"status,omitempty"`
 	CreatedAtMs int64           `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
@@ -298,8 +307,10 @@ type BulkInfo struct {
 	Refused uint64 `protobuf:"varint,5,opt,name=refused,proto3" json:"refused,omitempty"`
 	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// How many of the 16,384 slots it has begun in, and in how many it is over.
-	SlotsBegun    uint32 `protobuf:"varint,7,opt,name=slots_begun,json=slotsBegun,proto3" json:"slots_begun,omitempty"`
-	SlotsOver     uint32 `protobuf:"varint,8,opt,name=slots_over,json=slotsOver,proto3" json:"slots_over,omitempty"`
+	SlotsBegun uint32 `protobuf:"varint,7,opt,name=slots_begun,json=slotsBegun,proto3" json:"slots_begun,omitempty"`
+	SlotsOver  uint32 `protobuf:"varint,8,opt,name=slots_over,json=slotsOver,proto3" json:"slots_over,omitempty"`
+	// How many uids it names.
+	NamedRuns     uint32 `protobuf:"varint,9,opt,name=named_runs,json=namedRuns,proto3" json:"named_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +397,13 @@ func (x *BulkInfo) GetSlotsBegun() uint32 {
 func (x *BulkInfo) GetSlotsOver() uint32 {
 	if x != nil {
 		return x.SlotsOver
+	}
+	return 0
+}
+
+func (x *BulkInfo) GetNamedRuns() uint32 {
+	if x != nil {
+		return x.NamedRuns
 	}
 	return 0
 }
@@ -519,7 +537,7 @@ var File_api_bulk_proto protoreflect.FileDescriptor
 const file_api_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/bulk.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/runs.proto\"\xfe\x02\n" +
+	"keelson.v1\x1a\x0eapi/runs.proto\"\x92\x03\n" +
 	"\x04Bulk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x06filter\x18\x02 \x01(\v2\x14.keelson.v1.ListRunsR\x06filter\x12/\n" +
@@ -528,7 +546,8 @@ const file_api_bulk_proto_rawDesc = "" +
 	"\x06signal\x18\x05 \x01(\tR\x06signal\x12\x18\n" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12%\n" +
 	"\x0epayload_digest\x18\a \x01(\fR\rpayloadDigest\x12\x12\n" +
-	"\x04rate\x18\b \x01(\rR\x04rate\"\x81\x01\n" +
+	"\x04rate\x18\b \x01(\rR\x04rate\x12\x12\n" +
+	"\x04uids\x18\t \x03(\tR\x04uids\"\x81\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x14\n" +
@@ -538,7 +557,7 @@ const file_api_bulk_proto_rawDesc = "" +
 	"\rACTION_SIGNAL\x10\n" +
 	"\"\x1a\n" +
 	"\bStopBulk\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xf7\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x96\x03\n" +
 	"\bBulkInfo\x12$\n" +
 	"\x04bulk\x18\x01 \x01(\v2\x10.keelson.v1.BulkR\x04bulk\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.keelson.v1.BulkInfo.StatusR\x06status\x12\"\n" +
@@ -549,7 +568,9 @@ const file_api_bulk_proto_rawDesc = "" +
 	"\vslots_begun\x18\a \x01(\rR\n" +
 	"slotsBegun\x12\x1d\n" +
 	"\n" +
-	"slots_over\x18\b \x01(\rR\tslotsOver\"^\n" +
+	"slots_over\x18\b \x01(\rR\tslotsOver\x12\x1d\n" +
+	"\n" +
+	"named_runs\x18\t \x01(\rR\tnamedRuns\"^\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATUS_RUNNING\x10\x01\x12\x14\n" +

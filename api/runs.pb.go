@@ -230,6 +230,60 @@ func (IdPolicy) EnumDescriptor() ([]byte, []int) {
 	return file_api_runs_proto_rawDescGZIP(), []int{2}
 }
 
+// OwedCompensation says why a run may have left standing what it should have undone. The higher value is the graver.
+// Each is an Undelivered.Reason too, and the run has such a dead letter until an operator discards it.
+type OwedCompensation int32
+
+const (
+	OwedCompensation_OWED_COMPENSATION_UNSPECIFIED OwedCompensation = 0
+	OwedCompensation_OWED_COMPENSATION_IN_DOUBT    OwedCompensation = 1
+	OwedCompensation_OWED_COMPENSATION_UNFINISHED  OwedCompensation = 2
+	OwedCompensation_OWED_COMPENSATION_FAILED      OwedCompensation = 3
+)
+
+// Enum value maps for OwedCompensation.
+var (
+	OwedCompensation_name = map[int32]string{
+		0: "OWED_COMPENSATION_UNSPECIFIED",
+		1: "OWED_COMPENSATION_IN_DOUBT",
+		2: "OWED_COMPENSATION_UNFINISHED",
+		3: "OWED_COMPENSATION_FAILED",
+	}
+	OwedCompensation_value = map[string]int32{
+		"OWED_COMPENSATION_UNSPECIFIED": 0,
+		"OWED_COMPENSATION_IN_DOUBT":    1,
+		"OWED_COMPENSATION_UNFINISHED":  2,
+		"OWED_COMPENSATION_FAILED":      3,
+	}
+)
+
+func (x OwedCompensation) Enum() *OwedCompensation {
+	p := new(OwedCompensation)
+	*p = x
+	return p
+}
+
+func (x OwedCompensation) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OwedCompensation) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_runs_proto_enumTypes[3].Descriptor()
+}
+
+func (OwedCompensation) Type() protoreflect.EnumType {
+	return &file_api_runs_proto_enumTypes[3]
+}
+
+func (x OwedCompensation) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OwedCompensation.Descriptor instead.
+func (OwedCompensation) EnumDescriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{3}
+}
+
 // WaitKind is what a run that has not ended can wait for. It may wait for several things at once.
 type WaitKind int32
 
@@ -276,11 +330,11 @@ func (x WaitKind) String() string {
 }
 
 func (WaitKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[3].Descriptor()
+	return file_api_runs_proto_enumTypes[4].Descriptor()
 }
 
 func (WaitKind) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[3]
+	return &file_api_runs_proto_enumTypes[4]
 }
 
 func (x WaitKind) Number() protoreflect.EnumNumber {
@@ -289,7 +343,7 @@ func (x WaitKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WaitKind.Descriptor instead.
 func (WaitKind) EnumDescriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{3}
+	return file_api_runs_proto_rawDescGZIP(), []int{4}
 }
 
 type Failure_Kind int32
@@ -344,11 +398,11 @@ func (x Failure_Kind) String() string {
 }
 
 func (Failure_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[4].Descriptor()
+	return file_api_runs_proto_enumTypes[5].Descriptor()
 }
 
 func (Failure_Kind) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[4]
+	return &file_api_runs_proto_enumTypes[5]
 }
 
 func (x Failure_Kind) Number() protoreflect.EnumNumber {
@@ -406,11 +460,11 @@ func (x UpdateOutcome_Status) String() string {
 }
 
 func (UpdateOutcome_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[5].Descriptor()
+	return file_api_runs_proto_enumTypes[6].Descriptor()
 }
 
 func (UpdateOutcome_Status) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[5]
+	return &file_api_runs_proto_enumTypes[6]
 }
 
 func (x UpdateOutcome_Status) Number() protoreflect.EnumNumber {
@@ -467,11 +521,11 @@ func (x Control_Action) String() string {
 }
 
 func (Control_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[6].Descriptor()
+	return file_api_runs_proto_enumTypes[7].Descriptor()
 }
 
 func (Control_Action) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[6]
+	return &file_api_runs_proto_enumTypes[7]
 }
 
 func (x Control_Action) Number() protoreflect.EnumNumber {
@@ -955,7 +1009,8 @@ type Signal struct {
 	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Makes the signal safe to repeat. It is a duplicate if one with this name and key is waiting to be read,
-	// or has been read by a run of this id. One that became a dead letter does not count.
+	// or has been read by a run of this id. One that became a dead letter does not count. Once it has been refused as RUN_ENDED,
+	// so is every signal with this name and key that has no start, for the retention of idempotency keys. So it is for an update_id.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Keep the signal for a run that has not started, instead of answering NOT_FOUND.
 	BeforeStart bool `protobuf:"varint,5,opt,name=before_start,json=beforeStart,proto3" json:"before_start,omitempty"`
@@ -1844,7 +1899,9 @@ type OpenStep struct {
 	// As in its Wait.
 	Sources []*Source `protobuf:"bytes,120,rep,name=sources,proto3" json:"sources,omitempty"`
 	// From the Retry that has put a call off. Opening the call again clears it.
-	NotBegun      bool `protobuf:"varint,135,opt,name=not_begun,json=notBegun,proto3" json:"not_begun,omitempty"`
+	NotBegun bool `protobuf:"varint,135,opt,name=not_begun,json=notBegun,proto3" json:"not_begun,omitempty"`
+	// The call's code has outlasted its default time-out, and has not returned. The run counts as failing and stuck.
+	Overdue       bool `protobuf:"varint,136,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,6 +2034,13 @@ func (x *OpenStep) GetNotBegun() bool {
 	return false
 }
 
+func (x *OpenStep) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 type RunInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RunId       string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -2032,8 +2096,10 @@ type RunInfo struct {
 	Tags []*Tag `protobuf:"bytes,160,rep,name=tags,proto3" json:"tags,omitempty"`
 	// How many updates it has taken and not answered.
 	UnansweredUpdates uint32 `protobuf:"varint,210,opt,name=unanswered_updates,json=unansweredUpdates,proto3" json:"unanswered_updates,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The gravest of its own, in any generation. It stays when the dead letter is discarded.
+	OwedCompensation OwedCompensation `protobuf:"varint,220,opt,name=owed_compensation,json=owedCompensation,proto3,enum=keelson.v1.OwedCompensation" json:"owed_compensation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RunInfo) Reset() {
@@ -2290,6 +2356,13 @@ func (x *RunInfo) GetUnansweredUpdates() uint32 {
 	return 0
 }
 
+func (x *RunInfo) GetOwedCompensation() OwedCompensation {
+	if x != nil {
+		return x.OwedCompensation
+	}
+	return OwedCompensation_OWED_COMPENSATION_UNSPECIFIED
+}
+
 // DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
 // waits, it keeps to the first run that it has found.
 type DescribeRun struct {
@@ -2347,7 +2420,7 @@ func (x *DescribeRun) GetUid() string {
 
 // ListRuns lists those of one slot range's runs that meet all of its conditions. An answer may be short, or empty, and still have a next page.
 // The newest come first. But a list with id_prefix is in the order of the ids, unless it has tags, or is of runs that are
-// failing, stuck, paused, failed, canceled or terminated.
+// failing, stuck, paused, failed, canceled or terminated, or that owe a compensation.
 type ListRuns struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Workflow        string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -2358,7 +2431,7 @@ type ListRuns struct {
 	Limit           uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only runs that are blocked, repeating a step that has failed, or suspected of crashing their workers.
 	Failing bool `protobuf:"varint,7,opt,name=failing,proto3" json:"failing,omitempty"`
-	// Only those of the failing runs that have failed five times in a row.
+	// Only those of the failing runs that have failed five times in a row, or have an overdue call.
 	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// Only runs whose ids have this text in them.
 	IdContains string `protobuf:"bytes,20,opt,name=id_contains,json=idContains,proto3" json:"id_contains,omitempty"`
@@ -2372,9 +2445,11 @@ type ListRuns struct {
 	// Only runs that have not ended.
 	Unfinished bool `protobuf:"varint,25,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// Answer with a count in place of the runs. The counts of all pages add up to the total.
-	CountOnly     bool `protobuf:"varint,26,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CountOnly bool `protobuf:"varint,26,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	// Only runs with an owed_compensation. It needs format 13.
+	OwesCompensation bool `protobuf:"varint,27,opt,name=owes_compensation,json=owesCompensation,proto3" json:"owes_compensation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListRuns) Reset() {
@@ -2508,6 +2583,13 @@ func (x *ListRuns) GetUnfinished() bool {
 func (x *ListRuns) GetCountOnly() bool {
 	if x != nil {
 		return x.CountOnly
+	}
+	return false
+}
+
+func (x *ListRuns) GetOwesCompensation() bool {
+	if x != nil {
+		return x.OwesCompensation
 	}
 	return false
 }
@@ -2761,7 +2843,7 @@ type CountRunsResult_Entry struct {
 	Failing uint64 `protobuf:"varint,6,opt,name=failing,proto3" json:"failing,omitempty"`
 	// Whether any live worker serves it. One that dies while it is idle counts for up to 33 s more.
 	Served bool `protobuf:"varint,7,opt,name=served,proto3" json:"served,omitempty"`
-	// Those of the failing ones that have failed five times in a row.
+	// Those of the failing ones that have failed five times in a row, or have an overdue call.
 	Stuck uint64 `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// The counts may include runs of other slots, as they do for a while around a split.
 	Overcounted   bool `protobuf:"varint,9,opt,name=overcounted,proto3" json:"overcounted,omitempty"`
@@ -2991,7 +3073,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05Entry\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xc3\x03\n" +
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xde\x03\n" +
 	"\bOpenStep\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -3009,7 +3091,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\tchild_uid\x182 \x01(\tR\bchildUid\x12\"\n" +
 	"\fcompensating\x18n \x01(\bR\fcompensating\x12,\n" +
 	"\asources\x18x \x03(\v2\x12.keelson.v1.SourceR\asources\x12\x1c\n" +
-	"\tnot_begun\x18\x87\x01 \x01(\bR\bnotBegun\"\x8f\t\n" +
+	"\tnot_begun\x18\x87\x01 \x01(\bR\bnotBegun\x12\x19\n" +
+	"\aoverdue\x18\x88\x01 \x01(\bR\aoverdue\"\xdb\t\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -3048,10 +3131,11 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x14unfinished_child_ids\x18\xc9\x01 \x03(\tR\x12unfinishedChildIds\x12(\n" +
 	"\x0fawaits_children\x18\xca\x01 \x01(\bR\x0eawaitsChildren\x12$\n" +
 	"\x04tags\x18\xa0\x01 \x03(\v2\x0f.keelson.v1.TagR\x04tags\x12.\n" +
-	"\x12unanswered_updates\x18\xd2\x01 \x01(\rR\x11unansweredUpdates\"6\n" +
+	"\x12unanswered_updates\x18\xd2\x01 \x01(\rR\x11unansweredUpdates\x12J\n" +
+	"\x11owed_compensation\x18\xdc\x01 \x01(\x0e2\x1c.keelson.v1.OwedCompensationR\x10owedCompensation\"6\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03uid\x18\x02 \x01(\tR\x03uid\"\x85\x04\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xb2\x04\n" +
 	"\bListRuns\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12(\n" +
@@ -3072,7 +3156,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"unfinished\x18\x19 \x01(\bR\n" +
 	"unfinished\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x1a \x01(\bR\tcountOnly\"\x8b\x01\n" +
+	"count_only\x18\x1a \x01(\bR\tcountOnly\x12+\n" +
+	"\x11owes_compensation\x18\x1b \x01(\bR\x10owesCompensation\"\x8b\x01\n" +
 	"\x0eListRunsResult\x12'\n" +
 	"\x04runs\x18\x01 \x03(\v2\x13.keelson.v1.RunInfoR\x04runs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1d\n" +
@@ -3122,7 +3207,12 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x16ID_POLICY_USE_EXISTING\x10\x01\x12\x12\n" +
 	"\x0eID_POLICY_FAIL\x10\x02\x12\x15\n" +
 	"\x11ID_POLICY_REPLACE\x10\x03\x12\x1f\n" +
-	"\x1bID_POLICY_REPLACE_IF_FAILED\x10\x04*\x8f\x01\n" +
+	"\x1bID_POLICY_REPLACE_IF_FAILED\x10\x04*\x95\x01\n" +
+	"\x10OwedCompensation\x12!\n" +
+	"\x1dOWED_COMPENSATION_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aOWED_COMPENSATION_IN_DOUBT\x10\x01\x12 \n" +
+	"\x1cOWED_COMPENSATION_UNFINISHED\x10\x02\x12\x1c\n" +
+	"\x18OWED_COMPENSATION_FAILED\x10\x03*\x8f\x01\n" +
 	"\bWaitKind\x12\x19\n" +
 	"\x15WAIT_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10WAIT_KIND_SIGNAL\x10\x01\x12\x13\n" +
@@ -3143,82 +3233,84 @@ func file_api_runs_proto_rawDescGZIP() []byte {
 	return file_api_runs_proto_rawDescData
 }
 
-var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_runs_proto_goTypes = []any{
 	(RunStatus)(0),                    // 0: keelson.v1.RunStatus
 	(StepKind)(0),                     // 1: keelson.v1.StepKind
 	(IdPolicy)(0),                     // 2: keelson.v1.IdPolicy
-	(WaitKind)(0),                     // 3: keelson.v1.WaitKind
-	(Failure_Kind)(0),                 // 4: keelson.v1.Failure.Kind
-	(UpdateOutcome_Status)(0),         // 5: keelson.v1.UpdateOutcome.Status
-	(Control_Action)(0),               // 6: keelson.v1.Control.Action
-	(*Place)(nil),                     // 7: keelson.v1.Place
-	(*Failure)(nil),                   // 8: keelson.v1.Failure
-	(*Cause)(nil),                     // 9: keelson.v1.Cause
-	(*Trace)(nil),                     // 10: keelson.v1.Trace
-	(*Tag)(nil),                       // 11: keelson.v1.Tag
-	(*Start)(nil),                     // 12: keelson.v1.Start
-	(*StartResult)(nil),               // 13: keelson.v1.StartResult
-	(*Signal)(nil),                    // 14: keelson.v1.Signal
-	(*SignalResult)(nil),              // 15: keelson.v1.SignalResult
-	(*AnswerUpdate)(nil),              // 16: keelson.v1.AnswerUpdate
-	(*AwaitUpdate)(nil),               // 17: keelson.v1.AwaitUpdate
-	(*UpdateOutcome)(nil),             // 18: keelson.v1.UpdateOutcome
-	(*Source)(nil),                    // 19: keelson.v1.Source
-	(*Control)(nil),                   // 20: keelson.v1.Control
-	(*ReleaseRuns)(nil),               // 21: keelson.v1.ReleaseRuns
-	(*ReleaseRunsResult)(nil),         // 22: keelson.v1.ReleaseRunsResult
-	(*Fork)(nil),                      // 23: keelson.v1.Fork
-	(*Schedule)(nil),                  // 24: keelson.v1.Schedule
-	(*ListSchedules)(nil),             // 25: keelson.v1.ListSchedules
-	(*ListSchedulesResult)(nil),       // 26: keelson.v1.ListSchedulesResult
-	(*OpenStep)(nil),                  // 27: keelson.v1.OpenStep
-	(*RunInfo)(nil),                   // 28: keelson.v1.RunInfo
-	(*DescribeRun)(nil),               // 29: keelson.v1.DescribeRun
-	(*ListRuns)(nil),                  // 30: keelson.v1.ListRuns
-	(*ListRunsResult)(nil),            // 31: keelson.v1.ListRunsResult
-	(*CountRuns)(nil),                 // 32: keelson.v1.CountRuns
-	(*CountRunsResult)(nil),           // 33: keelson.v1.CountRunsResult
-	(*ListSchedulesResult_Entry)(nil), // 34: keelson.v1.ListSchedulesResult.Entry
-	(*CountRunsResult_Entry)(nil),     // 35: keelson.v1.CountRunsResult.Entry
-	(*Error)(nil),                     // 36: keelson.v1.Error
-	(*Limit)(nil),                     // 37: keelson.v1.Limit
+	(OwedCompensation)(0),             // 3: keelson.v1.OwedCompensation
+	(WaitKind)(0),                     // 4: keelson.v1.WaitKind
+	(Failure_Kind)(0),                 // 5: keelson.v1.Failure.Kind
+	(UpdateOutcome_Status)(0),         // 6: keelson.v1.UpdateOutcome.Status
+	(Control_Action)(0),               // 7: keelson.v1.Control.Action
+	(*Place)(nil),                     // 8: keelson.v1.Place
+	(*Failure)(nil),                   // 9: keelson.v1.Failure
+	(*Cause)(nil),                     // 10: keelson.v1.Cause
+	(*Trace)(nil),                     // 11: keelson.v1.Trace
+	(*Tag)(nil),                       // 12: keelson.v1.Tag
+	(*Start)(nil),                     // 13: keelson.v1.Start
+	(*StartResult)(nil),               // 14: keelson.v1.StartResult
+	(*Signal)(nil),                    // 15: keelson.v1.Signal
+	(*SignalResult)(nil),              // 16: keelson.v1.SignalResult
+	(*AnswerUpdate)(nil),              // 17: keelson.v1.AnswerUpdate
+	(*AwaitUpdate)(nil),               // 18: keelson.v1.AwaitUpdate
+	(*UpdateOutcome)(nil),             // 19: keelson.v1.UpdateOutcome
+	(*Source)(nil),                    // 20: keelson.v1.Source
+	(*Control)(nil),                   // 21: keelson.v1.Control
+	(*ReleaseRuns)(nil),               // 22: keelson.v1.ReleaseRuns
+	(*ReleaseRunsResult)(nil),         // 23: keelson.v1.ReleaseRunsResult
+	(*Fork)(nil),                      // 24: keelson.v1.Fork
+	(*Schedule)(nil),                  // 25: keelson.v1.Schedule
+	(*ListSchedules)(nil),             // 26: keelson.v1.ListSchedules
+	(*ListSchedulesResult)(nil),       // 27: keelson.v1.ListSchedulesResult
+	(*OpenStep)(nil),                  // 28: keelson.v1.OpenStep
+	(*RunInfo)(nil),                   // 29: keelson.v1.RunInfo
+	(*DescribeRun)(nil),               // 30: keelson.v1.DescribeRun
+	(*ListRuns)(nil),                  // 31: keelson.v1.ListRuns
+	(*ListRunsResult)(nil),            // 32: keelson.v1.ListRunsResult
+	(*CountRuns)(nil),                 // 33: keelson.v1.CountRuns
+	(*CountRunsResult)(nil),           // 34: keelson.v1.CountRunsResult
+	(*ListSchedulesResult_Entry)(nil), // 35: keelson.v1.ListSchedulesResult.Entry
+	(*CountRunsResult_Entry)(nil),     // 36: keelson.v1.CountRunsResult.Entry
+	(*Error)(nil),                     // 37: keelson.v1.Error
+	(*Limit)(nil),                     // 38: keelson.v1.Limit
 }
 var file_api_runs_proto_depIdxs = []int32{
-	4,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
-	9,  // 1: keelson.v1.Failure.causes:type_name -> keelson.v1.Cause
+	5,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
+	10, // 1: keelson.v1.Failure.causes:type_name -> keelson.v1.Cause
 	2,  // 2: keelson.v1.Start.if_running:type_name -> keelson.v1.IdPolicy
 	2,  // 3: keelson.v1.Start.if_ended:type_name -> keelson.v1.IdPolicy
-	11, // 4: keelson.v1.Start.tags:type_name -> keelson.v1.Tag
-	12, // 5: keelson.v1.Signal.start:type_name -> keelson.v1.Start
-	8,  // 6: keelson.v1.AnswerUpdate.failure:type_name -> keelson.v1.Failure
-	5,  // 7: keelson.v1.UpdateOutcome.status:type_name -> keelson.v1.UpdateOutcome.Status
-	8,  // 8: keelson.v1.UpdateOutcome.failure:type_name -> keelson.v1.Failure
-	36, // 9: keelson.v1.UpdateOutcome.error:type_name -> keelson.v1.Error
-	6,  // 10: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	22, // 11: keelson.v1.ReleaseRuns.covers:type_name -> keelson.v1.ReleaseRunsResult
-	34, // 12: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
-	7,  // 13: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
+	12, // 4: keelson.v1.Start.tags:type_name -> keelson.v1.Tag
+	13, // 5: keelson.v1.Signal.start:type_name -> keelson.v1.Start
+	9,  // 6: keelson.v1.AnswerUpdate.failure:type_name -> keelson.v1.Failure
+	6,  // 7: keelson.v1.UpdateOutcome.status:type_name -> keelson.v1.UpdateOutcome.Status
+	9,  // 8: keelson.v1.UpdateOutcome.failure:type_name -> keelson.v1.Failure
+	37, // 9: keelson.v1.UpdateOutcome.error:type_name -> keelson.v1.Error
+	7,  // 10: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
+	23, // 11: keelson.v1.ReleaseRuns.covers:type_name -> keelson.v1.ReleaseRunsResult
+	35, // 12: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	8,  // 13: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
 	1,  // 14: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
-	19, // 15: keelson.v1.OpenStep.sources:type_name -> keelson.v1.Source
+	20, // 15: keelson.v1.OpenStep.sources:type_name -> keelson.v1.Source
 	0,  // 16: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
-	8,  // 17: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
-	27, // 18: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
-	10, // 19: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	37, // 20: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
-	11, // 21: keelson.v1.RunInfo.tags:type_name -> keelson.v1.Tag
-	0,  // 22: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	11, // 23: keelson.v1.ListRuns.tags:type_name -> keelson.v1.Tag
-	3,  // 24: keelson.v1.ListRuns.waiting_for:type_name -> keelson.v1.WaitKind
-	28, // 25: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	35, // 26: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
-	24, // 27: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	9,  // 17: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
+	28, // 18: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
+	11, // 19: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
+	38, // 20: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	12, // 21: keelson.v1.RunInfo.tags:type_name -> keelson.v1.Tag
+	3,  // 22: keelson.v1.RunInfo.owed_compensation:type_name -> keelson.v1.OwedCompensation
+	0,  // 23: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
+	12, // 24: keelson.v1.ListRuns.tags:type_name -> keelson.v1.Tag
+	4,  // 25: keelson.v1.ListRuns.waiting_for:type_name -> keelson.v1.WaitKind
+	29, // 26: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	36, // 27: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
+	25, // 28: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }
@@ -3233,7 +3325,7 @@ func file_api_runs_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_runs_proto_rawDesc), len(file_api_runs_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,

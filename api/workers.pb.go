@@ -1542,7 +1542,11 @@ type Retry struct {
 	// that the step has begun, and is answered with retry_now.
 	Postponed bool `protobuf:"varint,3,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	// With postponed: the call's code has never begun, though it may have been opened. See OpenStep.not_begun.
-	NotBegun      bool `protobuf:"varint,4,opt,name=not_begun,json=notBegun,proto3" json:"not_begun,omitempty"`
+	// In an opening it counts only if home puts the call off. The worker then opens it again before its code starts.
+	NotBegun bool `protobuf:"varint,4,opt,name=not_begun,json=notBegun,proto3" json:"not_begun,omitempty"`
+	// With postponed and no after_ms: the open call's code has outlasted its default time-out, and the worker goes on waiting for it.
+	// Home only notes that, with the error. See OpenStep.overdue.
+	Overdue       bool `protobuf:"varint,5,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1601,6 +1605,13 @@ func (x *Retry) GetPostponed() bool {
 func (x *Retry) GetNotBegun() bool {
 	if x != nil {
 		return x.NotBegun
+	}
+	return false
+}
+
+func (x *Retry) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
 	}
 	return false
 }
@@ -2478,12 +2489,13 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tchild_uid\x182 \x01(\tR\bchildUid\x12,\n" +
 	"\asources\x18\x05 \x03(\v2\x12.keelson.v1.SourceR\asourcesB\v\n" +
 	"\t_until_msB\t\n" +
-	"\a_for_ms\"s\n" +
+	"\a_for_ms\"\x8d\x01\n" +
 	"\x05Retry\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1c\n" +
 	"\tpostponed\x18\x03 \x01(\bR\tpostponed\x12\x1b\n" +
-	"\tnot_begun\x18\x04 \x01(\bR\bnotBegun\"\x8c\x03\n" +
+	"\tnot_begun\x18\x04 \x01(\bR\bnotBegun\x12\x18\n" +
+	"\aoverdue\x18\x05 \x01(\bR\aoverdue\"\x8c\x03\n" +
 	"\vStepOutcome\x12'\n" +
 	"\x05event\x18\x01 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12\x1b\n" +

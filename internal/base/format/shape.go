@@ -98,6 +98,10 @@ var Since = map[protoreflect.FullName]uint32{
 	"keelson.v1.Extend.unseen":     10,
 	"keelson.v1.Step.late_for":     10,
 	"keelson.v1.Finish.passed_on":  10,
+
+	"keelson.v1.Retry.overdue":              13,
+	"keelson.v1.Bulk.uids":                  13,
+	"keelson.v1.ListRuns.owes_compensation": 13,
 }
 
 // Shape is what a message may hold. Protocol Buffers pass over a field that they do not know, so one

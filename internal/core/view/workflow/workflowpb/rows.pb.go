@@ -297,6 +297,8 @@ type Run struct {
 	HasFailedCompensation bool `protobuf:"varint,475,opt,name=has_failed_compensation,json=hasFailedCompensation,proto3" json:"has_failed_compensation,omitempty"`
 	// How many of its generations have continued as new with compensations.
 	DroppedCompensations uint32 `protobuf:"varint,476,opt,name=dropped_compensations,json=droppedCompensations,proto3" json:"dropped_compensations,omitempty"`
+	// The gravest of those that it has been listed for. It is set from format 13 on.
+	OwedCompensation api.OwedCompensation `protobuf:"varint,560,opt,name=owed_compensation,json=owedCompensation,proto3,enum=keelson.v1.OwedCompensation" json:"owed_compensation,omitempty"`
 	// In some generation a branch has lost a race after it had started a child.
 	HasRacedChildren bool `protobuf:"varint,477,opt,name=has_raced_children,json=hasRacedChildren,proto3" json:"has_raced_children,omitempty"`
 	// Encoded Receipts, until the main line goes on.
@@ -1135,6 +1137,13 @@ func (x *Run) GetDroppedCompensations() uint32 {
 	return 0
 }
 
+func (x *Run) GetOwedCompensation() api.OwedCompensation {
+	if x != nil {
+		return x.OwedCompensation
+	}
+	return api.OwedCompensation(0)
+}
+
 func (x *Run) GetHasRacedChildren() bool {
 	if x != nil {
 		return x.HasRacedChildren
@@ -1335,8 +1344,10 @@ type Update struct {
 	Mailbox uint64 `protobuf:"varint,4,opt,name=mailbox,proto3" json:"mailbox,omitempty"`
 	Number  uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// Once it has its outcome: since when, and when it is on an agenda. Both are on the aging clock.
-	SinceMs       int64 `protobuf:"varint,6,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
-	ScheduledMs   int64 `protobuf:"varint,7,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	SinceMs     int64 `protobuf:"varint,6,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	ScheduledMs int64 `protobuf:"varint,7,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	// It came with a start.
+	WithStart     bool `protobuf:"varint,20,opt,name=with_start,json=withStart,proto3" json:"with_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1429,13 @@ func (x *Update) GetScheduledMs() int64 {
 		return x.ScheduledMs
 	}
 	return 0
+}
+
+func (x *Update) GetWithStart() bool {
+	if x != nil {
+		return x.WithStart
+	}
+	return false
 }
 
 type RefusedPlace struct {
@@ -1806,7 +1824,9 @@ type ClosedMailbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	RunId string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// UNSPECIFIED if the run never started, or has continued as new.
-	Status        api.RunStatus `protobuf:"varint,2,opt,name=status,proto3,enum=keelson.v1.RunStatus" json:"status,omitempty"`
+	Status api.RunStatus `protobuf:"varint,2,opt,name=status,proto3,enum=keelson.v1.RunStatus" json:"status,omitempty"`
+	// It is set from format 13 on, if the run has started.
+	Uid           string `protobuf:"bytes,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1853,6 +1873,13 @@ func (x *ClosedMailbox) GetStatus() api.RunStatus {
 		return x.Status
 	}
 	return api.RunStatus(0)
+}
+
+func (x *ClosedMailbox) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
 }
 
 // PendingStart is a start that waits for the end of the run that has its id.
@@ -4220,7 +4247,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xa0&\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xec&\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -4348,7 +4375,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\broomless\x18\xd8\x03 \x01(\bR\broomless\x12$\n" +
 	"\rroomless_news\x18\xd9\x03 \x01(\x04R\froomlessNews\x127\n" +
 	"\x17has_failed_compensation\x18\xdb\x03 \x01(\bR\x15hasFailedCompensation\x124\n" +
-	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensations\x12-\n" +
+	"\x15dropped_compensations\x18\xdc\x03 \x01(\rR\x14droppedCompensations\x12J\n" +
+	"\x11owed_compensation\x18\xb0\x04 \x01(\x0e2\x1c.keelson.v1.OwedCompensationR\x10owedCompensation\x12-\n" +
 	"\x12has_raced_children\x18\xdd\x03 \x01(\bR\x10hasRacedChildren\x128\n" +
 	"\breceipts\x18\xde\x03 \x01(\v2\x1b.keelson.view.workflow.TapeR\breceipts\x12)\n" +
 	"\x10passed_on_fields\x18\xdf\x03 \x01(\fR\x0epassedOnFieldsB\x10\n" +
@@ -4371,7 +4399,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x0fstopped_waiting\x18\x03 \x01(\bR\x0estoppedWaiting\"M\n" +
 	"\x05Grace\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12)\n" +
-	"\x05doubt\x18\x02 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"\xf7\x01\n" +
+	"\x05doubt\x18\x02 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"\x96\x02\n" +
 	"\x06Update\x123\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x19.keelson.v1.UpdateOutcomeR\aoutcome\x12!\n" +
 	"\fpayload_hash\x18\x02 \x01(\fR\vpayloadHash\x12%\n" +
@@ -4379,7 +4407,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\amailbox\x18\x04 \x01(\x04R\amailbox\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x19\n" +
 	"\bsince_ms\x18\x06 \x01(\x03R\asinceMs\x12!\n" +
-	"\fscheduled_ms\x18\a \x01(\x03R\vscheduledMs\"k\n" +
+	"\fscheduled_ms\x18\a \x01(\x03R\vscheduledMs\x12\x1d\n" +
+	"\n" +
+	"with_start\x18\x14 \x01(\bR\twithStart\"k\n" +
 	"\fRefusedPlace\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\x04R\trecovered\x12\x14\n" +
@@ -4407,10 +4437,11 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fOldSignalKey\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12!\n" +
-	"\fpayload_mark\x18\x03 \x01(\fR\vpayloadMark\"U\n" +
+	"\fpayload_mark\x18\x03 \x01(\fR\vpayloadMark\"g\n" +
 	"\rClosedMailbox\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xe4\x03\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\tR\x03uid\"\xe4\x03\n" +
 	"\fPendingStart\x12'\n" +
 	"\x05start\x18\x01 \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12'\n" +
@@ -4687,17 +4718,18 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*viewpb.OrderPlace)(nil),     // 40: keelson.view.OrderPlace
 	(*api.Trace)(nil),             // 41: keelson.v1.Trace
 	(*viewpb.Loss)(nil),           // 42: keelson.view.Loss
-	(*api.UpdateOutcome)(nil),     // 43: keelson.v1.UpdateOutcome
-	(*api.Place)(nil),             // 44: keelson.v1.Place
-	(api.RunStatus)(0),            // 45: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 46: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 47: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 48: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 49: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 50: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 51: keelson.v1.Schedule
-	(*api.Bulk)(nil),              // 52: keelson.v1.Bulk
-	(*api.ReleaseRunsResult)(nil), // 53: keelson.v1.ReleaseRunsResult
+	(api.OwedCompensation)(0),     // 43: keelson.v1.OwedCompensation
+	(*api.UpdateOutcome)(nil),     // 44: keelson.v1.UpdateOutcome
+	(*api.Place)(nil),             // 45: keelson.v1.Place
+	(api.RunStatus)(0),            // 46: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 47: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 48: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 49: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 50: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 51: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 52: keelson.v1.Schedule
+	(*api.Bulk)(nil),              // 53: keelson.v1.Bulk
+	(*api.ReleaseRunsResult)(nil), // 54: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	13, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -4730,53 +4762,54 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	4,  // 27: keelson.view.workflow.Run.stray_calls:type_name -> keelson.view.workflow.Grace
 	29, // 28: keelson.view.workflow.Run.guardian:type_name -> keelson.view.workflow.Follower
 	23, // 29: keelson.view.workflow.Run.passed_on:type_name -> keelson.view.workflow.PassedOn
-	13, // 30: keelson.view.workflow.Run.receipts:type_name -> keelson.view.workflow.Tape
-	0,  // 31: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
-	38, // 32: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
-	37, // 33: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
-	43, // 34: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	44, // 35: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	37, // 36: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	44, // 37: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	13, // 38: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	45, // 39: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	46, // 40: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	41, // 41: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	29, // 42: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	47, // 43: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	1,  // 44: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	28, // 45: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	48, // 46: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	49, // 47: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	37, // 48: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	45, // 49: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	38, // 50: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	38, // 51: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	41, // 52: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	20, // 53: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
-	44, // 54: keelson.view.workflow.Receipt.place:type_name -> keelson.v1.Place
-	12, // 55: keelson.view.workflow.Receipt.start:type_name -> keelson.view.workflow.PendingStart
-	18, // 56: keelson.view.workflow.Receipts.receipts:type_name -> keelson.view.workflow.Receipt
-	13, // 57: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	22, // 58: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	24, // 59: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	24, // 60: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
-	28, // 61: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	26, // 62: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
-	50, // 63: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	4,  // 64: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
-	20, // 65: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
-	31, // 66: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	51, // 67: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	32, // 68: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
-	52, // 69: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
-	33, // 70: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
-	53, // 71: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	43, // 30: keelson.view.workflow.Run.owed_compensation:type_name -> keelson.v1.OwedCompensation
+	13, // 31: keelson.view.workflow.Run.receipts:type_name -> keelson.view.workflow.Tape
+	0,  // 32: keelson.view.workflow.Pause.kind:type_name -> keelson.view.workflow.Pause.Kind
+	38, // 33: keelson.view.workflow.Pause.why:type_name -> keelson.v1.Failure
+	37, // 34: keelson.view.workflow.Grace.doubt:type_name -> keelson.view.Doubt
+	44, // 35: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	45, // 36: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	37, // 37: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	45, // 38: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	13, // 39: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	46, // 40: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	47, // 41: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	41, // 42: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	29, // 43: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	48, // 44: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	1,  // 45: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	28, // 46: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	49, // 47: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	50, // 48: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	37, // 49: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	46, // 50: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	38, // 51: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	38, // 52: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	41, // 53: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	20, // 54: keelson.view.workflow.Arrival.aftermath:type_name -> keelson.view.workflow.Aftermath
+	45, // 55: keelson.view.workflow.Receipt.place:type_name -> keelson.v1.Place
+	12, // 56: keelson.view.workflow.Receipt.start:type_name -> keelson.view.workflow.PendingStart
+	18, // 57: keelson.view.workflow.Receipts.receipts:type_name -> keelson.view.workflow.Receipt
+	13, // 58: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	22, // 59: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	24, // 60: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	24, // 61: keelson.view.workflow.PassedOn.room:type_name -> keelson.view.workflow.Room
+	28, // 62: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	26, // 63: keelson.view.workflow.Scope.races:type_name -> keelson.view.workflow.Race
+	51, // 64: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	4,  // 65: keelson.view.workflow.Member.call:type_name -> keelson.view.workflow.Grace
+	20, // 66: keelson.view.workflow.Member.aftermath:type_name -> keelson.view.workflow.Aftermath
+	31, // 67: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	52, // 68: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	32, // 69: keelson.view.workflow.Schedule.replaced:type_name -> keelson.view.workflow.Schedule
+	53, // 70: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	33, // 71: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	54, // 72: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }

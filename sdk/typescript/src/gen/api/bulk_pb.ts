@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/bulk.proto.
  */
 export const file_api_bulk: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvYnVsay5wcm90bxIKa2VlbHNvbi52MSK8AgoEQnVsaxIKCgJpZBgBIAEoCRIkCgZmaWx0ZXIYAiABKAsyFC5rZWVsc29uLnYxLkxpc3RSdW5zEicKBmFjdGlvbhgDIAEoDjIXLmtlZWxzb24udjEuQnVsay5BY3Rpb24SDgoGcmVhc29uGAQgASgJEg4KBnNpZ25hbBgFIAEoCRIPCgdwYXlsb2FkGAYgASgMEhYKDnBheWxvYWRfZGlnZXN0GAcgASgMEgwKBHJhdGUYCCABKA0igQEKBkFjdGlvbhIWChJBQ1RJT05fVU5TUEVDSUZJRUQQABIRCg1BQ1RJT05fQ0FOQ0VMEAESFAoQQUNUSU9OX1RFUk1JTkFURRACEhAKDEFDVElPTl9QQVVTRRADEhEKDUFDVElPTl9SRVNVTUUQBBIRCg1BQ1RJT05fU0lHTkFMEAoiFgoIU3RvcEJ1bGsSCgoCaWQYASABKAkiqgIKCEJ1bGtJbmZvEh4KBGJ1bGsYASABKAsyEC5rZWVsc29uLnYxLkJ1bGsSKwoGc3RhdHVzGAIgASgOMhsua2VlbHNvbi52MS5CdWxrSW5mby5TdGF0dXMSFQoNY3JlYXRlZF9hdF9tcxgDIAEoAxIPCgd0cmVhdGVkGAQgASgEEg8KB3JlZnVzZWQYBSABKAQSDwoHcmVmdXNhbBgGIAEoCRITCgtzbG90c19iZWd1bhgHIAEoDRISCgpzbG90c19vdmVyGAggASgNIl4KBlN0YXR1cxIWChJTVEFUVVNfVU5TUEVDSUZJRUQQABISCg5TVEFUVVNfUlVOTklORxABEhQKEFNUQVRVU19DT01QTEVURUQQAhISCg5TVEFUVVNfU1RPUFBFRBADIjUKCUxpc3RCdWxrcxINCgVhZnRlchgBIAEoCRINCgVsaW1pdBgCIAEoDRIKCgJpZBgDIAEoCSJTCg9MaXN0QnVsa3NSZXN1bHQSIwoFYnVsa3MYASADKAsyFC5rZWVsc29uLnYxLkJ1bGtJbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAlCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_runs]);
+  fileDesc("Cg5hcGkvYnVsay5wcm90bxIKa2VlbHNvbi52MSLKAgoEQnVsaxIKCgJpZBgBIAEoCRIkCgZmaWx0ZXIYAiABKAsyFC5rZWVsc29uLnYxLkxpc3RSdW5zEicKBmFjdGlvbhgDIAEoDjIXLmtlZWxzb24udjEuQnVsay5BY3Rpb24SDgoGcmVhc29uGAQgASgJEg4KBnNpZ25hbBgFIAEoCRIPCgdwYXlsb2FkGAYgASgMEhYKDnBheWxvYWRfZGlnZXN0GAcgASgMEgwKBHJhdGUYCCABKA0SDAoEdWlkcxgJIAMoCSKBAQoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEEhEKDUFDVElPTl9TSUdOQUwQCiIWCghTdG9wQnVsaxIKCgJpZBgBIAEoCSK+AgoIQnVsa0luZm8SHgoEYnVsaxgBIAEoCzIQLmtlZWxzb24udjEuQnVsaxIrCgZzdGF0dXMYAiABKA4yGy5rZWVsc29uLnYxLkJ1bGtJbmZvLlN0YXR1cxIVCg1jcmVhdGVkX2F0X21zGAMgASgDEg8KB3RyZWF0ZWQYBCABKAQSDwoHcmVmdXNlZBgFIAEoBBIPCgdyZWZ1c2FsGAYgASgJEhMKC3Nsb3RzX2JlZ3VuGAcgASgNEhIKCnNsb3RzX292ZXIYCCABKA0SEgoKbmFtZWRfcnVucxgJIAEoDSJeCgZTdGF0dXMSFgoSU1RBVFVTX1VOU1BFQ0lGSUVEEAASEgoOU1RBVFVTX1JVTk5JTkcQARIUChBTVEFUVVNfQ09NUExFVEVEEAISEgoOU1RBVFVTX1NUT1BQRUQQAyI1CglMaXN0QnVsa3MSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0SCgoCaWQYAyABKAkiUwoPTGlzdEJ1bGtzUmVzdWx0EiMKBWJ1bGtzGAEgAygLMhQua2VlbHNvbi52MS5CdWxrSW5mbxIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM", [file_api_runs]);
 
 /**
  * Bulk does one thing to each run that a filter finds and that has not ended. It goes on without its client, and
@@ -71,6 +71,13 @@ export type Bulk = Message<"keelson.v1.Bulk"> & {
    * @generated from field: uint32 rate = 8;
    */
   rate: number;
+
+  /**
+   * If set, only the runs with these uids are treated, and they too must match. At most 1,000. It needs format 13.
+   *
+   * @generated from field: repeated string uids = 9;
+   */
+  uids: string[];
 };
 
 /**
@@ -147,7 +154,7 @@ export const StopBulkSchema: GenMessage<StopBulk> = /*@__PURE__*/
  */
 export type BulkInfo = Message<"keelson.v1.BulkInfo"> & {
   /**
-   * Without its payload.
+   * Without its payload and its uids.
    *
    * @generated from field: keelson.v1.Bulk bulk = 1;
    */
@@ -193,6 +200,13 @@ export type BulkInfo = Message<"keelson.v1.BulkInfo"> & {
    * @generated from field: uint32 slots_over = 8;
    */
   slotsOver: number;
+
+  /**
+   * How many uids it names.
+   *
+   * @generated from field: uint32 named_runs = 9;
+   */
+  namedRuns: number;
 };
 
 /**
