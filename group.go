@@ -256,7 +256,6 @@ func (m *member[T]) sync(ctx context.Context, request *api.SyncGroup) ([]*api.Po
 		next := r.next.Load()
 		*list = append(*list, &api.Position{Stream: stream, Offset: next.offset, Begun: begun, Epoch: new(next.epoch), Provenance: next.provenance})
 	}
-	driver.AmendSync(ctx, request)
 	reply, err := m.client.do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_SyncGroup{SyncGroup: request}}}})
 	if err != nil {
 		return nil, err

@@ -1,21 +1,12 @@
 package cli
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"os"
-	"os/signal"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/client/driver"
 )
 
 func (g *globals) streamCommand() *cobra.Command {
@@ -111,96 +102,6 @@ func (s *session) printRecords(read *api.Read, stale, follow bool, limit int) er
 		}
 	}
 	return nil
-}
-
-func (g *globals) streamConsume() *cobra.Command {
-	var opts keelson.GroupOptions
-	var limit int
-	cmd := g.verb("consume GROUP [STREAM...]", cobra.MinimumNArgs(1), "Join a consumer group, and print its share of the records until Ctrl-C",
-		"  keelson stream consume billing events/north events/south\n  keelson stream consume billing --limit 10",
-		func(s *session, args []string) error {
-			if os.Getenv(successorVariable) != "" {
-				return s.succeed()
-			}
-			opts.Streams = args[1:]
-			return s.consume(args[0], opts, limit)
-		})
-	cmd.Long = cmd.Short + `.
-
-Each line has a stream, an offset, a time and the data. The streams are added to the group if it
-lacks them. The group remembers what was printed, so the next member goes on after it.
-On Linux, a line that goes into a pipe or a local socket counts only once the other end has read it.
-With --limit, a program that starts this command may also read after the exit. If it has not
-begun within ` + firstReadPatience.String() + `, it gets all lines, and a process stays behind until they are read,
-for an hour at most. It keeps the streams from another member for a minute, after which that
-member gets the same lines. So read them before the next consume.`
-	cmd.Flags().IntVar(&limit, "limit", 0, "stop after this many records")
-	cmd.Flags().DurationVar(&opts.Lease, "lease", api.DefaultGroupLease, "how long streams stay with this member if it dies")
-	cmd.Flags().BoolVar(&opts.SkipTruncated, "skip-truncated", false, "go on at the first record kept if retention has overtaken the group")
-	return cmd
-}
-
-// asStored is the codec of a reader that shows payloads as they are stored. It writes none.
-type asStored struct{}
-
-func (asStored) Decode(encoded []byte) ([]byte, error) {
-	return append([]byte(api.SealedPrefix), encoded...), nil
-}
-func (asStored) Encode([]byte) ([]byte, error) { return nil, errors.ErrUnsupported }
-func (asStored) Digest(plain []byte) []byte    { return plain }
-
-// consume leaves it to the SDK to be a member.
-func (s *session) consume(group string, opts keelson.GroupOptions, limit int) error {
-	options := s.sdkOptions()
-	options.Codec = asStored{}
-	client, err := keelson.Connect(s.ctx, options)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	ctx, stop := context.WithCancel(s.ctx)
-	defer stop()
-	signal.Ignore(syscall.SIGPIPE) // It would end the process before the group has heard how far this member got.
-	var printing sync.Mutex
-	reader := readerOf(s.cmd.OutOrStdout(), limit > 0)
-	ctx = driver.WithAmendedSyncs(ctx, reader.amend)
-	err = keelson.NewStreams[[]byte]("").Consume(ctx, client, group, opts, func(_ context.Context, r keelson.Record[[]byte]) error {
-		printing.Lock()
-		defer printing.Unlock()
-		if err := ctx.Err(); err != nil {
-			return err // the record stays unread
-		}
-		position := &api.Position{Stream: r.Stream, Offset: r.Offset, Begun: true, Epoch: &r.Epoch, Provenance: r.Provenance}
-		err := reader.deliver(ctx, position, func() error { return s.printConsumed(r) })
-		if errors.Is(err, syscall.EPIPE) {
-			stop() // The reader has had enough.
-		}
-		if err != nil {
-			return err
-		}
-		s.wrote = true // The group goes on after it.
-		limit--
-		if limit == 0 {
-			stop()
-		}
-		return nil
-	})
-	if failed := reader.startSuccessor(); failed != nil {
-		return fmt.Errorf("the group has not moved, since nothing can wait for the lines to be read: read them before the exit: %w", failed)
-	}
-	return err
-}
-
-func (s *session) printConsumed(r keelson.Record[[]byte]) error {
-	record := &api.Record{Offset: r.Offset, TimeMs: r.Time.UnixMilli(), Data: r.Value}
-	if !s.json {
-		return s.print(record, "%s\t%d\t%s\t%s", r.Stream, r.Offset, stamp(record.TimeMs), printable(r.Value))
-	}
-	encoded, err := api.EncodeJSON(record)
-	if err != nil {
-		return err
-	}
-	return json.NewEncoder(s.out).Encode(map[string]any{"stream": r.Stream, "record": json.RawMessage(encoded)})
 }
 
 func (g *globals) streamList() *cobra.Command {

@@ -9,3 +9,5 @@ A reading of the journal found it, in a program that waits for a second command 
 **Test.** `TestASuccessorMakesWayForAnotherMemberAfterAMinute`.
 
 **Left.** The minute and the repeated lines, which `make open-checks` shows. The second command could take over from the first one's successor on the same machine, and watch both pipes. But it cannot know that its reader is the first one's, and any other reader would get later lines before earlier ones were read. So that was not built.
+
+**Replaced** in format 13 by a rule, with its code, tests and checks: [a pipe is no acknowledgment](../design/consume-into-a-pipe.md).

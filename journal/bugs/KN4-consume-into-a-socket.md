@@ -15,3 +15,5 @@ Two commands before the first read now meet [KN37](KN37-a-second-consume-hung.md
 **Test.** `TestAGroupGoesOnAfterTheLastLineThatLeftASocket`, `TestALateReaderOfASocketSkipsNoRecord` and the two beside it. `TestAGroupGoesOnAfterTheLastLineThatLeftAFilter` is expected to fail.
 
 **Cost (NX4).** An independent test of this fix found that 30,000 records took Node.js 16 s, against 0.5 s before. With a finer sleep they take 4.2 s on crowded cores. The rest is the wait for each line, which a pipe has too. `make open-checks` shows it, with 3.7 s against 0.18 s in one run.
+
+**Replaced** in format 13 by a rule, with its code, tests and checks: [a pipe is no acknowledgment](../design/consume-into-a-pipe.md).

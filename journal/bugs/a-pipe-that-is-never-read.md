@@ -24,3 +24,5 @@ One program that worked with format 5 is broken: it waits for a second `consume`
 | The successor leaves when another member comes. | The wait ends, but the program gets every line twice at once, and nothing tells it. |
 | The successor then moves the group on, and back if the reader dies. | A kill of both loses the records, as above. |
 | Each `consume` goes on from its predecessor's successor, while the group stays before all of them. | It loses nothing, but a group would need a second position for each stream. |
+
+**Replaced** in format 13 by a rule, with its code, tests and checks: [a pipe is no acknowledgment](../design/consume-into-a-pipe.md).

@@ -1,0 +1,163 @@
+//go:build unix
+
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// withEvents starts a node whose stream "events" has some records.
+func withEvents(t *testing.T, records ...string) (addr string) {
+	t.Parallel()
+	addr = nodetest.Start(t, nodetest.Options{Nodes: 1}).Addrs[0]
+	piped(t, addr, "", append([]string{"stream", "append", "events"}, records...)...)
+	return addr
+}
+
+func consumer(t *testing.T, addr string, flags ...string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), "keelson", append([]string{"stream", "consume", "billing", "events", "--addr", addr}, flags...)...)
+	cmd.Dir, cmd.Stderr = t.TempDir(), new(strings.Builder)
+	return cmd
+}
+
+func wantNext(t *testing.T, addr, record string) {
+	t.Helper()
+	if next := piped(t, addr, "", "stream", "consume", "billing", "events", "--limit", "1"); !strings.HasSuffix(next, "\t"+record+"\n") {
+		t.Errorf("the group goes on with %.60q, want %q", next, record)
+	}
+}
+
+// started gives the output of a command that has printed its first line.
+func started(t *testing.T, cmd *exec.Cmd) (io.ReadCloser, *bufio.Reader) {
+	t.Helper()
+	out, err := cmd.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	lines := bufio.NewReader(out)
+	if _, err := lines.ReadString('\n'); err != nil {
+		t.Fatal(err, cmd.Wait(), cmd.Stderr)
+	}
+	return out, lines
+}
+
+func TestConsumeIsRefusedIntoAPipeOrASocketAndNotIntoAFile(t *testing.T) {
+	addr := withEvents(t, "first", "second")
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket := os.NewFile(uintptr(ends[0]), "socket")
+	defer socket.Close()
+	defer syscall.Close(ends[1])
+	for _, out := range []io.Writer{new(strings.Builder), socket} {
+		cmd := consumer(t, addr, "--limit", "1")
+		cmd.Stdout = out
+		if _ = cmd.Run(); cmd.ProcessState.ExitCode() != exitFailed || !strings.Contains(cmd.Stderr.(*strings.Builder).String(), "--exec") {
+			t.Errorf("into a %T it ends with %v: %v", out, cmd.ProcessState, cmd.Stderr)
+		}
+	}
+	if groups := piped(t, addr, "", "stream", "groups"); strings.Contains(groups, "billing") {
+		t.Errorf("a refused command has made its group: %s", groups)
+	}
+	file, err := os.Create(filepath.Join(t.TempDir(), "out"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cmd := consumer(t, addr, "--limit", "1")
+	cmd.Stdout = file
+	if err := errors.Join(cmd.Run(), file.Close()); err != nil {
+		t.Fatal(err, cmd.Stderr)
+	}
+	if text, _ := os.ReadFile(file.Name()); !strings.HasSuffix(string(text), "\tfirst\n") {
+		t.Errorf("the file holds %q", text)
+	}
+	wantNext(t, addr, "second")
+}
+
+func TestCommitOnPrintEndsQuietlyAtTheFirstLineThatItCannotPrint(t *testing.T) {
+	addr := withEvents(t, "first")
+	cmd := consumer(t, addr, "--commit-on-print")
+	out, _ := started(t, cmd)
+	out.Close()
+	piped(t, addr, "", "stream", "append", "events", "second")
+	if err := cmd.Wait(); err != nil {
+		t.Fatal(err, cmd.Stderr)
+	}
+	wantNext(t, addr, "second")
+}
+
+func TestACommandGetsARecordsBytesWhetherOrNotItReadsThem(t *testing.T) {
+	const odd = "two\nlines \xff\x00 $HOME"
+	addr := withEvents(t, odd, strings.Repeat("long", 50_000), "third")
+	if out, err := consumer(t, addr, "--limit", "1", "--exec", "cat").Output(); err != nil || string(out) != odd {
+		t.Errorf("the command has read %q: %v", out, err)
+	}
+	if err := consumer(t, addr, "--limit", "1", "--exec", "true").Run(); err != nil {
+		t.Error(err)
+	}
+	wantNext(t, addr, "third")
+}
+
+func TestAGroupStaysAtTheRecordWhoseCommandFailsOrIsKilled(t *testing.T) {
+	addr := withEvents(t, "good", "bad", "good", "bad", "good")
+	for _, failure := range []string{"exit 7", "kill -9 $$"} {
+		cmd := consumer(t, addr, "--exec", `test "$(cat)" = good || `+failure)
+		if err := cmd.Run(); err == nil || !strings.Contains(cmd.Stderr.(*strings.Builder).String(), "the group stays") {
+			t.Errorf("with %q it ends with %v: %v", failure, err, cmd.Stderr)
+		}
+		wantNext(t, addr, "bad")
+	}
+}
+
+func TestACommandFinishesItsRecordAfterCtrlC(t *testing.T) {
+	addr := withEvents(t, "first", "second")
+	cmd := consumer(t, addr, "--exec", `echo begun; until test -e go; do sleep 0.05; done; sleep 0.5; cat`)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	_, lines := started(t, cmd)
+	if err := errors.Join(syscall.Kill(-cmd.Process.Pid, syscall.SIGINT), os.WriteFile(filepath.Join(cmd.Dir, "go"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	rest, _ := io.ReadAll(lines)
+	if err := cmd.Wait(); err != nil || string(rest) != "first" {
+		t.Errorf("it has gone on with %q: %v, %v", rest, err, cmd.Stderr)
+	}
+	wantNext(t, addr, "second")
+}
+
+func TestACommandThatIsEndedTakesItsProcessesAlongAndFails(t *testing.T) {
+	t.Parallel()
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer out.Close()
+	s := &session{globals: new(globals), cmd: newRoot()}
+	s.cmd.SetOut(in)
+	ctx, end := context.WithCancel(t.Context())
+	go func() {
+		_, _ = out.Read(make([]byte, 1))
+		end()
+	}()
+	if err := s.execute(ctx, `trap 'exit 0' TERM; (trap '' TERM; echo; sleep 3600) & wait`, consumed{}); err == nil {
+		t.Error("the record counts as handled")
+	}
+	in.Close()
+	if _, err := io.ReadAll(out); err != nil { // It returns once no process holds the pipe.
+		t.Error(err)
+	}
+}
