@@ -38,42 +38,35 @@ const (
 	// Another write from an outbox failed, such as an add to a key that holds no number.
 	Undelivered_REASON_FAILED Undelivered_Reason = 6
 	// A signal's run was terminated before it had recorded another step, but its worker may have begun a call for the signal.
+	// With the kind "compensation": one may be owed. The code may have handled a step's failure, or have had no more to undo.
 	Undelivered_REASON_IN_DOUBT Undelivered_Reason = 7
-	// A compensation has failed for good, so what it should have undone may still stand. The target is its run.
+	// A compensation has failed for good, or was left undone by a terminate. What it should have undone may still stand. The target is its run.
 	Undelivered_REASON_COMPENSATION_FAILED Undelivered_Reason = 8
-	// A run was terminated in the middle of a compensation, which nothing will try again.
-	Undelivered_REASON_COMPENSATION_UNFINISHED Undelivered_Reason = 9
-	// A compensation may be owed, and only the run's code could tell: it may have handled a step's failure, or have had no more to undo.
-	Undelivered_REASON_COMPENSATION_IN_DOUBT Undelivered_Reason = 10
 )
 
 // Enum value maps for Undelivered_Reason.
 var (
 	Undelivered_Reason_name = map[int32]string{
-		0:  "REASON_UNSPECIFIED",
-		1:  "REASON_UNREAD",
-		2:  "REASON_RUN_ENDED",
-		3:  "REASON_NEVER_STARTED",
-		4:  "REASON_UNDECODABLE",
-		5:  "REASON_ID_TAKEN",
-		6:  "REASON_FAILED",
-		7:  "REASON_IN_DOUBT",
-		8:  "REASON_COMPENSATION_FAILED",
-		9:  "REASON_COMPENSATION_UNFINISHED",
-		10: "REASON_COMPENSATION_IN_DOUBT",
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_UNREAD",
+		2: "REASON_RUN_ENDED",
+		3: "REASON_NEVER_STARTED",
+		4: "REASON_UNDECODABLE",
+		5: "REASON_ID_TAKEN",
+		6: "REASON_FAILED",
+		7: "REASON_IN_DOUBT",
+		8: "REASON_COMPENSATION_FAILED",
 	}
 	Undelivered_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":             0,
-		"REASON_UNREAD":                  1,
-		"REASON_RUN_ENDED":               2,
-		"REASON_NEVER_STARTED":           3,
-		"REASON_UNDECODABLE":             4,
-		"REASON_ID_TAKEN":                5,
-		"REASON_FAILED":                  6,
-		"REASON_IN_DOUBT":                7,
-		"REASON_COMPENSATION_FAILED":     8,
-		"REASON_COMPENSATION_UNFINISHED": 9,
-		"REASON_COMPENSATION_IN_DOUBT":   10,
+		"REASON_UNSPECIFIED":         0,
+		"REASON_UNREAD":              1,
+		"REASON_RUN_ENDED":           2,
+		"REASON_NEVER_STARTED":       3,
+		"REASON_UNDECODABLE":         4,
+		"REASON_ID_TAKEN":            5,
+		"REASON_FAILED":              6,
+		"REASON_IN_DOUBT":            7,
+		"REASON_COMPENSATION_FAILED": 8,
 	}
 )
 
@@ -1747,7 +1740,7 @@ const file_api_queues_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\v \x01(\tR\tlastError\x12'\n" +
 	"\x10lease_ends_at_ms\x18( \x01(\x03R\rleaseEndsAtMs\x129\n" +
-	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\xa1\x04\n" +
+	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\xdb\x03\n" +
 	"\vUndelivered\x126\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1e.keelson.v1.Undelivered.ReasonR\x06reason\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -1758,7 +1751,7 @@ const file_api_queues_proto_rawDesc = "" +
 	"\bworkflow\x18\x06 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05queue\x18\a \x01(\tR\x05queue\x12\x10\n" +
 	"\x03uid\x18\b \x01(\tR\x03uid\x12\x12\n" +
-	"\x04step\x18\t \x01(\tR\x04step\"\x9e\x02\n" +
+	"\x04step\x18\t \x01(\tR\x04step\"\xd8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_UNREAD\x10\x01\x12\x14\n" +
@@ -1768,10 +1761,7 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x0fREASON_ID_TAKEN\x10\x05\x12\x11\n" +
 	"\rREASON_FAILED\x10\x06\x12\x13\n" +
 	"\x0fREASON_IN_DOUBT\x10\a\x12\x1e\n" +
-	"\x1aREASON_COMPENSATION_FAILED\x10\b\x12\"\n" +
-	"\x1eREASON_COMPENSATION_UNFINISHED\x10\t\x12 \n" +
-	"\x1cREASON_COMPENSATION_IN_DOUBT\x10\n" +
-	"\"\xa0\x02\n" +
+	"\x1aREASON_COMPENSATION_FAILED\x10\b\"\xa0\x02\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +

@@ -231,14 +231,15 @@ func (IdPolicy) EnumDescriptor() ([]byte, []int) {
 }
 
 // OwedCompensation says why a run may have left standing what it should have undone. The higher value is the graver.
-// Each is an Undelivered.Reason too, and the run has such a dead letter until an operator discards it.
+// The run has a dead letter of the kind "compensation" in the queue "keelson.undelivered", until an operator discards that.
 type OwedCompensation int32
 
 const (
 	OwedCompensation_OWED_COMPENSATION_UNSPECIFIED OwedCompensation = 0
-	OwedCompensation_OWED_COMPENSATION_IN_DOUBT    OwedCompensation = 1
-	OwedCompensation_OWED_COMPENSATION_UNFINISHED  OwedCompensation = 2
-	OwedCompensation_OWED_COMPENSATION_FAILED      OwedCompensation = 3
+	// Nothing shows whether all was undone.
+	OwedCompensation_OWED_COMPENSATION_IN_DOUBT OwedCompensation = 1
+	// A compensation has failed for good, or was left undone by a terminate.
+	OwedCompensation_OWED_COMPENSATION_FAILED OwedCompensation = 2
 )
 
 // Enum value maps for OwedCompensation.
@@ -246,14 +247,12 @@ var (
 	OwedCompensation_name = map[int32]string{
 		0: "OWED_COMPENSATION_UNSPECIFIED",
 		1: "OWED_COMPENSATION_IN_DOUBT",
-		2: "OWED_COMPENSATION_UNFINISHED",
-		3: "OWED_COMPENSATION_FAILED",
+		2: "OWED_COMPENSATION_FAILED",
 	}
 	OwedCompensation_value = map[string]int32{
 		"OWED_COMPENSATION_UNSPECIFIED": 0,
 		"OWED_COMPENSATION_IN_DOUBT":    1,
-		"OWED_COMPENSATION_UNFINISHED":  2,
-		"OWED_COMPENSATION_FAILED":      3,
+		"OWED_COMPENSATION_FAILED":      2,
 	}
 )
 
@@ -3207,12 +3206,11 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x16ID_POLICY_USE_EXISTING\x10\x01\x12\x12\n" +
 	"\x0eID_POLICY_FAIL\x10\x02\x12\x15\n" +
 	"\x11ID_POLICY_REPLACE\x10\x03\x12\x1f\n" +
-	"\x1bID_POLICY_REPLACE_IF_FAILED\x10\x04*\x95\x01\n" +
+	"\x1bID_POLICY_REPLACE_IF_FAILED\x10\x04*s\n" +
 	"\x10OwedCompensation\x12!\n" +
 	"\x1dOWED_COMPENSATION_UNSPECIFIED\x10\x00\x12\x1e\n" +
-	"\x1aOWED_COMPENSATION_IN_DOUBT\x10\x01\x12 \n" +
-	"\x1cOWED_COMPENSATION_UNFINISHED\x10\x02\x12\x1c\n" +
-	"\x18OWED_COMPENSATION_FAILED\x10\x03*\x8f\x01\n" +
+	"\x1aOWED_COMPENSATION_IN_DOUBT\x10\x01\x12\x1c\n" +
+	"\x18OWED_COMPENSATION_FAILED\x10\x02*\x8f\x01\n" +
 	"\bWaitKind\x12\x19\n" +
 	"\x15WAIT_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10WAIT_KIND_SIGNAL\x10\x01\x12\x13\n" +
