@@ -10,6 +10,7 @@ from pathlib import Path
 
 from subject_ops import Boom, apply, given, jobs, name_of, say, script, seconds, start_options, streams, texts
 from subject_script import Scripts
+from subject_tally import bump, serve_tally
 
 import keelson
 
@@ -121,6 +122,10 @@ async def perform(client, r):
     match r["op"]:
         case "work":
             return await Scripts(client, r).work()
+        case "bump":
+            return await bump(client, r)
+        case "tally":
+            return await serve_tally(client, r)
         case "close":
             return await client.close()
         case "transact":

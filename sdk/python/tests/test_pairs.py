@@ -1,8 +1,7 @@
-"""Seeded pairs of an older and a newer type. Older code notices every field that it lacks, and passes it on."""
+"""Seeded pairs of an older and a newer type. Older code notices every field that it lacks."""
 
 import dataclasses
 import itertools
-import json
 import random
 import typing
 from datetime import UTC, datetime, timedelta
@@ -13,7 +12,6 @@ import pytest
 from conftest import await_status, eventually, running
 
 import keelson
-from keelson._pass_on import pass_on, passed_on, places_in, without_passed_on
 from keelson._values import Values
 
 SCALARS = {
@@ -65,189 +63,125 @@ def side_by_side(old, new):
             yield from side_by_side(part, getattr(new, "__dict__", new)[name])
 
 
-def edit_both(rng, whole_old, whole_new):
-    old, new = rng.choice([pair for pair in side_by_side(whole_old, whole_new) if isinstance(pair[0], list) or hasattr(pair[0], "id")])
-    if isinstance(old, list):
-        order = rng.sample(range(len(old)), rng.randint(0, len(old)))
-        old[:], new[:] = [old[at] for at in order], [new[at] for at in order]
-        return
-    twins = [(a.name, b.name) for a, b in itertools.pairwise(dataclasses.fields(old)) if a.type == b.type]
-    swaps = twins and rng.random() < 0.5
-    for value in vars(old), vars(new):
-        if swaps:
-            value[twins[0][0]], value[twins[0][1]] = value[twins[0][1]], value[twins[0][0]]
-        else:
-            value["id"] *= -1
-
-
-def test_older_code_notices_what_it_lacks_and_gives_no_object_the_fields_of_another():
-    carried = 0
+def test_older_code_notices_what_it_lacks():
+    losses = 0
     for seed in range(300):
-        older, newer, make = draw_pair(rng := random.Random(seed), itertools.count(1))
+        older, newer, make = draw_pair(random.Random(seed), itertools.count(1))
         older, newer, new = Values(older), Values(newer), make()
         old = older.decode(stored := newer.encode(new))
-        assert newer.decode(stored) == new and not newer.unknown_fields(stored), seed
+        assert newer.decode(stored) == new and not newer.unread_parts(stored), seed
         records = [pair for pair in side_by_side(old, new) if hasattr(pair[0], "id")]
         loses = any(part is not None and not hasattr(was, name) for was, now in records for name, part in vars(now).items())
-        assert bool(older.unknown_fields(stored)) == loses, seed
-        before = places_in(old)
-        for _ in range(rng.randrange(1, 4)):
-            edit_both(rng, old, new)
-        following = older.encode(old)
-        if loses:
-            full = pass_on(older, stored, following, before, places_in(old))
-            assert json.loads(full or following) == json.loads(newer.encode(new)), seed
-            carried += full is not None
-    assert carried > 0
+        assert bool(older.unread_parts(stored)) == loses, seed
+        losses += loses
+    assert 0 < losses < 300
 
 
-def following(hint, first, change):
-    values = Values(hint)
-    before = places_in(value := values.decode(first))
-    own = values.encode(value := change(value))
-    return pass_on(values, first, own, before, places_in(value)) or own
-
-
-@pytest.mark.xfail(reason="GO6: nothing tells a copy of an inner object from a new one", strict=True, raises=AssertionError)
-def test_an_unknown_field_of_a_copied_inner_object_is_passed_on():
-    first = b'[{"months":1,"discount":20}]'
-    assert following(list[Subscription], first, lambda old: [dataclasses.replace(old[0], months=2)]) == b'[{"months":2,"discount":20}]'
-
-
-def test_a_new_row_gets_no_field_of_one_that_looks_the_same():
-    first = b'[{"months":1,"of":"ann"},{"Months":1,"of":"bob"}]'
-    assert following(list[Subscription], first, lambda old: [old[1], Subscription(1)]) == b'[{"months":1,"of":"bob"},{"months":1}]'
-
-
-@pytest.mark.parametrize("marks", [[], [pydantic.AfterValidator(lambda rows: sorted(rows, key=lambda row: row.n))]])
-def test_no_row_gets_the_fields_of_another_if_a_model_reorders_them(marks):
-    row = pydantic.create_model("Row", n=(int, ...))
-    table = pydantic.create_model("Table", rows=(typing.Annotated[list[row], None, *marks], ...))
-    first = b'{"rows":[{"n":2,"twice":4},{"n":1,"twice":2}]}'
-    assert following(table, first, lambda old: old) == (b'{"rows":[{"n":1},{"n":2}]}' if marks else first)
-
-
-def test_a_field_that_a_model_has_renamed_does_not_come_back_and_another_is_not_rounded():
-    class Plan(pydantic.BaseModel):
-        months: int = pydantic.Field(validation_alias=pydantic.AliasChoices("n", "months"))
-
-    first = b'{"n":1,"rate":0.1000000000000000001}'
-    assert following(Plan, first, lambda _: Plan(months=2)) == b'{"months":2,"rate":0.1000000000000000001}'
-    assert following(list[Plan], b'[{"n":1}]', lambda old: old) == b'[{"months":1}]'
-
-
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Subscription:
     months: int
 
 
-@pytest.mark.parametrize("spelling", ["months", "Months"])
-async def test_older_code_passes_on_an_unknown_field_of_a_first_input(client, spelling):
-    older, newer = keelson.Workflow("bill", Subscription, None), keelson.Workflow("bill", dict[str, int], None)
-
-    async def bill(run, subscription):
-        if subscription.months < 2:
-            raise older.continue_as_new(Subscription(subscription.months + 1))
-
-    (worker := keelson.Worker(client)).handle(older, bill)
-    async with running(worker.run()):
-        await newer.execute(client, "r", {spelling: 0, "discount": 20})
-    assert (await client._connection.ask(history={"run_id": "r"})).history.input == b'{"months":2,"discount":20}'
+def unread(hint, stored, dropping=()):
+    return [part.path for part in Values(hint).unread_parts(stored.encode(), dropping)]
 
 
-def going_round(client, hint, change):
-    """Has the run "r" continue as new until `change` gives nothing."""
-    older = keelson.Workflow("loop", hint, None)
+@pytest.mark.parametrize(
+    ("hint", "stored", "path"),
+    [
+        (Subscription, '{"Months":1%s}', "x"),
+        (frozenset[Subscription], '[{"months":2},{"months":1%s}]', "x"),
+        (frozenset[Subscription], '[{"months":1},{"months":1%s}]', ""),
+        (pydantic.RootModel[list[Subscription]], '[{"months":1%s}]', "x"),
+        (dict[datetime, Subscription], '{"2027-01-01T00:00:00.000Z":{"months":1%s}}', "2027-01-01T00:00:00.000Z.x"),
+    ],
+)
+def test_all_but_a_null_counts_wherever_it_is(hint, stored, path):
+    assert unread(hint, stored % "") == unread(hint, stored % ',"x":null') == []
+    for zero in "false", "0", '""', "[]", "{}":
+        assert unread(hint, stored % f',"x":{zero}') == [path]
 
-    async def loop(run, value):
-        if value := change(value):
-            raise older.continue_as_new(value)
 
-    (worker := keelson.Worker(client)).handle(older, loop)
+def test_a_model_may_sort_a_list_and_may_not_filter_it():
+    def table(hint, change):
+        return pydantic.create_model("Table", rows=(typing.Annotated[list[hint], pydantic.AfterValidator(change)], ...))
+
+    assert unread(table(dict[str, int], lambda rows: sorted(rows, key=list)), '{"rows":[{"b":1},{"a":1}]}') == []
+    assert unread(table(str, lambda tags: [tag for tag in tags if tag != "new"]), '{"rows":["new","a"]}') == ["rows"]
+
+
+def test_a_default_does_not_pass_for_a_field_that_a_model_has_not_read():
+    assert unread(pydantic.create_model("Plan", months=(int, 0)), '{"Months":5}') == ["Months"]
+
+
+class Loose(pydantic.BaseModel, extra="allow", frozen=True):
+    months: int
+
+
+go = keelson.Signal("go", None)
+
+
+def deployed(client, hint, waits=False, **options):
+    """Has runs continue as new twice, with a copy of their one row."""
+    billing = keelson.Workflow("loop", list[hint], None)
+
+    async def bill(run, rows):
+        if waits and rows[0].months == 1:
+            await run.wait(go)
+        if (months := rows[0].months + 1) <= 2:
+            raise billing.continue_as_new([rows[0].model_copy(update={"months": months}) if hint is Loose else hint(months)])
+
+    (worker := keelson.Worker(client)).handle(billing, bill, **options)
     return running(worker.run())
 
 
-async def last_input(client, first):
-    await keelson.Workflow("loop", bytes, None).execute(client, "r", first)
-    return (await client._connection.ask(history={"run_id": "r"})).history.input
+raw = keelson.Workflow("loop", bytes, None)
 
 
-async def test_an_unknown_field_of_an_inner_object_is_passed_on(client):
-    async with going_round(client, list[Subscription], lambda rows: rows[1:]):
-        assert await last_input(client, b'[{"months":1,"of":"ann"},{"months":1},{"months":1,"of":"bob"}]') == b'[{"months":1,"of":"bob"}]'
-
-
-async def test_a_next_input_keeps_the_digits_of_a_number(client):
-    async with going_round(client, list[float], lambda rates: rates[1:]):
-        assert await last_input(client, b"[0.1000000000000000002,0.1,0.1000000000000000001]") == b"[0.1000000000000000001]"
-
-
-@pytest.mark.xfail(reason="CB1: pydantic makes a plain float", strict=True, raises=AssertionError)
-async def test_a_model_keeps_the_digits_of_a_float_in_a_next_input(client):
-    model = pydantic.create_model("Loan", rate=(float, ...), n=(int, ...))
-    async with going_round(client, model, lambda loan: not loan.n and model(rate=loan.rate, n=1)):
-        last = await last_input(client, b'{"rate":0.1000000000000000001,"n":0}')
-    assert last == b'{"rate":0.1000000000000000001,"n":1}'
-
-
-@dataclasses.dataclass
-class Discounted(Subscription):
-    discount: int = 0
-
-
-@pytest.mark.parametrize(("newer", "version"), [(Discounted, 0), (Subscription, 1)])
-async def test_older_code_is_blocked_for_a_newer_field_and_not_for_one_that_was_passed_on(client, newer, version):
-    go = keelson.Signal("go", None)
-
-    def deployed(hint, version):
-        billing = keelson.Workflow("loop", hint, None)
-
-        async def bill(run, subscription):
-            if not subscription.months:
-                raise billing.continue_as_new(hint(1))
-            await run.wait(go)
-
-        (worker := keelson.Worker(client)).handle(billing, bill, version=version)
-        return running(worker.run())
-
+async def end_or_block(client):
     async def is_decided():
         return bool((info := await client.runs.describe("r")).ended_at or info.failure)
 
-    await keelson.Workflow("loop", bytes, None).start(client, "r", b'{"months":0,"source":"web"}')
-    async with deployed(newer, version):
+    await eventually(is_decided, True)
+    info = await client.runs.describe("r")
+    return f"{info.failure.kind}: {info.failure}" if info.failure else info.status
+
+
+async def last_input(client):
+    await raw.result(client, "r")
+    return (await client._connection.ask(history={"run_id": "r"})).history.input
+
+
+@pytest.mark.parametrize(
+    ("hint", "dropping", "last"), [(Loose, [], b'[{"months":2,"of":"ann"}]'), (Subscription, ["of"], b'[{"months":2}]')]
+)
+async def test_an_unknown_field_of_a_first_input_blocks_a_run_that_continues_until_code_keeps_or_drops_it(client, hint, dropping, last):
+    async with deployed(client, Subscription, version=3):
+        await raw.execute(client, "ends", b'[{"months":2,"of":"ann"}]')
+        await raw.start(client, "r", b'[{"months":0,"of":"ann"}]')
+        assert (await end_or_block(client)).startswith('mismatch: continuing as new would erase "of" of its input')
+    async with deployed(client, hint, version=3, dropping=dropping):
+        assert await last_input(client) == last
+
+
+@pytest.mark.parametrize(("options", "end"), [({}, "would drop of"), ({"version": 1}, "completed"), ({"dropping": ["of"]}, "completed")])
+async def test_a_field_of_a_later_input_may_be_dropped_by_a_higher_version_or_by_name(client, options, end):
+    await raw.start(client, "r", b'[{"months":0,"of":"ann"}]')
+    async with deployed(client, Loose, waits=True):
         await await_status(client, "waiting")
     await go.send(client, "r", None)
-    async with deployed(Subscription, 0):
-        await eventually(is_decided, True)
-        failure = (await client.runs.describe("r")).failure
-    assert "would drop discount" in str(failure) if newer is Discounted else not failure
-    assert (await client._connection.ask(history={"run_id": "r"})).history.passed_on.hex() == "4ad148db"
+    async with deployed(client, Subscription, waits=True, **options):
+        assert end in await end_or_block(client)
 
 
-def test_objects_that_are_linked_many_times_over_are_not_walked_by_every_path():
-    task = {}
-    for _ in range(12):
-        task = {"first": task, "second": task}
-    assert len(places_in(task)) <= 4 * 12
+async def test_a_next_input_keeps_the_digits_of_a_number(client):
+    rates = keelson.Workflow("loop", list[float], None)
 
+    async def loop(run, value):
+        if value[1:]:
+            raise rates.continue_as_new(value[1:])
 
-def guarded_fields(passed: int, written: int) -> list[str]:
-    """Every row has a discount. The input's maker has passed on the first ones, and written the others."""
-    values, row = Values(list[Subscription]), {"months": 1, "discount": 20}
-    full, own = (json.dumps([first] * passed + [row] * written).encode() for first in (row, {"months": 1}))
-    return values.unknown_fields(without_passed_on(values, full, passed_on(full, own)))
-
-
-def test_a_passed_on_field_does_not_hide_its_namesake_elsewhere():
-    assert guarded_fields(1024, 1) == ["discount"]
-    assert passed_on('{"é":[{"b":1}]}'.encode(), '{"é":[{}]}'.encode()).hex() == "23486517"
-
-
-@pytest.mark.parametrize("count", [1024, 1025])
-def test_many_passed_on_fields_block_no_run(count):
-    assert not guarded_fields(count, 0)
-
-
-@pytest.mark.xfail(reason="SY5: over 1,024 passed-on fields are known only by their names", strict=True, raises=AssertionError)
-def test_many_passed_on_fields_do_not_hide_their_namesake():
-    assert guarded_fields(1025, 1)
+    (worker := keelson.Worker(client)).handle(rates, loop)
+    await raw.start(client, "r", b"[0.1000000000000000002,0.1,0.1000000000000000001]")
+    async with running(worker.run()):
+        assert await last_input(client) == b"[0.1000000000000000001]"

@@ -128,19 +128,12 @@ async def test_a_busy_key_that_was_read_out_of_turn_is_read_again_in_turn(client
 async def test_a_put_does_not_round_a_number_that_it_has_read(client):
     accounts = keelson.Keys("{t}/", dict)
 
-    def change(dropping=(), **fields):
-        async def code(tx):
-            await accounts.put(tx, "k", await accounts.get(tx, "k") | fields, dropping=dropping)
+    async def visit(tx):
+        await accounts.put(tx, "k", await accounts.get(tx, "k") | {"visits": 2})
 
-        return client.transact(code)
-
-    for allowed in {"rate": 2.5}, {"visits": 2, "dropping": "rate"}:
-        await blobs.put(client, "k", b'{"rate":0.1234567890123456789,"fee":1.50,"id":12345678901234567891,"visits":1}')
-        with refused("invalid", 'round its number "rate"'):
-            await change(rate=0.1234567890123456789)
-        await change(visits=2)
-        assert await blobs.get(client, "k") == b'{"fee":1.5,"id":12345678901234567891,"rate":0.1234567890123456789,"visits":2}'
-        await change(**allowed)
+    await blobs.put(client, "k", b'{"rate":0.1234567890123456789,"fee":1.50,"id":12345678901234567891,"visits":1}')
+    await client.transact(visit)
+    assert await blobs.get(client, "k") == b'{"fee":1.5,"id":12345678901234567891,"rate":0.1234567890123456789,"visits":2}'
 
 
 async def test_reads_beyond_what_one_command_can_judge_are_confirmed_too(client):

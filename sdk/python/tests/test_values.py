@@ -17,7 +17,7 @@ import pydantic
 import pytest
 from conftest import refused
 
-from keelson import DecodeError, KeelsonError
+from keelson import DecodeError
 from keelson._attempt import results_of
 from keelson._values import Values
 
@@ -200,8 +200,8 @@ class Stamped(pydantic.BaseModel):
 @pytest.mark.parametrize("hint", [Tagged, Tagged | Point, Stamped])
 @pytest.mark.parametrize("mark", ["", "\ufeff"])
 def test_an_unknown_field_is_found_in_all_that_can_be_read(hint, mark):
-    assert Values(hint).unknown_fields((mark + '{"balance":5,"frozen":true}').encode()) == ["frozen"]
-    assert Values(hint).unknown_fields((mark + '{"balance":5}').encode()) == []
+    assert [part.path for part in Values(hint).unread_parts((mark + '{"balance":5,"frozen":true}').encode())] == ["frozen"]
+    assert Values(hint).unread_parts((mark + '{"balance":5}').encode()) == []
 
 
 def test_what_a_dataclass_holds_beside_its_fields_is_not_dropped():
@@ -272,13 +272,7 @@ class Wrapped(Generic[T]):
     ("hint", "value"), [(Model | Stamped, Stamped(balance=1, note="")), (Wrapped[int] | Wrapped[Point], Wrapped(Point(1)))]
 )
 def test_a_union_knows_the_fields_of_the_type_that_it_is_read_as(hint, value):
-    assert Values(hint).unknown_fields(Values(hint).encode(value)) == []
-
-
-def test_a_float_that_is_spelled_with_17_digits_is_not_rounded():
-    values = Values(dict[str, float])
-    assert values.rounded_fields(b'{"a":0.10000000000000001}', b'{"a":0.1}') == []
-    assert values.rounded_fields(b'{"a":0.100000000000000001}', b'{"a":0.1}') != []
+    assert Values(hint).unread_parts(Values(hint).encode(value)) == []
 
 
 def test_a_generic_dataclass_may_be_made_with_its_type():
@@ -311,8 +305,7 @@ def test_the_lazy_cache_of_a_property_is_not_data():
         Values(Cart).encode(cart)
 
 
-@pytest.mark.xfail(reason="CN7: to try a method could repeat an effect", strict=True, raises=KeelsonError)
-def test_the_lazy_cache_of_a_method_is_not_data():
+def test_the_lazy_cache_of_a_method_is_refused_since_to_try_the_method_could_repeat_an_effect():
     @dataclass
     class Cart:
         prices: list[int]
@@ -324,7 +317,8 @@ def test_the_lazy_cache_of_a_method_is_not_data():
             return self._total
 
     (cart := Cart([1, 2])).total()
-    assert Values(Cart).encode(cart) == b'{"prices":[1,2]}'
+    with refused("invalid", "read back as something else"):
+        Values(Cart).encode(cart)
 
 
 @pytest.mark.parametrize("number", [b"0.1234567890123456789012", b"1.00000000000000000001", b"-123456789012345678901234.5E3"])

@@ -1,7 +1,8 @@
 import { inspect, types } from "node:util";
 import { shared } from "./copies.js";
 import { MAX_DURATION_MS } from "./driver/limits.js";
-import { DecodeError, invalid, messageOf } from "./errors.js";
+import { DecodeError, invalid, messageOf, UnheldNumber } from "./errors.js";
+import { unheldNumber } from "./numbers.js";
 import { CodecError, isSealed } from "./payload.js";
 import { NO_BYTES } from "./wire.js";
 
@@ -52,8 +53,8 @@ export const bytes: Codec<Uint8Array> = {
 };
 
 /**
- * JSON, and no bytes at all for undefined. It refuses what JSON would quietly lose, such as a Map, an Error or NaN. It is the default, and
- * naming it keeps a type as it is, where otherwise that becomes `Stored`.
+ * JSON, and no bytes at all for undefined. It refuses what JSON would quietly lose, such as a Map, an Error or NaN, and to read a number
+ * that JavaScript would round. It is the default, and naming it keeps a type as it is, where otherwise that becomes `Stored`.
  */
 export const json: Codec<any> = {
   encode(value) {
@@ -70,7 +71,9 @@ export const json: Codec<any> = {
     } catch (cause) {
       throw new Error(`${messageOf(cause)}: for a plain string use the codec "text", and for bytes "bytes"`, { cause });
     }
-    refuseRounding(written);
+    const number = unheldNumber(written);
+    if (number)
+      throw new UnheldNumber(`a number cannot hold ${number}: have it written as a string, or decode it with a codec of your own`);
     return value;
   },
 };
@@ -90,45 +93,6 @@ export function checked<T>(parse: (value: unknown) => T): Codec<T> {
     },
     decode,
   };
-}
-
-/** Throws if valid JSON has, at any depth, a whole number that would not be written back with the same digits. */
-function refuseRounding(written: string): void {
-  if (!hasLongDigits(written)) return;
-  for (const token of numbersIn(written)) {
-    if (/^-?\d{16,}$/.test(token) && String(Number(token)) !== token) {
-      throw new Error(`a number cannot hold ${token}: have it written as a string, or decode it to a BigInt with a codec of your own`);
-    }
-    reading.hasRounded ||= token.length > 16 && !isExact(token);
-  }
-}
-
-/** @internal A decimal is rounded when it is read, since most code only computes with it. From then on, swaps look at what they replace. */
-export const reading: { hasRounded: boolean } = shared("reading", { hasRounded: false });
-
-/** @internal Whether JavaScript holds all digits of a number. Some languages write the same floating-point number with 17. */
-export function isExact(number: string): boolean {
-  const digitsOf = (form: string): string => /[1-9](\d*[1-9])?/.exec(form.replace(/\.|e.*/gi, ""))?.[0] ?? "";
-  return [String(Number(number)), Number(number).toPrecision(17)].some((form) => digitsOf(form) === digitsOf(number));
-}
-
-/** @internal The numbers of valid JSON, as they are spelled. */
-export function numbersIn(written: string): string[] {
-  // Without the escapes, each quote begins or ends a string, whose digits are of no concern.
-  const tokens = written.replace(/\\./g, "").match(/"[^"]*"|[-\d][-+.\deE]*/g) ?? [];
-  return tokens.filter((token) => !token.startsWith('"'));
-}
-
-/** Whether a text has 16 digits or points in a row. After any other character it can skip 16, which a regular expression does not. */
-function hasLongDigits(written: string): boolean {
-  const isDigit = (at: number) => (written.charCodeAt(at) - 0x30) >>> 0 < 10 || written[at] === ".";
-  for (let last = 15; last < written.length;) {
-    let at = last;
-    while (at > last - 16 && isDigit(at)) at--;
-    if (at === last - 16) return true;
-    last = at + 16;
-  }
-  return false;
 }
 
 /** What a T is once it has been through JSON: a Date is a string, an object has no methods, and an array has null for undefined. */

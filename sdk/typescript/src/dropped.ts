@@ -1,47 +1,102 @@
 // A schema may strip the fields that it does not know, so code that reads a value and stores it again would erase what newer code has
-// put there. A stripped field looks just like one that the schema has renamed, so it is not put back: the write is refused.
+// put there. Nothing tells where such a field belongs in an edited value, so it is not put back: the write is refused. Only the codec
+// and the stored bytes decide that.
 
-import { bytes, isExact, json, numbersIn, reading, text, type Codec } from "./codec.js";
+import { inspect } from "node:util";
+import { bytes, json, text, type Codec } from "./codec.js";
+import { invalid } from "./errors.js";
+import { roundedNumber } from "./numbers.js";
 
 /** @internal Whether a codec is known to write back all that it reads. */
 export function keepsAll(codec: Codec<unknown>): boolean {
   return codec === json || codec === text || codec === bytes;
 }
 
-/** @internal Whether a codec could drop a part of some data, which takes an object or an array in JSON. */
-export function mayDropParts(codec: Codec<unknown>, data: Uint8Array): boolean {
-  if (keepsAll(codec)) return false;
-  const first = data.find((byte) => byte > 0x20);
-  return first === 0x7b || first === 0x5b;
+/** @internal Only of JSON can anyone but its codec tell what it holds. No bytes at all stand for undefined there. */
+export function isJson(data: Uint8Array): boolean {
+  try {
+    return data.length === 0 || (JSON.parse(textOf(data)), true);
+  } catch {
+    return false;
+  }
 }
 
-/** @internal Names a field that has a value in some JSON, and that would be gone if the codec read that and wrote it again. */
-export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: readonly string[] = []): string | undefined {
-  if (!mayDropParts(codec, data)) return undefined;
-  let before: unknown, after: unknown;
+const textOf = (data: Uint8Array): string => new TextDecoder().decode(data);
+
+/** @internal A part of a stored value, and what to do about its loss. */
+export interface Dropped {
+  kind: "field" | "number";
+  part: string;
+  advice: string;
+}
+
+/** @internal Finds a part of some JSON that would be gone if the codec read that and wrote it again. A null is no part. */
+export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: readonly string[] = []): Dropped | undefined {
+  if (keepsAll(codec)) return undefined;
+  let stored: string, again: string, before: unknown, after: unknown;
   try {
-    const again = codec.encode(codec.decode(data));
-    if (Buffer.compare(data, again) === 0) return undefined;
-    [before, after] = [data, again].map((written): unknown => JSON.parse(Buffer.from(written).toString()));
+    [stored, again] = [textOf(data), textOf(codec.encode(codec.decode(data)))];
+    if (stored === again) return undefined;
+    [before, after] = [JSON.parse(stored), JSON.parse(again || "null")];
   } catch {
     return undefined; // It is not JSON, or is not of this codec's kind.
   }
-  // Fields are counted without the indexes of arrays, since a codec may write a set in another order.
-  const lost = new Map<string, number>();
-  const unwanted = dropping.map(patternOf);
-  const count = (path: string, value: unknown, by: number): void => {
-    if (Array.isArray(value)) return value.forEach((element) => count(`${path}[]`, element, by));
-    if (typeof value !== "object" || value === null) return;
-    for (const [name, field] of Object.entries(value)) {
-      const at = (path && `${path}.`) + name.replaceAll(".", "\\.");
-      if (field === null || unwanted.some((pattern) => pattern.test(at))) continue;
-      lost.set(at, (lost.get(at) ?? 0) + by);
-      count(at, field, by);
-    }
+  const path = missing(before, after, "", dropping.map(patternOf));
+  if (path !== undefined) {
+    const advice =
+      'deploy code whose schema has that field or keeps unknown ones, or if it is not wanted, name it in the option "dropping"';
+    return { kind: "field", part: `"${path}"`, advice };
+  }
+  const number = roundedNumber(stored, again);
+  if (number) return { kind: "number", part: number, advice: "the codec would round that, so have it written as a string" };
+}
+
+const isObject = (value: unknown): value is Record<string, unknown> => typeof value === "object" && value !== null;
+
+function missing(old: unknown, kept: unknown, path: string, unwanted: RegExp[]): string | undefined {
+  if (old === null || (path && unwanted.some((pattern) => pattern.test(path)))) return undefined;
+  if (path && (kept === null || kept === undefined)) return path;
+  if (!isObject(old)) return undefined;
+  for (const [part, other, at] of Array.isArray(old) ? elementsOf(old, kept, path) : fieldsOf(old, kept, path)) {
+    const found = missing(part, other, at, unwanted);
+    if (found !== undefined) return found;
+  }
+}
+
+/** A part as it is stored, as it is written back, and its path. */
+type Pair = [old: unknown, kept: unknown, path: string];
+
+function fieldsOf(old: Record<string, unknown>, kept: unknown, path: string): Pair[] {
+  return Object.entries(old).map(([name, field]) => [
+    field,
+    isObject(kept) && !Array.isArray(kept) && Object.hasOwn(kept, name) ? kept[name] : undefined,
+    (path && `${path}.`) + name.replaceAll(".", "\\."),
+  ]);
+}
+
+/** A codec may sort an array, or write a set. So the elements that come back whole are left out, and the others are paired in order. */
+function elementsOf(old: unknown[], kept: unknown, path: string): Pair[] {
+  const [before, after] = [old, Array.isArray(kept) ? kept : [kept]].map((elements) => elements.map((each) => [each, formOf(each)]));
+  const only = (these: unknown[][], those: unknown[][]): unknown[] => {
+    const forms = new Set(those.map(([, form]) => form));
+    return these.filter(([each, form]) => each !== null && !forms.has(form)).map(([each]) => each);
   };
-  count("", before, 1);
-  count("", after, -1);
-  return [...lost].find(([, times]) => times > 0)?.[0];
+  const changed = only(after!, before!);
+  return only(before!, after!).map((each, index) => [each, changed[index], `${path}[]`]);
+}
+
+/** Values that differ only in the order of their fields, or in fields that are null, have one form. */
+function formOf(value: unknown): string {
+  if (!isObject(value)) return JSON.stringify(value);
+  if (Array.isArray(value)) return `[${value.map(formOf)}]`;
+  const names = Object.keys(value).filter((name) => value[name] !== null);
+  return `{${names.sort().map((name) => JSON.stringify(name) + formOf(value[name]))}}`;
+}
+
+/** @internal Refuses a `dropping` that is no list of names. */
+export function checkDropping(dropping: unknown = []): void {
+  if (!Array.isArray(dropping) || dropping.some((name) => typeof name !== "string"))
+    throw invalid(`the option "dropping" is ${inspect(dropping)}, and must be an array of names`);
 }
 
 /** A dot within a name, as of an address that is a record's key, is escaped in a path. */
@@ -49,23 +104,4 @@ const WILDCARDS: Record<string, string> = { "*": String.raw`(?:\\\.|[^.])*`, "."
 
 function patternOf(field: string): RegExp {
   return new RegExp(`^${field.replace(/\W/g, (mark) => WILDCARDS[mark] ?? `\\${mark}`)}$`);
-}
-
-/** @internal Whether some JSON may have a number that was rounded when this process, or another, read it. */
-export function mayBeRounded(written: Uint8Array): boolean {
-  return reading.hasRounded || /[\d.]{15}/.test(Buffer.from(written).toString());
-}
-
-/** @internal Whether some JSON has a number with more digits than JavaScript holds, which other JSON lacks. */
-export function hasFinerNumber(stored: Uint8Array, other: Uint8Array): boolean {
-  const others = new Set(numbersIn(Buffer.from(other).toString()));
-  return numbersIn(Buffer.from(stored).toString()).some((number) => !isExact(number) && !others.has(number));
-}
-
-/** @internal Names a number in some JSON that has more digits than JavaScript holds, and that the JSON which replaces it has rounded. */
-export function roundedNumber(stored: Uint8Array, written: Uint8Array): string | undefined {
-  const before = Buffer.from(stored).toString();
-  if (!/[\d.]{16}/.test(before)) return undefined;
-  const after = new Set(numbersIn(Buffer.from(written).toString()));
-  return numbersIn(before).find((number) => !isExact(number) && !after.has(number) && after.has(String(Number(number))));
 }

@@ -67,6 +67,13 @@ export class DecodeError extends Error {
   }
 }
 
+/** @internal A sound value has a number that only other code can read. So it blocks a run, and is never the outcome of a step. */
+export class UnheldNumber extends Error {
+  static {
+    brand(this, "UnheldNumber");
+  }
+}
+
 /** @internal Reads the answer to a request that has applied. If that fails, the caller must not take the request for unapplied. */
 export function afterApplying<T>(read: () => T): T {
   try {

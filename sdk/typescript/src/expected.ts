@@ -2,14 +2,13 @@
 
 import { isDeepStrictEqual } from "node:util";
 import { encode, json, type Codec } from "./codec.js";
-import { hasFinerNumber } from "./dropped.js";
 
 const judges = new WeakMap<Uint8Array, (stored: Uint8Array) => boolean>();
 
 /** @internal Encodes the condition of a swap. `check` is shown another spelling of it, and throws if that must not be replaced. */
 export function expecting<T>(codec: Codec<T>, value: T, check: (stored: Uint8Array) => void): Uint8Array {
   const expected = encode(codec, value).subarray();
-  judges.set(expected, (stored) => readAlike(codec, expected, stored) && (check(stored), !hasFinerNumber(stored, expected)));
+  judges.set(expected, (stored) => readAlike(codec, expected, stored) && (check(stored), true));
   return expected;
 }
 

@@ -2,7 +2,7 @@ import { decode, encode, json, type Stored } from "./codec.js";
 import { brand } from "./copies.js";
 import { storable } from "./driver/limits.js";
 import { isTooNew } from "./driver/too-new.js";
-import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse } from "./errors.js";
+import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse, UnheldNumber } from "./errors.js";
 import { ErrorSchema, type Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, FailureSchema, type Failure as Recorded } from "./gen/api/runs_pb.js";
 import { CodecError } from "./payload.js";
@@ -147,6 +147,7 @@ export function isMisuse(thrown: unknown): boolean {
     (error) =>
       error instanceof Misuse ||
       error instanceof CodecError ||
+      error instanceof UnheldNumber ||
       (error instanceof KeelsonError && (error.code === "cross_route" || isTooNew(error.refusal))),
   );
 }

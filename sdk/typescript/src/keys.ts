@@ -5,7 +5,7 @@ import { partOf } from "./driver/driver.js";
 import { UNCOMMITTED } from "./driver/guess.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { Watcher } from "./driver/watch.js";
-import { droppedPart, keepsAll, mayBeRounded, mayDropParts, roundedNumber } from "./dropped.js";
+import { checkDropping, droppedPart, isJson, keepsAll } from "./dropped.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
 import { expecting } from "./expected.js";
@@ -132,23 +132,23 @@ export class Keys<T> {
   put<S extends Scope>(scope: S, key: string, value: T, options: PutOptions<T> = {}): Promise<Answer<S, number>> {
     const make = () => {
       checkOptions(options, "ttlMs", "ifVersion", "ifValue", "dropping");
+      checkDropping(options.dropping);
       const [name, written] = [fullName(this.#prefix, key), encode(this.#codec, value)];
-      const replacing = (stored: Uint8Array) => this.#refuseLoss(name, stored, written, options);
+      const replacing = (stored: Uint8Array) => this.#refuseLoss(name, stored, options);
       const ifValue = options.ifValue === undefined ? undefined : expecting(this.#codec, options.ifValue, replacing);
       return { case: "put", value: { key: name, value: written, ttlMs: ttlOf(options), ifVersion: versionOf(options), ifValue } } as const;
     };
-    if ((keepsAll(this.#codec) && this.#codec !== json) || options?.plain) return write<S, number>(scope, make, options);
-    const check = (old: KeyValue, written: Uint8Array) =>
-      this.#refuseLoss(old.key, (scope as ReadScope).sealer.open(old.value), written, options);
+    if (keepsAll(this.#codec) || options?.plain) return write<S, number>(scope, make, options);
+    const check = (old: KeyValue) => this.#refuseLoss(old.key, (scope as ReadScope).sealer.open(old.value), options);
     if ("replace" in scope) return scope.replace(make, options, check) as Promise<Answer<S, number>>;
     if (!("readKey" in scope) || !options?.ifVersion) return write<S, number>(scope, make, options);
     // The version may have been looked up by another process, so only a read tells what the swap replaces.
     const swap = async (): Promise<Answer<S, number>> => {
       enclosing.getStore()?.check("write");
       const effect = make();
-      if (mayDropParts(this.#codec, effect.value.value) || mayBeRounded(effect.value.value)) {
+      if (isJson(effect.value.value)) {
         const old = await scope.readKey(effect.value.key, true, { signal: options.signal });
-        if (old.version === effect.value.ifVersion) check(old, effect.value.value);
+        if (old.version === effect.value.ifVersion) check(old);
       }
       return write<S, number>(scope, () => effect, options);
     };
@@ -156,13 +156,9 @@ export class Keys<T> {
   }
 
   /** Throws if what the codec has read of a stored value is not all of it. */
-  #refuseLoss(key: string, stored: Uint8Array, written: Uint8Array, { dropping }: PutOptions<T>): void {
-    const number = roundedNumber(stored, written);
-    if (number) throw invalid(`writing the key "${key}" would round its ${number}: have that written as a string, or give a codec`);
-    const part = droppedPart(this.#codec, stored, dropping);
-    if (part === undefined) return;
-    const advice = 'deploy code that has that field, or if it is no longer wanted, name it in the option "dropping"';
-    throw invalid(`writing the key "${key}" would erase its field "${part}": ${advice}`);
+  #refuseLoss(key: string, stored: Uint8Array, { dropping }: PutOptions<T>): void {
+    const dropped = droppedPart(this.#codec, stored, dropping);
+    if (dropped) throw invalid(`writing the key "${key}" would erase its ${dropped.kind} ${dropped.part}: ${dropped.advice}`);
   }
 
   /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version, as in `PutOptions`. */

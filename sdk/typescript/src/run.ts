@@ -1,13 +1,11 @@
 import { createHash, randomBytes } from "node:crypto";
 import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
-import { bytes, encode, json, millis, numeric, reading, text, whole, type Codec, type Stored } from "./codec.js";
+import { bytes, encode, json, millis, numeric, text, whole, type Codec, type Stored } from "./codec.js";
 import { MAX_TIME_MS, MAX_VALUE_BYTES } from "./driver/limits.js";
-import { roundedNumber } from "./dropped.js";
 import { runCode, thrownIn } from "./ending.js";
 import { productOfThrow, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
-import { OPENED_CALLS_SINCE } from "./engine/config.js";
 import { placeName } from "./engine/history.js";
 import type { Step } from "./engine/step.js";
 import { invalid, KeelsonError, messageOf, refuse } from "./errors.js";
@@ -17,7 +15,6 @@ import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
 import type { EffectRecord, Event, Finish } from "./gen/api/workers_pb.js";
 import { checkOptions } from "./options.js";
-import { namesPassedOn, passOn, placesIn } from "./pass-on.js";
 import { isSealed, type Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
@@ -123,7 +120,7 @@ export class Run<In = never> {
   readonly #branch: Branch;
   readonly #input: Codec<any>;
   /** Ends the branch, which asks for the run to continue as new with this input. */
-  readonly #continueWith: (input: NextInput) => Promise<never>;
+  readonly #continueWith: (input: Uint8Array) => Promise<never>;
   readonly #undo: ((run: Run) => Promise<unknown>)[] = [];
 
   private constructor(
@@ -131,7 +128,7 @@ export class Run<In = never> {
     sealer: Sealer,
     branch: Branch,
     input: Codec<In>,
-    continueWith: (input: NextInput) => Promise<never>,
+    continueWith: (input: Uint8Array) => Promise<never>,
   ) {
     this.#client = client;
     this.#sealer = sealer;
@@ -497,37 +494,34 @@ export class Run<In = never> {
    * Begins again with a new input and an empty history, and so never resolves. The run keeps its id and its unread signals and updates, drops
    * its compensations without doing them, and gets new idempotency keys. In a branch of `parallel` it ends that branch, and takes
    * effect once the others have ended, unless one of them has thrown. If the run has compensations, and is canceled before the new
-   * beginning, it throws as a canceled step does.
+   * beginning, it throws as a canceled step does. It blocks the run if the codec has stripped a field of the present input: see
+   * `CodeOptions.dropping`.
    */
   readonly continueAsNew = async (input: In): Promise<never> => {
     if (this.#branch.compensating) return this.#branch.run.panic("a compensation cannot continue as new");
-    const sealed = this.#orBlock(() => {
-      const next = encode(this.#input, input);
-      const number = reading.hasRounded && roundedNumber(this.#sealer.open(this.#branch.run.activation.input), next);
-      if (number) throw invalid(`the next input would round the ${number} of this one: have that written as a string, or give a codec`);
-      const { activation, lease, inputPlaces } = this.#branch.run;
-      const mayPassOn = inputPlaces && !this.#branch.run.canceled && lease?.config.driver.hasFormat(OPENED_CALLS_SINCE);
-      const first = mayPassOn && { data: this.#sealer.open(activation.input), places: inputPlaces };
-      const full = first && passOn(this.#input, first, { data: next, places: placesIn(input) });
-      return { value: this.#sealer.seal(full || next), passedOn: full ? namesPassedOn(full, next) : new Uint8Array() };
-    });
-    return sealed ? this.#continueWith({ ...sealed, value: withinLimit(sealed.value) }) : never();
+    const sealed = this.#orBlock(() => this.#sealer.seal(encode(this.#input, input)));
+    return sealed ? this.#continueWith(withinLimit(sealed)) : never();
   };
 
-  /** @internal Runs a workflow's code, and its compensations if that throws. It rejects only for a bug. */
+  /**
+   * @internal Runs a workflow's code, and its compensations if that throws. It rejects only for a bug. `loss` says why the input
+   * must not be replaced, if so.
+   */
   static async play<In>(
     client: Client | undefined,
     sealer: Sealer,
     main: Branch,
     input: Codec<In>,
+    loss: () => string | undefined,
     code: (run: Run<In>) => Promise<Uint8Array>,
   ) {
-    const run: Run<In> = new Run(client, sealer, main, input, ({ value, passedOn }) => {
+    const run: Run<In> = new Run(client, sealer, main, input, (value) => {
       // The cancel would stop the next generation, which could no longer undo the steps of this one. If the worker has not heard
       // of it yet, the run's home has the run replayed, and the code comes here again.
       const hasCompensations = run.#undo.length > 0;
       if (main.run.canceled && hasCompensations) throw new Failure(newFailure(Failure_Kind.CANCELED, "the run was canceled"));
-      return main.run.finish(main, { case: "continueAsNew", value }, { hasCompensations, passedOn });
+      const lost = loss();
+      return lost ? main.run.mismatch(lost) : main.run.finish(main, { case: "continueAsNew", value }, { hasCompensations });
     });
     const ending = await runCode(
       "workflow",
@@ -604,12 +598,7 @@ interface ArmEnd<In> {
   run: Run<In>;
   result?: unknown;
   thrown?: unknown;
-  input?: NextInput;
-}
-
-interface NextInput {
-  value: Uint8Array;
-  passedOn: Uint8Array;
+  input?: Uint8Array;
 }
 
 /** What the compensations of losers have thrown. It must reach the workflow's code, through however many races and parallel steps. */

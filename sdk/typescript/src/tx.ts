@@ -397,12 +397,11 @@ export class Tx {
   }
 
   /** @internal A put that `check` may refuse. That is given the value which the put replaces, if the Tx has read the key. */
-  replace(make: () => EffectInit, options: WriteOptions, check: (old: KeyValue, written: Uint8Array) => void): Promise<Pending<unknown>> {
+  replace(make: () => EffectInit, options: WriteOptions, check: (old: KeyValue) => void): Promise<Pending<unknown>> {
     return this.#collect(make, options, async (effect) => {
       if (hasCondition(effect)) await this.#judge(effect);
       const { kind } = effect;
-      if (kind.case === "put" && this.#keys.has(kind.value.key))
-        check(await this.#keyAfter(kind.value.key, this.#effects.length), kind.value.value);
+      if (kind.case === "put" && this.#keys.has(kind.value.key)) check(await this.#keyAfter(kind.value.key, this.#effects.length));
       return this.#add(effect, options);
     });
   }

@@ -1,7 +1,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
 import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
-import { droppedPart, mayDropParts } from "./dropped.js";
+import { checkDropping, droppedPart } from "./dropped.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
@@ -11,7 +11,6 @@ import { Code } from "./gen/api/errors_pb.js";
 import { IdPolicy as Policy, RunStatus, type RunInfo, type StartSchema } from "./gen/api/runs_pb.js";
 import type { Finish } from "./gen/api/workers_pb.js";
 import { checkOptions } from "./options.js";
-import { placesIn, withoutPassedOn } from "./pass-on.js";
 import type { Sealer } from "./payload.js";
 import type { Queue } from "./queue.js";
 import { Run, type ChildOptions } from "./run.js";
@@ -48,6 +47,11 @@ export interface CodeOptions {
    * workers can then run side by side, and a deploy can be rolled back. The default is 0.
    */
   version?: number;
+  /**
+   * A run that continues as new is blocked if its input has a field that the codec strips, unless code of a lower version has made that
+   * input. These fields may go, such as those that callers send and the code ignores. They are named as in `PutOptions`.
+   */
+  dropping?: readonly string[];
 }
 
 /**
@@ -122,7 +126,7 @@ export function workflow<In, Out>(
   second?: WorkflowCode<In, Out> | WorkflowOptions<In, Out>,
   third?: WorkflowOptions<In, Out> & CodeOptions,
 ) {
-  if (typeof second === "function") checkOptions(third, "input", "output", "queue", "version");
+  if (typeof second === "function") checkOptions(third, "input", "output", "queue", "version", "dropping");
   return typeof second === "function" ? new Implementation(name, third, second, third) : new Workflow(name, second);
 }
 
@@ -147,7 +151,7 @@ export class Workflow<In, Out> {
 
   /** Gives a declared workflow its code, for `runWorker`. */
   implement(code: WorkflowCode<In, Out>, options?: CodeOptions): Implementation<In, Out> {
-    checkOptions(options, "version");
+    checkOptions(options, "version", "dropping");
     return new Implementation(this.name, this, code, options);
   }
 
@@ -226,13 +230,21 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
   /** That of its code. */
   readonly version: number;
   readonly #code: WorkflowCode<In, Out>;
+  readonly #dropping?: readonly string[];
 
   /** @internal */
-  constructor(name: string, options: WorkflowOptions<In, Out> | undefined, code: WorkflowCode<In, Out>, { version = 0 }: CodeOptions = {}) {
+  constructor(
+    name: string,
+    options: WorkflowOptions<In, Out> | undefined,
+    code: WorkflowCode<In, Out>,
+    { version = 0, dropping }: CodeOptions = {},
+  ) {
     super(name, options);
     if (version >>> 0 !== version)
       throw invalid(`the version of the workflow "${name}" is ${version}, and must be a whole number from 0 to below 2^32`);
+    checkDropping(dropping);
     this.version = version;
+    this.#dropping = dropping;
     this.#code = code;
   }
 
@@ -245,18 +257,18 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
     } catch (error) {
       return main.run.mismatch(`its input does not fit the code: ${messageOf(error)}`);
     }
-    // With the same version, nothing tells a field that newer code has added from one that this code has given up.
     const { inputVersion, passedOn } = main.run.activation;
-    const part =
-      inputVersion !== undefined && inputVersion >= this.version
-        ? droppedPart(this.input, withoutPassedOn(this.input, data, passedOn))
-        : undefined;
-    if (part !== undefined) {
-      const advice = "deploy code that has it, or if it is no longer wanted, code with a higher version";
-      return main.run.mismatch(`version ${inputVersion} has made its input, of which this code would drop "${part}": ${advice}`);
-    }
-    if ((inputVersion === undefined || passedOn.length > 0) && mayDropParts(this.input, data)) main.run.inputPlaces = placesIn(decoded);
-    return Run.play(client, sealer, main, this.input, async (run) => encode(this.output, await this.#code(run, decoded)));
+    const maker = passedOn.length === 0 ? inputVersion : undefined; // Otherwise it has fields of a first input, which has no version.
+    // Only a higher version tells a field that this code has given up from one that newer code has added.
+    const unread = maker !== undefined && maker >= this.version && droppedPart(this.input, data, this.#dropping);
+    if (unread)
+      return main.run.mismatch(`version ${maker} has made its input, of which this code would drop ${unread.part}: ${unread.advice}`);
+    // A caller may send more than a run reads, which loses nothing as long as the input stays.
+    const loss = () => {
+      const lost = maker === undefined ? droppedPart(this.input, data, this.#dropping) : undefined;
+      return lost && `continuing as new would erase ${lost.part} of its input: ${lost.advice}`;
+    };
+    return Run.play(client, sealer, main, this.input, loss, async (run) => encode(this.output, await this.#code(run, decoded)));
   }
 }
 

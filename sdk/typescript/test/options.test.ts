@@ -113,7 +113,7 @@ test("a transaction rounds no number that it only passes on", async (t) => {
   const [client, accounts] = [await open(t), keys<{ amount: number; visits: number }>("accounts/")];
   const visit = () => client.transact(async (tx) => accounts.put(tx, "a", { ...(await accounts.get(tx, "a"))!, visits: 2 }));
   await keys("accounts/", text).put(client, "a", '{"amount":12345678901.123456789012345678,"visits":1}');
-  await assert.rejects(visit(), /would round/);
+  await assert.rejects(visit(), /cannot hold/);
   await keys("accounts/", text).put(client, "a", '{"amount":0.10000000000000001,"fee":1.500000000000000000,"visits":1}');
   await visit();
 });

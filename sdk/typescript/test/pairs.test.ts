@@ -1,11 +1,10 @@
-// Seeded pairs of an older and a newer schema. Older code notices every field that it lacks, and passes it on.
+// Seeded pairs of an older and a newer schema. Older code notices every field that it lacks.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checked, json, runWorker, signal, workflow, type Codec } from "keelson";
+import { checked, json, runWorker, signal, workflow } from "keelson";
 import { droppedPart } from "../src/dropped.js";
-import { namesPassedOn, passOn, placesIn, withoutPassedOn } from "../src/pass-on.js";
-import { open, serve, until } from "./fixture.js";
+import { open, until } from "./fixture.js";
 
 /** `make` gives a value of the newer schema, and `strip` is the older one's `parse`. */
 interface Pair {
@@ -49,26 +48,8 @@ function sideBySide(old: any, now: any): [any, any][] {
   return Array.isArray(old) || "id" in old ? [[old, now], ...within] : within;
 }
 
-function editBoth(wholeOld: any, wholeNow: any): void {
-  const both = oneOf(sideBySide(wholeOld, wholeNow));
-  if (Array.isArray(both[0])) {
-    const [at, removed] = [below(2), below(2)];
-    for (const list of both) list.reverse().splice(at, removed);
-    return;
-  }
-  const twins =
-    below(2) &&
-    Object.keys(both[0])
-      .find((name) => name.endsWith("b"))
-      ?.slice(0, -1);
-  for (const record of both) {
-    if (twins) [record[`${twins}a`], record[`${twins}b`]] = [record[`${twins}b`], record[`${twins}a`]];
-    else record.id *= -1;
-  }
-}
-
-test("older code notices what it lacks, and gives no object the fields of another", () => {
-  let carried = 0;
+test("older code notices what it lacks", () => {
+  let refused = 0;
   for (let seed = 0; seed < 1000; seed++) {
     state = Math.imul(seed, 2654435761);
     const { make, strip } = drawPair(0);
@@ -78,102 +59,88 @@ test("older code notices what it lacks, and gives no object the fields of anothe
     const old = older.decode(stored);
     const loses = sideBySide(old, now).some(([was, is]) => Object.keys(is).some((name) => is[name] !== null && !(name in was)));
     assert.equal(droppedPart(older, stored) !== undefined, loses, `seed ${seed}`);
-    const first = { data: stored, places: placesIn(old) };
-    some(1, () => editBoth(old, now));
-    if (!loses) continue;
-    const full = passOn(older, first, { data: older.encode(old), places: placesIn(old) });
-    assert.deepEqual(json.decode(full ?? older.encode(old)), now, `seed ${seed}`);
-    if (full) carried++;
+    if (loses) refused++;
   }
-  assert.ok(carried > 0);
+  assert.ok(refused > 0 && refused < 1000);
 });
-
-function following<T>(codec: Codec<T>, first: string, change: (old: T) => T): string {
-  const old = codec.decode(Buffer.from(first));
-  const [places, next] = [placesIn(old), change(old)];
-  const data = codec.encode(next);
-  return String(passOn(codec, { data: Buffer.from(first), places }, { data, places: placesIn(next) }) ?? data);
-}
 
 const parseRows = (rows: unknown) => (rows as { n: number }[]).map(({ n }) => ({ n }));
+const dropped = (parse: (value: any) => unknown, stored: string, dropping?: string[]) =>
+  droppedPart(checked(parse), Buffer.from(stored), dropping)?.part;
 
-test("a new row gets no field of one that looks the same", () => {
-  const next = following(checked(parseRows), '[{"n":1,"of":"ann"},{"n":1.0,"of":"bob"}]', (old) => [old[1]!, { n: 1 }]);
-  assert.equal(next, '[{"n":1,"of":"bob"},{"n":1}]');
-});
-
-test("no row gets the fields of another if a codec reorders them", () => {
-  const sorting = checked((rows) => parseRows(rows).sort((a, b) => a.n - b.n));
-  const backwards: typeof sorting = {
-    decode: (data) => parseRows(json.decode(data)).reverse(),
-    encode: (rows) => json.encode([...rows].reverse()),
-  };
-  for (const codec of [sorting, backwards])
-    assert.equal(
-      following(codec, '[{"n":2,"twice":4},{"n":1,"twice":2}]', (old) => old.slice(1)),
-      '[{"n":2}]',
-    );
-});
-
-test("a field that a schema has renamed does not come back, and another is not rounded", () => {
-  const plan = checked((value: any) => ({ months: (value.n ?? value.months) as number }));
-  const next = following(plan, '{"n":1,"rate":0.1000000000000000001}', () => ({ months: 2 }));
-  assert.equal(next, '{"months":2,"rate":0.1000000000000000001}');
-});
-
-test("older code passes on an unknown field of a first input", async (t) => {
-  const input = checked((value: any) => ({ months: value.months as number }));
-  const older = workflow("bill", { input }).implement(async (run, { months }) =>
-    months < 2 ? run.continueAsNew({ months: months + 1 }) : undefined,
+test("all but a null counts, wherever a schema has moved it", () => {
+  for (const zero of ["false", "0", '""', "[]", "{}"]) assert.equal(dropped(parseRows, `[{"n":1,"x":${zero}}]`), '"[].x"');
+  assert.equal(dropped(parseRows, '[{"n":1,"x":null}]'), undefined);
+  const sorted = (rows: any[]) => rows.map(({ x, ...row }) => row).sort((a, b) => a.n - b.n);
+  assert.equal(dropped(sorted, '[{"n":2,"a":1},{"n":1,"b":1}]'), undefined);
+  assert.equal(dropped(sorted, '[{"n":2,"a":1,"x":1},{"n":1,"b":1}]'), '"[].x"');
+  assert.equal(
+    dropped((tags) => [...new Set(tags)], '["a","b","a"]'),
+    undefined,
   );
-  const client = await serve(t, [older]);
-  await workflow<object>("bill").execute(client, "r", { months: 0, discount: 20 });
-  assert.deepEqual(json.decode((await client.runs.history("r")).input), { months: 2, discount: 20 });
-});
-
-test("and one of an inner object", async (t) => {
-  const older = workflow("bill", { input: checked(parseRows) }).implement(async (run, rows) =>
-    rows.shift() && rows.length > 0 ? run.continueAsNew(rows) : undefined,
+  assert.equal(
+    dropped(({ tags }) => ({ tags: tags.filter((tag: string) => tag !== "new") }), '{"tags":["new","a"]}'),
+    '"tags[]"',
   );
-  const client = await serve(t, [older]);
-  await workflow<object>("bill").execute(client, "r", [{ n: 1, of: "ann" }, { n: 1 }, { n: 1, of: "bob" }]);
-  assert.deepEqual(json.decode((await client.runs.history("r")).input), [{ n: 1, of: "bob" }]);
 });
 
-test("older code is blocked for a newer field, and not for one that was passed on", async (t) => {
-  const [go, logger] = [signal<void>("go"), { warn() {}, error() {} }];
-  const billing = (version: number, discount?: number) =>
-    workflow("bill", { input: checked((value: any) => ({ months: value.months as number, discount })) }).implement(
-      async (run, { months }) => void (await (months ? run.wait(go) : run.continueAsNew({ months: 1, discount }))),
-      { version },
-    );
-  for (const newer of [billing(0, 20), billing(1)]) {
+test("a default of one row does not hide the loss of its namesake in another", () => {
+  const union = (rows: any[]) => rows.map(({ kind, fee = 0 }) => (kind === "card" ? { kind, fee } : { kind }));
+  assert.equal(dropped(union, '[{"kind":"cash","fee":1},{"kind":"card"}]'), '"[].fee"');
+  assert.equal(dropped(union, '[{"kind":"cash","fee":1},{"kind":"card"}]', ["[].fee"]), undefined);
+});
+
+const logger = { warn() {}, error() {} };
+const [strict, loose] = [checked(parseRows), checked((rows) => rows as { n: number }[])];
+const counting = (options: object) =>
+  workflow(
+    "loop",
+    async (run, rows: { n: number }[]) => void (rows[0]!.n || (await run.continueAsNew(rows.map((row) => ({ ...row, n: 1 }))))),
+    { input: strict, ...options },
+  );
+
+test("a first input's unknown field blocks a run that continues as new, until code keeps or drops it", async (t) => {
+  for (const [mended, last] of [
+    [{ input: loose }, { n: 1, of: "ann" }],
+    [{ dropping: ["[].of"] }, { n: 1 }],
+  ] as const) {
     const [client, deployed] = [await open(t), new AbortController()];
-    await workflow<object>("bill").start(client, "r", { months: 0, source: "web" });
-    const working = runWorker(client, [newer], { signal: deployed.signal });
+    const working = runWorker(client, [counting({ version: 3 })], { logger, signal: deployed.signal });
+    await workflow<object>("loop").execute(client, "ends", [{ n: 1, of: "ann" }]);
+    await workflow<object>("loop").start(client, "r", [{ n: 0, of: "ann" }]);
+    const { failure } = await until(client, "r", (run) => run.failure ?? run.endedAt);
+    assert.equal(failure?.kind, "mismatch");
+    assert.match(failure.message, /continuing as new would erase "\[\].of" of its input/);
+    deployed.abort();
+    await working;
+    void runWorker(client, [counting({ version: 3, ...mended })]);
+    await workflow("loop").result(client, "r");
+    assert.deepEqual(json.decode((await client.runs.history("r")).input), [last]);
+  }
+  assert.throws(() => counting({ dropping: "of" }), /must be an array of names/);
+});
+
+test("a field of a later input may be dropped by a higher version, or by name", async (t) => {
+  const go = signal<void>("go");
+  const billing = (input: typeof strict, options: object) =>
+    workflow("bill", { input }).implement(async (run, [row]) => {
+      if (row!.n === 1) await run.wait(go);
+      if (row!.n < 2) await run.continueAsNew([{ ...row, n: row!.n + 1 }]);
+    }, options);
+  for (const [options, end] of [
+    [{}, /would drop "\[\].of"/],
+    [{ version: 1 }, /^completed$/],
+    [{ dropping: ["[].of"] }, /^completed$/],
+  ] as const) {
+    const [client, deployed] = [await open(t), new AbortController()];
+    await workflow<object>("bill").start(client, "r", [{ n: 0, of: "ann" }]);
+    const working = runWorker(client, [billing(loose, {})], { signal: deployed.signal });
     await until(client, "r", ({ status }) => status === "waiting");
     deployed.abort();
     await working;
     await go.send(client, "r", undefined);
-    void runWorker(client, [billing(0)], { logger });
+    void runWorker(client, [billing(strict, options)], { logger });
     const { failure, status } = await until(client, "r", (run) => run.failure ?? run.endedAt);
-    assert.match(failure?.message ?? status, newer.version ? /^completed$/ : /would drop "discount"/);
+    assert.match(failure?.message ?? status, end);
   }
-  assert.equal(Buffer.from(namesPassedOn(json.encode({ source: "web" }), json.encode({}))).toString("hex"), "4ad148db");
-});
-
-test("objects that are linked many times over are not walked by every path", () => {
-  let task = {};
-  for (let i = 0; i < 12; i++) task = { first: task, second: task };
-  assert.ok(placesIn(task).length <= 4 * 12);
-});
-
-test("a passed-on field does not hide its namesake elsewhere, and many block no run", () => {
-  const [codec, row] = [checked(parseRows), { n: 1, discount: 20 }];
-  const guarded = (passed: number, written: number) => {
-    const rows = (first: object) => json.encode([...Array(passed).fill(first), ...Array(written).fill(row)]);
-    return droppedPart(codec, withoutPassedOn(codec, rows(row), namesPassedOn(rows(row), rows({ n: 1 }))));
-  };
-  assert.deepEqual([guarded(1024, 1), guarded(1024, 0), guarded(1025, 0)], ["[].discount", undefined, undefined]);
-  assert.equal(Buffer.from(namesPassedOn(json.encode({ é: [{ b: 1 }] }), json.encode({ é: [{}] }))).toString("hex"), "23486517");
 });

@@ -4,7 +4,7 @@ import { bytes, checked, keys, queue, streams, text, workflow } from "keelson";
 import type { Driver } from "../src/driver/driver.js";
 import { refuse } from "../src/errors.js";
 import { Code } from "../src/gen/api/errors_pb.js";
-import { open, serve, until } from "./fixture.js";
+import { open } from "./fixture.js";
 
 const [raw, plain] = [keys("trucks/", bytes), keys<any>("trucks/")];
 const schema = checked((truck: any) => ({ plate: truck.plate as string, free: (truck.free ?? 0) as number }));
@@ -33,26 +33,6 @@ test("such a swap erases no field, and does not drop its idempotency key", async
   await assert.rejects(trucks.put(client, "t", ifValue, { ifValue, dropping: ["frozen"], idempotencyKey: "k" }), /another spelling/);
 });
 
-const precise = Buffer.from('{"rate":1.00000000000000000001,"n":0}');
-
-test("no swap rounds a decimal", async (t) => {
-  const client = await open(t);
-  await raw.put(client, "t", precise);
-  const { value, version } = (await plain.lookup(client, "t"))!;
-  for (const condition of [{ ifVersion: version }, { ifValue: value }])
-    await assert.rejects(plain.put(client, "t", { ...value, n: 1 }, condition), /would round/);
-});
-
-test("nor does a run's next input", async (t) => {
-  const loop = workflow<{ n: number }, void>("loop").implement(
-    async (run, input) => void (input.n || (await run.continueAsNew({ ...input, n: 1 }))),
-  );
-  const client = await serve(t, [loop]);
-  await workflow("loop", { input: bytes, output: bytes }).start(client, "r", precise);
-  const { failure } = await until(client, "r", (run) => run.failure || run.status === "completed");
-  assert.match(failure?.message ?? "", /would round/);
-});
-
 test("a swap under a codec stores the value as it was at the call", async (t) => {
   const same = (data: Uint8Array) => data;
   const [client, carts] = [await open(t, { codec: { encode: same, decode: same, digest: same } }), keys<{ items: number }>("carts/")];
@@ -74,13 +54,6 @@ test("a start is known as a repeat by a client with a new codec", async (t) => {
   assert.deepEqual(await courier.start(withKey, "r", 12), { uid, created: false });
   await assert.rejects(courier.start(withKey, "r", 21), { code: "already_exists" });
   await assert.rejects(courier.start(withKey, "r", 12, { ifRunning: "fail" }), { code: "already_exists" });
-});
-
-test("a decimal that is copied elsewhere keeps its digits", { todo: "journal/bugs/CB1-typescript-rounds-a-decimal.md" }, async (t) => {
-  const client = await open(t);
-  await raw.put(client, "t", precise);
-  await plain.put(client, "copy", await plain.get(client, "t"));
-  assert.equal(String(Buffer.from((await raw.get(client, "copy"))!)), String(precise));
 });
 
 const same = (data: Uint8Array) => data;

@@ -36,7 +36,7 @@ interface Request
     Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid" | "provenance", string>,
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "epoch" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
     Record<"maxAttempts" | "priority" | "ms" | "timeoutMs" | "takesMs" | "leaseMs" | "blocksMs", number>,
-    Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
+    Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash" | "rest", boolean> {
   client: ConnectOptions & { secret?: string };
   values: string[];
   tags?: Tags;
@@ -64,6 +64,10 @@ const deposit = update<number, string>("deposit", { output: text });
 const script = workflow("script", { queue: orders, output: text });
 
 const counted = checked((value) => ({ count: (value as { count: number }).count }));
+
+type Tally = { n: number; inner: { a: number } };
+const tallyOf = ({ rest }: Request) => checked((value: any): Tally => (rest ? value : { n: value.n, inner: { a: value.inner.a } }));
+const bumped = (tally: Tally) => (tally.n++, tally.inner.a++, tally);
 
 const conditionsOf = ({ ifVersion, ifValue }: Request) => ((ifVersion ?? ifValue) === undefined ? {} : { ifVersion, ifValue });
 const startOptions = ({ ifRunning, ifEnded, once, tags }: Request) => ({ ifRunning, ifEnded, tags, idempotencyKey: once });
@@ -156,6 +160,19 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
   switch (r.op) {
     case "work":
       return new Worker(r).work(client, signal);
+    case "bump": {
+      const tallies = keys("", tallyOf(r));
+      const bump = async (scope: Client | Tx) => {
+        const condition = r.ifVersion === undefined ? {} : { ifVersion: r.ifVersion };
+        await tallies.put(scope, r.key, bumped((await tallies.get(scope, r.key))!), { ...condition, dropping: r.values });
+      };
+      return r.ifVersion === undefined ? client.transact(bump) : bump(client);
+    }
+    case "tally": {
+      const code = async (run: Run<Tally>, tally: Tally) => (tally.n ? (await run.wait(nudge), "done") : run.continueAsNew(bumped(tally)));
+      const options = { input: tallyOf(r), output: text, version: r.edition, dropping: r.values };
+      return runWorker(client, [workflow("tally", code, options)], { signal, logger });
+    }
     case "execute":
       return script.execute(client, r.run, r.steps, { ...startOptions(r), signal });
     case "start":

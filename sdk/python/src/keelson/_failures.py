@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 from ._values import Values
-from .errors import ApplicationError, CodecError, Failure, KeelsonError, Misuse, PermanentError
+from .errors import ApplicationError, CodecError, Failure, KeelsonError, Misuse, PermanentError, UnheldNumber
 from .payload import Sealer
 
 _MAX_CHAIN = 64
@@ -101,7 +101,7 @@ def needs_other_code(error: BaseException) -> bool:
     if is_typo(error) or not isinstance(error, Exception | asyncio.CancelledError):
         return True
     return any(
-        isinstance(e, Misuse | CodecError) or (isinstance(e, KeelsonError) and (e.code == "cross_route" or e._needs_format))
+        isinstance(e, Misuse | CodecError | UnheldNumber) or (isinstance(e, KeelsonError) and (e.code == "cross_route" or e._needs_format))
         for e in _chain(error)
     )
 

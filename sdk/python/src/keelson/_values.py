@@ -10,8 +10,8 @@ import re
 import sys
 import types
 import typing
-from collections import ChainMap, Counter, abc, deque
-from collections.abc import Callable, Iterator
+from collections import ChainMap, abc, deque
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from contextvars import Context, ContextVar, copy_context
 from datetime import date, datetime, timedelta
@@ -19,7 +19,8 @@ from decimal import Decimal
 from typing import Any, Generic, NamedTuple, TypeVar
 from uuid import UUID
 
-from .errors import DecodeError, Misuse, invalid
+from ._unread import OPAQUE, Unread, is_spelling_of_float, may_have_long_number, missing, rounded
+from .errors import DecodeError, Misuse, UnheldNumber, invalid
 from .payload import check_plain
 from .scope import Pending
 
@@ -28,10 +29,9 @@ _MISFITS = (TypeError, ValueError, ArithmeticError, RecursionError, AttributeErr
 _EXACT_FLOATS = 2**53
 # A dataclass that inherits from one of these holds more than its attributes.
 _HOLDERS: tuple[Any, ...] = (list, tuple, dict, set, frozenset, deque, str, bytes, bytearray, int, float)
-# A survey dumps a value only to see which fields it has. What cannot be dumped then stands as _OPAQUE.
+# A survey dumps a value only to see which fields it has. What cannot be dumped then stands as OPAQUE.
 # It notes by which option each union has loaded a value, by the ids of both.
 _survey: ContextVar[dict[tuple[int, int], tuple[Any, "_Plan"]] | None] = ContextVar("keelson_survey", default=None)
-_OPAQUE = "\0opaque"
 
 
 def _finite(text: str) -> float:
@@ -49,7 +49,7 @@ class _FineFloat(float):
 
 def _read_float(text: str) -> float:
     number = _finite(text)
-    if len(text) > sys.float_info.dig and repr(number) != text and not _is_exact(Decimal(text)):
+    if (len(text) > sys.float_info.dig or abs(number) < sys.float_info.min) and repr(number) != text and not _is_exact(Decimal(text)):
         number = _FineFloat(number)
         number.stored, _FineFloat.is_in_use = text, True
     return number
@@ -104,6 +104,8 @@ def _dump_float(value: Any) -> float:
 
 
 def _load_int(data: Any) -> Any:
+    if type(data) is _FineFloat and not is_spelling_of_float(data.stored):
+        raise ValueError(f"{data.stored} is not a whole number that a float holds")
     return int(data) if _kind_of(data) is float and data.is_integer() and abs(data) < _EXACT_FLOATS else _need(data, int)
 
 
@@ -368,15 +370,24 @@ class _Planner:
         adapter = TypeAdapter(hint)
 
         def dump(value: Any) -> Any:
-            return _read_back(value, _from_json(adapter.dump_json(value, by_alias=True, round_trip=True, warnings=False).decode()), load)
+            # To a survey, a default must not pass for a stored field that the model has not read.
+            data = adapter.dump_json(value, by_alias=True, round_trip=True, exclude_unset=_survey.get() is not None, warnings=False)
+            return _read_back(value, _from_json(data.decode()), load)
 
         def load(data: Any) -> Any:
             value = _construct(adapter.validate_json, text := _to_json(data))
-            if _FineFloat.is_in_use and text != _write_json(data):
+            if not may_have_long_number(text):
+                return value
+            if text != _write_json(data):
                 with suppress(*_MISFITS):
-                    kept = adapter.dump_python(value, mode="json", by_alias=True, warnings=False)
-                    return _construct(adapter.validate_json, _to_json(_quote_decimals(data, kept)))
+                    value = _construct(adapter.validate_json, _to_json(_quote_decimals(data, given_in(value))))
+            for path, number in rounded(text, json.dumps(given_in(value))).items():
+                raise UnheldNumber(f"{path}: a float cannot hold {number}: declare it as a Decimal, or have it written as a string")
             return value
+
+        def given_in(value: Any) -> Any:
+            with suppress(*_MISFITS):  # What cannot be written is not written rounded.
+                return adapter.dump_python(value, mode="json", by_alias=True, exclude_unset=True, warnings=False)
 
         return _Plan(dump, load)
 
@@ -469,7 +480,7 @@ class _Planner:
                 return _within(name, plan.dump, part)
             except _MISFITS:
                 if is_class and _survey.get() is not None:
-                    return _OPAQUE
+                    return OPAQUE
                 raise
 
         def dump(value: Any) -> Any:
@@ -513,21 +524,6 @@ def _may_be_json(text: str) -> bool:
     return True
 
 
-def _missing(old: Any, kept: Any, path: str) -> Iterator[str]:
-    if kept is _OPAQUE:  # Nothing shows that any field within it is kept.
-        kept = [kept] * len(old) if isinstance(old, list) else {}
-    if isinstance(old, dict) and isinstance(kept, dict):
-        renamed = {name.lower(): name for name in kept if name not in old}
-        for name, part in old.items():
-            if (label := name if name in kept else renamed.pop(name.lower(), None)) is not None:
-                yield from _missing(part, kept[label], f"{path}{name}.")
-            elif part is not None:
-                yield path + name
-    elif isinstance(old, list) and isinstance(kept, list):
-        for part, other in zip(old, kept, strict=False):
-            yield from _missing(part, other, path)
-
-
 spelled_as_go = ContextVar("keelson_spelled_as_go", default=False)
 """Has values encoded with Go's bytes, by which the cluster knows the repeat of a write from Go."""
 _TOKENS = re.compile(r'"(?:[^"\\]++|\\.)*+"|-?\d[\d.e+-]*')
@@ -542,23 +538,6 @@ def _as_go(match: re.Match[str]) -> str:
     return token.removesuffix(".0")
 
 
-class _Digits(str):
-    """A number as JSON has it."""
-
-
-def _numbers(data: bytes) -> Iterator[tuple[str, str]]:
-    """Yields the path and the digits of each number."""
-    parts = [("", json.loads(data.decode("utf-8-sig"), parse_float=_Digits, parse_int=_Digits))]
-    while parts:
-        path, part = parts.pop()
-        if isinstance(part, _Digits):
-            yield path, part
-        elif isinstance(part, dict):
-            parts += ((f"{path}.{name}" if path else name, item) for name, item in part.items())
-        elif isinstance(part, list):
-            parts += ((path, item) for item in part)
-
-
 class Values(Generic[T]):
     """Stores the values of one type as docs/protocol.md says."""
 
@@ -570,7 +549,7 @@ class Values(Generic[T]):
         except (TypeError, NameError, RecursionError) as error:
             raise invalid(f"values of the type {hint!r} cannot be stored: {error}") from error
         self._is_text, self._is_bytes = self._plan is _SCALARS[str], self._plan is _SCALARS[bytes]
-        self.keeps_all = self._plan in _SCALARS.values() and self._plan is not _SCALARS[Any]
+        self.keeps_all = self._plan in _SCALARS.values()
 
     def encode(self, value: T) -> bytes:
         try:
@@ -601,38 +580,25 @@ class Values(Generic[T]):
     def is_respelling(self, stored: bytes, own: bytes) -> bool:
         """Tells whether stored bytes are a value that is encoded as `own` here, and hold nothing more."""
         try:
-            return self.encode(self.decode(stored)) == own and not self.unknown_fields(stored) and not self.rounded_fields(stored, own)
+            return self.encode(self.decode(stored)) == own and not self.unread_parts(stored)
         except (DecodeError, Misuse):
             return False
 
-    def unknown_fields(self, data: bytes) -> list[str]:
-        """The paths of what a stored value has, and would lose if it were read and written back."""
-        if self._plan in _SCALARS.values():
+    def unread_parts(self, data: bytes, dropping: Collection[str] = ()) -> list[Unread]:
+        """Lists what a stored value has, and would lose if it were read and written back. What the code does with it plays no part."""
+        if self.keeps_all:
             return []
-        return copy_context().run(self._survey, data)
+        return [part for part in copy_context().run(self._survey, data) if not part.is_among(dropping)]
 
-    def _survey(self, data: bytes) -> list[str]:
+    def _survey(self, data: bytes) -> list[Unread]:
         _survey.set({})
         try:
-            old, value = _from_json(data.decode("utf-8-sig")), self.decode(data)
+            old, value = _from_json(text := data.decode("utf-8-sig")), self.decode(data)
         except _MISFITS:
             return []  # Nobody has read it, so the write is meant to replace it.
         try:
             kept = self._plan.dump(value)
+            digits = rounded(text, _to_json(kept)) if may_have_long_number(text) else {}
         except _MISFITS:
-            kept = _OPAQUE
-        return list(_missing(old, kept, ""))
-
-    def rounded_fields(self, old: bytes, new: bytes) -> list[str]:
-        """The paths of the numbers that `old` has with more digits than a float holds, and `new` has rounded."""
-        try:
-            long = {(path, Decimal(text)) for path, text in _numbers(old) if not _is_exact(Decimal(text))}
-            if not long:
-                return []
-            before, after = (Counter((path, Decimal(text)) for path, text in _numbers(data)) for data in (old, new))
-        except _MISFITS:
-            return []
-        gained = {float(number) for _, number in after - before if _is_exact(number)}
-        whole = {Decimal(text) for _, text in _numbers(old) if text.lstrip("-").isdigit()}  # Those are read exactly, or not at all.
-        lost = long & (before - after).keys()
-        return sorted({path for path, number in lost if number not in whole and float(number) in gained})
+            kept, digits = OPAQUE, {}
+        return [*map(Unread.field, missing(old, kept)), *map(Unread.digits, digits)]

@@ -215,7 +215,7 @@ class Client(Scope):
         if write.check_old and effect.put.if_version:
             old = (await connection.ask(get={"key": effect.put.key})).key
             if old.version == effect.put.if_version:
-                write.check_old(self._sealer.open(old.value), effect.put.value)
+                write.check_old(self._sealer.open(old.value))
         if is_sealed:
             if effect.put.HasField("if_value"):  # Equal values have different bytes, so the node cannot compare them.
                 return (await self.transact(lambda tx: tx._write(write))).value

@@ -65,6 +65,10 @@ class DecodeError(ValueError):
     """Is true if the value is the answer to an update or the result of a run, which have applied."""
 
 
+class UnheldNumber(ValueError):
+    """A sound value has a number that only other code can read. So it blocks a run, and is never the outcome of a step."""
+
+
 class CodecError(Exception):
     """The payload codec has failed, or the data needs one and the client has none."""
 

@@ -4,7 +4,6 @@ from collections import deque
 from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass
 from datetime import datetime
-from fnmatch import fnmatchcase
 from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 
@@ -85,8 +84,8 @@ class Keys(Generic[T]):
     ) -> A:
         """Writes a key, and gives its new version. With a condition that does not hold, it fails as "conflict". Version 0 means absent.
 
-        A put that rests on a read, in a transaction or by `if_version`, is refused if the stored value has a field that the type lacks,
-        or a number that would be written back rounded. `dropping` names those that may go, as in "address.zip" or "*".
+        A put that rests on a read, in a transaction or by `if_version`, is refused if the stored value has a part that the type would
+        not write back, such as a field that it lacks. `dropping` names those that may go, as in "address.zip" or "*".
         """
 
         def fill(effect: Message) -> None:
@@ -99,16 +98,9 @@ class Keys(Generic[T]):
             if not isinstance(if_value, EllipsisType):
                 put.if_value = self._values.encode(if_value)
 
-        def is_wanted(path: str) -> bool:
-            return not any(fnmatchcase(path, pattern) for pattern in ([dropping] if isinstance(dropping, str) else dropping))
-
-        def check_old(old: bytes, new: bytes) -> None:
-            for path in filter(is_wanted, self._values.unknown_fields(old)):
-                advice = "deploy code that has that field, or if it is no longer wanted, name it in dropping"
-                raise invalid(f'writing the key "{self.prefix}{key}" would erase its field "{path}": {advice}')
-            for path in filter(is_wanted, self._values.rounded_fields(old, new)):
-                advice = "a float cannot hold its digits, so store it as a string, or if it may be rounded, name it in dropping"
-                raise invalid(f'writing the key "{self.prefix}{key}" would round its number "{path}": {advice}')
+        def check_old(old: bytes) -> None:
+            for part in self._values.unread_parts(old, dropping):
+                raise invalid(f'writing the key "{self.prefix}{key}" would erase its {part.kind} "{part.path}": {part.advice}')
 
         check = None if self._values.keeps_all else check_old
         write = Write(fill, lambda result: result.put.version, idempotency_key, self._plain, check, self._values.is_respelling)

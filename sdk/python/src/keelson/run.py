@@ -5,7 +5,7 @@ import functools
 import logging
 import os
 import sys
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Mapping, MutableMapping
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Generator, Mapping, MutableMapping
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from random import Random
@@ -14,7 +14,6 @@ from typing import TYPE_CHECKING, Any, Generic, ParamSpec, TypeAlias, TypedDict,
 from . import _failures
 from ._attempt import Attempt, StepCode, results_of
 from ._branch import Branch
-from ._pass_on import pass_on, passed_on, places_in, without_passed_on
 from ._values import Values
 from ._wire import MAX_SECONDS, Duration, Effect, Message, StepKind, millis, time_ms, time_of
 from .errors import ApplicationError, DecodeError, Failure, KeelsonError, invalid
@@ -31,7 +30,6 @@ T = TypeVar("T")
 In = TypeVar("In")
 Args = TypeVarTuple("Args")
 P = ParamSpec("P")
-_PASSES_ON_SINCE = 10
 _MAX_VALUE_BYTES = 1 << 20
 # These end a run. Any other exception is taken for a bug, and blocks it.
 _FAILURES = (Failure, ApplicationError)
@@ -434,12 +432,17 @@ class Run:
 
         return _Question(ask)
 
-    async def _play(self, workflow: Workflow[In, T], code: Callable[["Run", In], Awaitable[T]], version: int, begin: Message) -> Any:
+    async def _play(
+        self, workflow: Workflow[In, T], code: Callable[["Run", In], Awaitable[T]], version: int, dropping: Collection[str], begin: Message
+    ) -> Any:
         """Runs a main line, and gives the fields of its finish."""
         branch = self._branch
-        input, full, names = self._input(workflow._inputs, version, begin), None, b""
-        passes_on = bool(begin.passed_on) or not begin.HasField("input_version")
-        places = places_in(input) if passes_on else []
+        stored, maker = branch.open(begin.input), begin.input_version if begin.HasField("input_version") and not begin.passed_on else None
+        # Only a higher version tells a field that this code has given up from one that newer code has added.
+        if maker is not None and maker >= version:
+            for part in workflow._inputs.unread_parts(stored, dropping):
+                raise branch.mismatch(f"version {maker} has made its input, of which this code would drop {part.path}: {part.advice}")
+        input = self._input(workflow._inputs, stored)
         try:
             try:
                 field, data = "result", workflow._results.encode(await code(self, input))
@@ -448,23 +451,18 @@ class Run:
                     raise invalid(f'a run of "{workflow.name}" cannot continue as "{again.workflow}": start that as a child') from None
                 if self._undo and branch.canceled:  # The next generation could no longer undo the steps of this one.
                     raise Failure("canceled", "the run was canceled", {"keelson.canceled": b""}) from None
-                if passes_on and not branch.canceled and branch.dispatcher.link.format >= _PASSES_ON_SINCE:
-                    full = pass_on(workflow._inputs, branch.open(begin.input), again.input, places, again._places)
-                    names = passed_on(full, again.input) if full else b""
-                field, data = "continue_as_new", full or again.input
+                if maker is None:  # A caller may send more than a run reads, which loses nothing as long as the input stays.
+                    for part in workflow._inputs.unread_parts(stored, dropping):
+                        raise branch.mismatch(f'continuing as new would erase "{part.path}" of its input: {part.advice}') from None
+                field, data = "continue_as_new", again.input
             if len(data := branch.sealer.seal(data)) > _MAX_VALUE_BYTES:
                 why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
                 raise _failures.as_failure([KeelsonError("too_large", why)])
         except _FAILURES as error:
             return {"failure": await self._fail(error)}
-        return {field: data, "has_compensations": field != "result" and bool(self._undo), "passed_on": names}
+        return {field: data, "has_compensations": field != "result" and bool(self._undo)}
 
-    def _input(self, inputs: Values[In], version: int, begin: Message) -> In:
-        data = self._branch.open(begin.input)
-        # With the same version, nothing tells a field that newer code has added from one that this code has given up.
-        is_guarded = begin.HasField("input_version") and begin.input_version >= version
-        if is_guarded and (dropped := inputs.unknown_fields(without_passed_on(inputs, data, begin.passed_on))):
-            raise self._branch.mismatch(f"version {begin.input_version} has made its input, of which this code would drop {dropped[0]}")
+    def _input(self, inputs: Values[In], data: bytes) -> In:
         try:
             return inputs.decode(data)
         except DecodeError as error:

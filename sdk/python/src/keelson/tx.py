@@ -123,7 +123,7 @@ class Tx(Scope):
             effect = _effect_of(write)
             await self._judge(write, effect)
             if write.check_old and (old := self._keys.get(effect.put.key)) and old.version:
-                write.check_old(self._sealer.open(old.value), effect.put.value)
+                write.check_old(self._sealer.open(old.value))
             self._effects.append(self._sealed(write, effect))
             return Pending(write.answer, self._results, len(self._effects) - 1)
 

@@ -5,7 +5,7 @@ import json
 import logging
 import os
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 from operator import call
@@ -69,26 +69,35 @@ class Worker:
         if max_runs < 1 or max_calls < 1:
             raise invalid(f"max_runs is {max_runs} and max_calls is {max_calls}, and both must be 1 or more")
         self._client, self._stop_timeout, self._observe = client, stop_timeout, observe
-        self._code: dict[str, tuple[Workflow[Any, Any], Callable[[Run, Any], Awaitable[Any]], int]] = {}
+        self._code: dict[str, tuple[Workflow[Any, Any], Callable[[Run, Any], Awaitable[Any]], int, Collection[str]]] = {}
         self._started = False
         hello = {"name": name or f"{socket.gethostname()}/{os.getpid()}", "max_runs": max_runs, "max_calls": max_calls}
         hello |= {"stop_timeout_ms": millis("stop_timeout", stop_timeout, zero=True), "observe": observe is not None}
         self._hello = build(Request, worker={"hello": hello})
 
     def handle(
-        self, workflow: Workflow[In, Out], code: Callable[[Run, In], Awaitable[Out]], *, queue: Queue[In] | None = None, version: int = 0
+        self,
+        workflow: Workflow[In, Out],
+        code: Callable[[Run, In], Awaitable[Out]],
+        *,
+        queue: Queue[In] | None = None,
+        version: int = 0,
+        dropping: Collection[str] = (),
     ) -> None:
         """Has the worker execute a workflow's runs with an async function. With a queue, each of its jobs becomes a run too.
 
         If the function raises a `Failure` or an `ApplicationError`, the run's compensations are done, and it fails for good. Any other
         exception blocks the run, which goes on by itself when mended code is deployed. Raise the version with each change to the
         steps, and put the change behind `Run.version_at_least`.
+
+        A run that continues as new is blocked if its input has a field that the type lacks, unless code of a lower version has made
+        that input. `dropping` names those that may go, as in `Keys.put`, such as the ones that callers send and the code ignores.
         """
         if self._started or workflow.name in self._code or not callable(code):
             raise invalid(f'the workflow "{workflow.name}" needs a function, and must be given to a worker once, before that runs')
         source = {"workflow": workflow.name, "queue": queue.name if queue else "", "version": version}
         self._hello.MergeFrom(build(Request, worker={"hello": {"sources": [source]}}))
-        self._code[workflow.name] = workflow, code, version
+        self._code[workflow.name] = workflow, code, version, dropping
 
     async def run(self) -> None:
         """Works until its task is canceled or the client is closed, and rides out any failure of the cluster.

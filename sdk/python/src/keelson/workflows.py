@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, Generic, Literal, TypeAlias, TypedDict, TypeVar, Unpack
 
 from ._connection import WAIT_MS
-from ._pass_on import Place, places_in
 from ._values import Values
 from ._wire import Duration, Message, millis, named, named_if_given, word
 from .client import Client
@@ -47,9 +46,9 @@ class NewRun:
 class ContinueAsNew(BaseException):
     """Comes from `Workflow.continue_as_new`. It is no `Exception`, so that a handler of errors lets it pass."""
 
-    def __init__(self, workflow: str, input: bytes, places: list[Place] | None = None) -> None:
+    def __init__(self, workflow: str, input: bytes) -> None:
         super().__init__("the run continues as new")
-        self.workflow, self.input, self._places = workflow, input, places or []
+        self.workflow, self.input = workflow, input
 
 
 class Workflow(Generic[In, Out]):
@@ -100,8 +99,11 @@ class Workflow(Generic[In, Out]):
         return Write(fill, lambda result: Started(result.start.uid, result.start.created))
 
     def continue_as_new(self, input: In) -> ContinueAsNew:
-        """Gives what a run raises to begin again with an empty history. It keeps its id and unread signals, and drops its compensations."""
-        return ContinueAsNew(self.name, self._inputs.encode(input), places_in(input))
+        """Gives what a run raises to begin again with an empty history. It keeps its id and unread signals, and drops its compensations.
+
+        That blocks the run if its present input has a field that the type lacks: see `dropping` in `Worker.handle`.
+        """
+        return ContinueAsNew(self.name, self._inputs.encode(input))
 
     async def execute(self, client: Client, run_id: str, input: In, **options: Unpack[StartOptions]) -> Out:
         """Is `start` and then `result`. The run goes on if the task is canceled."""

@@ -38,8 +38,8 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, sum) => {
 });
 
 /** The CRC-32 (IEEE) of a text in UTF-8. Node has its own only from 20.15 on. */
-export function crc32(text: string, sumBefore = 0): number {
-  let sum = ~sumBefore;
+export function crc32(text: string): number {
+  let sum = ~0;
   for (let i = 0; i < text.length; i++) {
     const code = text.charCodeAt(i);
     if (code < 0x80) sum = addToCrc(sum, code);

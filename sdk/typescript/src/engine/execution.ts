@@ -6,7 +6,6 @@ import { invalid } from "../errors.js";
 import { newFailure } from "../failure.js";
 import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
 import type { Activation, Event, Finish, Yield } from "../gen/api/workers_pb.js";
-import type { Place } from "../pass-on.js";
 import { Branch } from "./branch.js";
 import { STUCK_MS, type Handler } from "./config.js";
 import { describeStep, History } from "./history.js";
@@ -17,7 +16,7 @@ import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
 import type { Seat } from "./window.js";
 
-type Continuing = Pick<Finish, "hasCompensations" | "passedOn">;
+type Continuing = Pick<Finish, "hasCompensations">;
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
 export type Exit = { finish: Finish["outcome"]; continuing?: Continuing } | { yield: Yield["reason"] } | undefined;
@@ -67,8 +66,6 @@ export class Execution {
   /** Those of its steps, which never return once it has stopped. */
   seats?: Set<Seat>;
   firstReads?: FirstReads;
-  /** Is set if the input may have fields to pass on. It has the inner objects, before the code has touched them. */
-  inputPlaces?: Place[];
   #exit: Exit;
   /** The attempts whose code is running. */
   #attempts?: Set<{ abort(reason: Error): void }>;

@@ -1,0 +1,116 @@
+"""Compares stored JSON with what a type has read of it and would write back."""
+
+import json
+import re
+from collections import Counter
+from collections.abc import Collection, Iterator
+from contextlib import suppress
+from datetime import datetime
+from decimal import ROUND_HALF_DOWN, ROUND_HALF_UP, Context, Decimal
+from fnmatch import fnmatchcase
+from typing import Any, NamedTuple
+
+OPAQUE = "\0opaque"
+"""Stands for a part that the type has read, and cannot write."""
+_LONG_NUMBER = re.compile(r"[\d.]{16}|\d[eE]-\d{3}")
+_NUMBER = re.compile(r"-?\d+(\.\d+)?([eE][-+]?\d{1,9})?", re.ASCII)
+
+
+class Unread(NamedTuple):
+    """A part of a stored value, and what to do about its loss."""
+
+    kind: str
+    path: str
+    advice: str
+
+    @classmethod
+    def field(cls, path: str) -> "Unread":
+        return cls("field", path, 'deploy code that has that field or extra="allow", or if it is not wanted, name it in dropping')
+
+    @classmethod
+    def digits(cls, path: str) -> "Unread":
+        return cls("number", path, "the type would round that, so store it as a string, or if it may be rounded, name it in dropping")
+
+    def is_among(self, patterns: Collection[str]) -> bool:
+        return any(fnmatchcase(self.path, pattern) for pattern in ([patterns] if isinstance(patterns, str) else patterns))
+
+
+def missing(old: Any, kept: Any, path: str = "") -> Iterator[str]:
+    """Yields the paths of what `old` has and `kept` lacks. A null is nothing."""
+    if isinstance(old, dict):
+        kept = kept if isinstance(kept, dict) else {}
+        respelled = {_meaning(name): name for name in kept if name not in old}
+        for name, part in old.items():
+            at = f"{path}.{name}" if path else name
+            if (label := name if name in kept else respelled.pop(_meaning(name), None)) is not None:
+                yield from missing(part, kept[label], at)
+            elif part is not None:
+                yield at
+    elif isinstance(old, list):
+        # A type may sort a list, or be a set. So the items that come back whole are left out, and the others are paired in order.
+        kept = [kept] * len(old) if kept is OPAQUE else kept if isinstance(kept, list) else [kept]
+        before, after = ([(item, _form(item)) for item in items if item is not None] for items in (old, kept))
+        whole = {form for _, form in before} & {form for _, form in after}
+        changed = [item for item, form in before if form not in whole]
+        others = [item for item, form in after if form not in whole]
+        for part, other in zip(changed, others, strict=False):
+            yield from missing(part, other, path)
+        if len(changed) > len(others):
+            yield path
+
+
+def _meaning(name: str) -> object:
+    """The case of a name does not matter, and other SDKs spell a time otherwise."""
+    if name[:4].isdigit():
+        with suppress(ValueError):
+            return datetime.fromisoformat(name)
+    return name.lower()
+
+
+def _form(data: Any) -> object:
+    if isinstance(data, dict):
+        return frozenset((name, _form(part)) for name, part in data.items() if part is not None)
+    return tuple(map(_form, data)) if isinstance(data, list) else data
+
+
+def is_spelling_of_float(text: str) -> bool:
+    """That is its shortest form, its exact value, or with a point or an exponent, its value rounded to any number of digits."""
+    number, nearest = Decimal(text), float(text)
+    if number in (Decimal(repr(nearest)), exact := Decimal.from_float(nearest)):
+        return True
+    if text.lstrip("-").isdigit():
+        return False
+    digits = len(bytes(number.as_tuple().digits).rstrip(b"\0"))
+    return any(Context(digits, halves).plus(exact) == number for halves in (ROUND_HALF_UP, ROUND_HALF_DOWN))
+
+
+def may_have_long_number(text: str) -> bool:
+    """A float holds any 15 digits, unless they lie at the low end of its range."""
+    return bool(_LONG_NUMBER.search(text))
+
+
+class _Digits(str):
+    """A number as JSON has it."""
+
+
+def _numbers(text: str) -> Iterator[tuple[str, str]]:
+    """Yields the path and the digits of each number, also of one in quotes, as a Decimal is written."""
+    parts = [("", json.loads(text, parse_float=_Digits, parse_int=_Digits))]
+    while parts:
+        path, part = parts.pop()
+        if isinstance(part, str) and _NUMBER.fullmatch(part):
+            yield path, part
+        elif isinstance(part, dict):
+            parts += ((f"{path}.{name}" if path else name, item) for name, item in part.items())
+        elif isinstance(part, list):
+            parts += ((path, item) for item in part)
+
+
+def rounded(old: str, kept: str) -> dict[str, str]:
+    """Gives by their paths the numbers of `old` that are no spelling of a float, and for which `kept` has the nearest float."""
+    before = list(_numbers(old))
+    if not (long := [(path, text) for path, text in before if isinstance(text, _Digits) and not is_spelling_of_float(text)]):
+        return {}
+    was, now = (Counter(Decimal(text) for _, text in numbers) for numbers in (before, _numbers(kept)))
+    lost, gained = was - now, {float(number) for number in now - was}
+    return {path: text for path, text in long if Decimal(text) in lost and float(text) in gained}
