@@ -27,7 +27,8 @@ var (
 	ErrLeaseLost = codeError(api.Code_CODE_LEASE_LOST, "the lease is no longer held")
 	// ErrTruncated means that retention has overtaken an offset or a cursor.
 	ErrTruncated = codeError(api.Code_CODE_TRUNCATED, "the offset or cursor is no longer kept")
-	// ErrIdempotencyMismatch means that the idempotency key was used for another request.
+	// ErrIdempotencyMismatch means that the idempotency key was used for another request, whose outcome stands. This one may be its
+	// repeat in another spelling, which must not be sent again under another key.
 	ErrIdempotencyMismatch = codeError(api.Code_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key was used for another request")
 	// ErrWrongStatus means that the run cannot do this now, as when one that has ended is paused.
 	ErrWrongStatus = codeError(api.Code_CODE_WRONG_STATUS, "the run's status does not allow this")

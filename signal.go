@@ -27,6 +27,9 @@ func NewSignal[T any](name string) Signal[T] { return Signal[T]{name} }
 type SignalOptions struct {
 	// Key makes the signal a duplicate if one with the same name and key waits to be read, or has been read by a run with this id.
 	// If that one had another payload, the send fails with [ErrIdempotencyMismatch].
+	//
+	// Once it has got [ErrRunEnded], so does every signal with this key and no Start, for the retention of idempotency keys.
+	// [ErrNotFound] leaves the key free, so another copy may yet apply, and the error matches [ErrOutcomeUnknown].
 	Key string
 	// BeforeStart keeps the signal for a run that has not started. Without it, that is ErrNotFound.
 	//

@@ -23,7 +23,8 @@ func NewUpdate[In, Out any](name string) Update[In, Out] { return Update[In, Out
 type UpdateOptions struct {
 	// ID names the request among those of this update to this run id. A repeat gets the first one's outcome, also from another
 	// process and after the run's end, for the retention of idempotency keys. With another input it fails with
-	// [ErrIdempotencyMismatch]. By default the id is random, and only the retries within one call are safe.
+	// [ErrIdempotencyMismatch]. A refusal binds it as it does a signal's key. By default the id is random, and only the
+	// retries within one call are safe.
 	ID string
 	// UID and Start are as in [SignalOptions].
 	UID   string
@@ -39,7 +40,9 @@ func (u Update[In, Out]) Ask(ctx context.Context, c *Client, runID string, input
 	w := NewSignal[In](u.name).send(runID, input, []SignalOptions{{UID: opts.UID, Start: opts.Start}})
 	update := w.effect.GetSignal()
 	update.UpdateId, w.err = cmp.Or(opts.ID, rand.Text()), cmp.Or(err, w.err)
-	if err := c.apply(ctx, w); err != nil {
+	if err := c.apply(ctx, w); opts.ID == "" && driver.Refusal(err).GetKeyUnbound() {
+		return out, publicError(driver.WithoutCopies(driver.Refusal(err)))
+	} else if err != nil {
 		return out, err
 	}
 	outcome, err := c.awaitUpdate(ctx, update)

@@ -132,3 +132,11 @@ func TestFlagsAreReadInBaseTen(t *testing.T) {
 	s.ok("kv add n 10 --max 010")
 	s.fails("kv add n 0 --max 0x10", false)
 }
+
+func TestTheOutcomeOfNotFoundIsUnknownOnlyWithAKey(t *testing.T) {
+	s := newShell(t)
+	s.fails("workflow signal none paid", false)
+	s.fails("workflow signal none paid --key k", true)
+	s.fails("workflow update none accept", false)
+	s.fails("workflow update none accept --id u", true)
+}

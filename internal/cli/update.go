@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 func (g *globals) workflowUpdate() *cobra.Command {
@@ -20,7 +21,9 @@ func (g *globals) workflowUpdate() *cobra.Command {
   keelson workflow update cart-7 add lamp --start cart --input '{}' --timeout 5s`,
 		func(s *session, args []string) error {
 			update.UpdateId = cmp.Or(update.UpdateId, rand.Text())
-			if _, err := update.send(s, args); err != nil {
+			if _, err := update.send(s, args); err != nil && !s.cmd.Flags().Changed("id") {
+				return driver.WithoutCopies(err)
+			} else if err != nil {
 				return err
 			}
 			ctx, cancel := s.waitingForRun()

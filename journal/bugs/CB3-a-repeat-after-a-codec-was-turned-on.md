@@ -13,3 +13,5 @@ So do Python's and TypeScript's, with tests of the same name. Other starts are s
 So is a repeat of a write from format 9, whose record has only a hash.
 
 **Test.** `TestARepeatIsKnownAfterACodecIsTurnedOn`.
+
+**In format 13** such a repeat is still refused, but [is told that its first request was carried out](../design/refusals-and-keys.md).

@@ -17,3 +17,5 @@ is noted like a signal, and its older copies conflict.
 `TestATransactionDoesNotCommitAfterItsRepeatHasFailed` and `TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused`.
 
 `TestAFirstCopyThatAProxyHeldDoesNotApplyAfterItsRepeatWasRefused` shows what is left, and is expected to fail.
+
+**Replaced** in format 13 by [a rule](../design/refusals-and-keys.md), which ends what was left.

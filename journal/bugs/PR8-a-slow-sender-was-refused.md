@@ -14,3 +14,5 @@ and another server's repeat was then taken for an older copy.
 **Why the rest stays.** An old copy and a new one from a slow clock reach the partition as the same bytes, so each of the two rules is wrong for one.
 A remedy would have the sender confirm that it still waits, which is a new exchange in every SDK.
 `TestAnotherSendersFirstCopyDoesNotApplyAfterItsRepeatFoundNoRun` is expected to fail.
+
+**Replaced** in format 13 by [a rule](../design/refusals-and-keys.md), which ends what was left.

@@ -8,3 +8,5 @@ Found by an independent test of the Python SDK. The cluster compares bytes, and 
 
 **Taken back.** With a digest, a counter's delete was not known as a repeat of the last release's before the raise (a twin of CY5). It has none again,
 and after the raise nodes ignore any (`test_a_counters_delete_has_no_digest_by_which_an_older_cluster_would_take_it_for_another`).
+
+**In format 13** such a repeat is still refused, but [is told that its first request was carried out](../design/refusals-and-keys.md).

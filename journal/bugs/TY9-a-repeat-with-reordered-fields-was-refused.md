@@ -11,3 +11,5 @@ That bound saved no work, since a command may have many payloads.
 A lone `1.10` has the bytes of a text, which must differ from `1.1`, and `null` reads back as another value than `[]`, so those have no fix.
 
 **Test.** `TestARepeatOfASignalMayOrderItsFieldsOtherwise`.
+
+**In format 13** such a repeat is still refused, but [is told that its first request was carried out](../design/refusals-and-keys.md).

@@ -9,8 +9,8 @@ import (
 
 type hangUpKey struct{}
 
-// WithRemoteCaller is for commands whose caller has sent them no time. A partition refuses a signal that is older than its refused
-// repeat, so such a command may bear only a time at which its caller was still waiting. hasHungUp is asked once that time is taken.
+// WithRemoteCaller is for commands whose caller has sent them no time. At format 12 a partition refuses a signal that is older than its
+// refused repeat, so such a command may bear only a time at which its caller was still waiting. hasHungUp is asked once that time is taken.
 func WithRemoteCaller(ctx context.Context, hasHungUp func(context.Context) bool) context.Context {
 	return context.WithValue(ctx, hangUpKey{}, hasHungUp)
 }

@@ -35,6 +35,14 @@ func AwaitUpdateOnce(
 	return reply.GetUpdate(), nil
 }
 
+// WithoutCopies corrects the refusal of an update whose id is random, so that no other request has it. It changes err in place.
+func WithoutCopies(err error) error {
+	if refusal := Refusal(err); refusal.GetKeyUnbound() {
+		refusal.OutcomeUnknown, refusal.KeyUnbound = false, false
+	}
+	return err
+}
+
 // AnswerUnseen corrects the error of a wait for an answer. "Not applied" is true of the wait, but a caller would take it to be about the update.
 func AnswerUnseen(update *api.Signal, err error) error {
 	refusal := Refusal(err)

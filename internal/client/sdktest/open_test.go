@@ -75,27 +75,6 @@ func TestAStructThatIsAssignedOverAnotherInheritsNoField(t *testing.T) {
 	}
 }
 
-func TestARepeatIsKnownInAnySpelling(t *testing.T) {
-	t.Parallel()
-	long := `"b":"` + strings.Repeat("x", 300<<10) + `"`
-	for name, spellings := range map[string][]string{
-		"a nil slice":   {`[]`, `null`},
-		"a lone float":  {`1.0`, `1`},
-		"a large value": {`{"a":1,` + long + `}`, `{` + long + `,"a":1}`},
-		"a codec":       {`{"a":1,"b":2}`, `{"b":2,"a":1}`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, inMemory)
-			if name == "a codec" {
-				f = f.encoding(keyring(1))
-			}
-			for _, value := range spellings {
-				f.ok(asStored.Put(f.ctx, f.client, "k", value, keelson.WriteOptions{IdempotencyKey: "once"}))
-			}
-		})
-	}
-}
-
 func TestAClientWithACodecDoesNotBelieveAPlantedValue(t *testing.T) {
 	f := newFixture(t, inMemory)
 	owner := f.encoding(keyring(1))

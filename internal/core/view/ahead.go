@@ -128,6 +128,11 @@ func (f foresight) effect(effect *api.Effect) {
 		if s := kind.Signal; s.UpdateId != "" && f.warmer == nil {
 			f.tx.Want(workflow.UpdateKey(f.tx, s.RunId, s.Name, s.UpdateId))
 		}
+		if f.warmer == nil {
+			if row := workflow.BindingKey(f.tx, kind.Signal); row != nil {
+				f.tx.Want(row)
+			}
+		}
 	case *api.Effect_Finish:
 		f.run(kind.Finish.Hold.GetRunId())
 	case *api.Effect_Control:

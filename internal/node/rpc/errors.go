@@ -48,8 +48,12 @@ func wireError(err error) error {
 	}
 	code, outcome := grpcCodes[refusal.Code], "not-applied"
 	if refusal.OutcomeUnknown {
-		// Proxies and gRPC libraries retry "unavailable" by themselves, which would not be safe.
-		code, outcome = connect.CodeDeadlineExceeded, "unknown"
+		outcome = "unknown"
+	}
+	// Proxies and gRPC libraries retry "unavailable" by themselves, which would not be safe. A refusal that only leaves its key free
+	// keeps its code, which callers test for.
+	if refusal.OutcomeUnknown && !refusal.KeyUnbound {
+		code = connect.CodeDeadlineExceeded
 	}
 	wire := connect.NewError(code, refusal)
 	if detail, err := connect.NewErrorDetail(refusal); err == nil {

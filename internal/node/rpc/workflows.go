@@ -28,6 +28,9 @@ func (workflows) Update(ctx context.Context, r *api.UpdateRequest) (*api.UpdateO
 		UpdateId: cmp.Or(r.UpdateId, callerOf(ctx).idempotencyKey, rand.Text()),
 	}
 	if _, err := apply(ctx, &api.Effect{Kind: &api.Effect_Signal{Signal: update}}); err != nil {
+		if r.UpdateId == "" {
+			return nil, driver.WithoutCopies(err)
+		}
 		return nil, err
 	}
 	waitMs := *cmp.Or(r.WaitMs, new(uint32(math.MaxUint32)))

@@ -6,7 +6,12 @@ import type { NewRun } from "./workflow.js";
 
 /** Make a signal safe to repeat, to send early, or to send with a start. */
 export interface SignalOptions extends WriteOptions {
-  /** Makes the signal a duplicate if one with the same name and key waits to be read, or has been read by a run with this id. */
+  /**
+   * Makes the signal a duplicate if one with the same name and key waits to be read, or has been read by a run with this id.
+   *
+   * Once it has failed as `"run_ended"`, so does every signal with this key and no `start`, for the retention of idempotency keys.
+   * `"not_found"` leaves the key free, so another copy may yet apply, and the outcome is unknown.
+   */
   key?: string;
   /**
    * Keeps the signal for a run that has not started. Without it, that is `"not_found"`.

@@ -72,7 +72,12 @@ export class Update<In, Out> {
     const { id = randomUUID(), uid, start, signal } = options;
     if (id === "") throw invalid("the update's id is empty, so it would not make the update safe to repeat");
     const message = () => ({ runId, name: this.name, updateId: id, uid, payload: encode(this.input, input), start: start?.message() });
-    await client.write(() => ({ case: "signal", value: message() }), { signal });
+    try {
+      await client.write(() => ({ case: "signal", value: message() }), { signal });
+    } catch (error) {
+      if (options.id !== undefined || !(error instanceof KeelsonError && error.refusal.keyUnbound)) throw error;
+      throw new KeelsonError({ ...error.refusal, outcomeUnknown: false, keyUnbound: false }); // No other request has a random id.
+    }
     const { error, failure, result } = await this.#outcome(client, runId, id, signal);
     if (error) throw new KeelsonError({ ...error, message: client.sealer.showText(error.message) });
     if (failure) throw new Failure(afterApplying(() => client.sealer.openFailure(failure)));

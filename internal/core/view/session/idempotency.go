@@ -25,8 +25,7 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	record := state.Borrow[viewpb.IdempotencyRecord](tx)
 	if tx.Load(key, record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), record) {
 		if record.Fingerprint != fingerprint && !isOfBytes(tx, record, cmd) && !differsByCodec(tx, record, cmd) {
-			return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH,
-				"the idempotency key %q was used for a different request: use a new key", cmd.IdempotencyKey).Encoded()
+			return errMismatch(tx, cmd, record).Encoded()
 		}
 		return record.Reply
 	}
@@ -40,6 +39,23 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		tx.Reschedule(state.Chores, key, 0, tx.Aged(tx.Settings().IdempotencyRetentionMs))
 	}
 	return reply
+}
+
+// MismatchAdvice ends the error for a request that differs from its key's first, which has applied. It may be a true repeat that is
+// only spelled otherwise, and would apply twice under another key. The replies of older formats end with their own advice.
+func MismatchAdvice(tx *state.Tx, older string) string {
+	if !tx.HasFormat(13) {
+		return older
+	}
+	return "that first request was carried out, so if this is its repeat, send nothing more"
+}
+
+func errMismatch(tx *state.Tx, cmd *api.Command, first *viewpb.IdempotencyRecord) *api.Error {
+	advice := MismatchAdvice(tx, "use a new key")
+	if code := api.CodeOf(first.Reply); code != 0 && tx.HasFormat(13) {
+		advice = "that first request was refused as " + code.Name()
+	}
+	return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key %q was used for a different request: %s", cmd.IdempotencyKey, advice)
 }
 
 // fingerprintOf hashes the digest, or without one the request.

@@ -34,6 +34,9 @@ type Tx struct {
 	Repetition *viewpb.Repetition
 	// Trace is the span that the request was sent for, or nil. It is valid as long.
 	Trace *api.Trace
+	// RefusedSignal is the last signal that was refused, with SignalsRefusal. Both outlast the undoing of that failure, but not the next Enter.
+	RefusedSignal  *api.Signal
+	SignalsRefusal *api.Error
 	// Room is what is left of the present command's reply, for all of its pops together. See also Page.
 	Room Page
 	// Lone says that the present command is one effect, and no step.
@@ -180,7 +183,7 @@ func (tx *Tx) End() []Topic {
 func (tx *Tx) Enter(namespace string) {
 	tx.Namespace, tx.Origin, tx.Trace, tx.Awaited = namespace, nil, nil, 0
 	tx.Room, tx.Lone = NewPage(api.MaxPage), false
-	tx.Repetition, tx.StartedBefore = nil, nil
+	tx.Repetition, tx.StartedBefore, tx.RefusedSignal, tx.SignalsRefusal = nil, nil, nil, nil
 	tx.meter.beginItem()
 	tx.reclaim()
 	tx.store.Forget()

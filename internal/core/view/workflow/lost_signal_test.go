@@ -118,25 +118,6 @@ func TestAnUpdateIsKnownAfterItsRunsRetention(t *testing.T) {
 	c.refused(c.tryEffect(ask), api.Code_CODE_IDEMPOTENCY_MISMATCH)
 }
 
-func TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused(t *testing.T) {
-	for _, s := range []*api.Signal{{Key: "k"}, {UpdateId: "u"}} {
-		c, _, h := anotherStory(t)
-		s.RunId, s.Name = h.id(), "accept"
-		h.finish("")
-		first := &api.Command{Effects: effects(s)}
-		c.prepare(first)
-		c.pass(second)
-		c.refused(c.tryEffect(s), api.Code_CODE_RUN_ENDED)
-		c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: replace})
-		later := &api.Command{Effects: effects(s)}
-		c.prepare(later)
-		c.pass(second)
-		first.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
-		c.refused(c.try(first), api.Code_CODE_RUN_ENDED)
-		want(t, "a copy from after the refusal is accepted", c.ok(c.try(later)).Results[0].GetSignal().Accepted, true)
-	}
-}
-
 // letters shows the undelivered messages, as in "unread:100 in_doubt:250".
 func (c *cluster) letters() string {
 	var words []string
@@ -355,20 +336,6 @@ func TestASignalThatALoopHasCollectedStartsNoSecondRun(t *testing.T) {
 	h.step("0", join())
 	h.finish("")
 	w.findsNothing()
-}
-
-func TestASignalThatCameTooEarlyIsTakenFromAnotherSenderWithASlowClock(t *testing.T) {
-	c, id := newCluster(t), in(home, "run")
-	s := &api.Signal{RunId: id, Name: "paid", Key: "k"}
-	own, others := &api.Command{Effects: effects(s)}, &api.Command{Effects: effects(s)}
-	c.prepare(own)
-	c.prepare(others)
-	others.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
-	c.pass(second)
-	c.refused(c.tryEffect(s), api.Code_CODE_NOT_FOUND)
-	c.do(&api.Start{RunId: id, Workflow: flow})
-	c.refused(c.try(own), api.Code_CODE_RUN_ENDED)
-	c.ok(c.try(others))
 }
 
 func TestAnotherLosersWaitDoesNotMakeASignalAHeartbeat(t *testing.T) {

@@ -3,7 +3,6 @@
 package workflow_test
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 
@@ -64,11 +63,6 @@ func TestParallelWaitsTakeLargeSignals(t *testing.T) {
 	}
 }
 
-func TestAStartsRepeatIsKnownAfterACodecIsTurnedOn(t *testing.T) {
-	c, _, h := story(t)
-	c.do(&api.Start{RunId: h.id(), Workflow: flow, Input: []byte(api.SealedPrefix + " order"), InputDigest: make([]byte, 32)})
-}
-
 func TestABusyParentDoesNoWorkWhileItsChildWaitsForAnothersSignal(t *testing.T) {
 	c, parent, kid := lendRoom(t)
 	kid.step("0", yielding(signalOr("webhook", minute)))
@@ -115,18 +109,6 @@ func TestAHandledFailureOfACompensationIsNotListedAfterATerminate(t *testing.T) 
 	h.step("1", compensating(call("transfer", "")))
 	c.control(h.id(), terminate)
 	want(t, "letters", c.letters(), "")
-}
-
-func TestAnotherSendersFirstCopyDoesNotApplyAfterItsRepeatFoundNoRun(t *testing.T) {
-	c, id := newCluster(t), in(home, "run")
-	s := &api.Signal{RunId: id, Name: "paid", Key: "k"}
-	first := &api.Command{Effects: effects(s)}
-	c.prepare(first)
-	first.Id.Session = bytes.Repeat([]byte{9}, api.SessionBytes)
-	c.pass(second)
-	c.refused(c.tryEffect(s), api.Code_CODE_NOT_FOUND)
-	c.do(&api.Start{RunId: id, Workflow: flow})
-	c.refused(c.try(first), api.Code_CODE_RUN_ENDED)
 }
 
 func TestTheRaiseReachesTheChildOfAForkThatHasContinuedAsNew(t *testing.T) {

@@ -1,97 +1,91 @@
 package workflow
 
 import (
-	"bytes"
-	"strings"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
-// A sender whose repeat of a keyed signal or of an update finds no live run takes that for the fate of its first copy too. But that
-// copy may still be on its way, and the id may get a run meanwhile. So a row in Refusals says when the repeat was sent, for as long
-// as an older request can come. A later one is a new decision, and is not refused.
-// A signal that has come before its run is often sent again by another, whose clock may be slow. So that refusal binds only its own session.
+// A sender whose repeat of a keyed signal or of an update is refused takes that for the fate of its first copy too. But that copy
+// may still be on its way, and the id may get a run meanwhile. So a refusal binds its key, or says that it does not.
+//
+// RUN_ENDED binds: a row in BoundKeys refuses every copy, for the retention of idempotency keys. Only a start overrules it, since no
+// copy of the refused request has one. The other refusals ask the sender to try again later, so they say that the outcome is unknown.
+// journal/design/refusals-and-keys.md has the alternatives.
 
-// senderClockMs is how far two senders may disagree about the time. It also spares a request that comes promptly the read.
-const senderClockMs = 100
+func isKeyed(s *api.Signal) bool { return s.GetKey() != "" || s.GetUpdateId() != "" }
 
-// refusalKey is nil for an effect that cannot be repeated.
-func refusalKey(tx *state.Tx, s *api.Signal) state.Key {
-	if s.GetKey() == "" && s.GetUpdateId() == "" || s.Start != nil {
+func signalRow(tx *state.Tx, table state.Table, s *api.Signal) state.Key {
+	return tx.Key(table).Name(s.RunId).Name(s.Name).Name(s.Key).Name(s.UpdateId).In(api.NameSlot(tx.Namespace, s.RunId))
+}
+
+// BindingKey is that of the row which would bind a signal's key. It is nil if none can.
+func BindingKey(tx *state.Tx, s *api.Signal) state.Key {
+	if !tx.HasFormat(13) || !isKeyed(s) {
 		return nil
 	}
-	return tx.Key(Refusals).Name(s.RunId).Name(s.Name).Name(s.Key).Name(s.UpdateId).In(api.NameSlot(tx.Namespace, s.RunId))
+	return signalRow(tx, BoundKeys, s)
 }
 
-// onceRefusalKey is for a transaction under an idempotency key, which it has read like any other. For the rest it is nil.
-func onceRefusalKey(tx *state.Tx, cmd *api.Command) state.Key {
-	for _, condition := range cmd.Conditions {
-		if key := condition.GetKey().GetKey(); strings.HasPrefix(key, api.OncePrefix) {
-			return tx.Key(Refusals).Name(key).Name("").Name("").Name("").In(api.NameSlot(tx.Namespace, key))
+// checkUnbound refuses a copy of a signal or an update that has got RUN_ENDED.
+func checkUnbound(tx *state.Tx, s *api.Signal) *api.Error {
+	row := BindingKey(tx, s)
+	if row == nil {
+		return nil
+	}
+	if s.UpdateId != "" {
+		if err := loadUpdate(tx, s.RunId, s.Name, s.UpdateId).checkNotAbandoned(s); err != nil {
+			return err
 		}
 	}
-	return nil
+	if _, bound := tx.Get(row); !bound || s.Start != nil {
+		return nil
+	}
+	what, key := "signal", "key"
+	if s.UpdateId != "" {
+		what, key = "update", "id"
+	}
+	return api.Errorf(api.Code_CODE_RUN_ENDED, "run %q has ended without reading the %s %q, and that holds for every copy with the %s %q: "+
+		"to reach a later run, send it with a start or with another %[4]s", s.RunId, what, s.Name, key, s.Key+s.UpdateId)
 }
 
-// NoteRefusal is for a command whose failure has been undone. why is nil for one that only confirms the reads behind its sender's own failure.
+// unbind is for a signal that has been accepted with a start. Its copies are duplicates from now on, and must not be called unread.
+func unbind(tx *state.Tx, s *api.Signal) {
+	if row, kept := BindingKey(tx, s), new(pb.OldSignalKey); row != nil && tx.Load(row, kept) {
+		tx.Delete(row)
+		tx.Reschedule(state.Chores, row, kept.ScheduledMs, 0)
+	}
+}
+
+// bindRefusal is for effects whose failure has been undone. It tells whether they failed over a keyed signal, and the key is still free.
+func bindRefusal(tx *state.Tx, why *api.Error) (unbound bool) {
+	s := tx.RefusedSignal
+	if why == nil || why != tx.SignalsRefusal || !tx.HasFormat(13) || !isKeyed(s) {
+		return false
+	}
+	if why.Code != api.Code_CODE_RUN_ENDED {
+		return why.Code != api.Code_CODE_IDEMPOTENCY_MISMATCH // The first request holds the key.
+	}
+	row := BindingKey(tx, s)
+	if _, bound := tx.Get(row); !bound {
+		kept := &pb.OldSignalKey{SinceMs: tx.Aging(), ScheduledMs: tx.Aged(tx.Settings().IdempotencyRetentionMs)}
+		tx.Save(row, kept)
+		tx.Reschedule(state.Chores, row, 0, kept.ScheduledMs)
+	}
+	return false
+}
+
+// NoteRefusal is for a command whose failure has been undone, and completes the error. That is nil for a command that only confirms
+// the reads behind its sender's own failure.
 func NoteRefusal(tx *state.Tx, cmd *api.Command, why *api.Error) {
-	code := why.GetCode()
-	if !tx.HasFormat(12) || cmd.Step != nil || code == api.Code_CODE_CONFLICT {
-		return
+	// A step has no copies, and an idempotency key keeps the refusal for its own.
+	if bindRefusal(tx, why) && cmd.Step == nil && cmd.IdempotencyKey == "" {
+		why.OutcomeUnknown, why.KeyUnbound = true, true
 	}
-	windowMs := api.RetryWindow.Milliseconds()
-	note := func(row state.Key) {
-		if row != nil {
-			kept := new(pb.OldSignalKey)
-			tx.Load(row, kept)
-			tx.Reschedule(state.Deadlines, row, kept.ScheduledMs, tx.Now+windowMs)
-			var session []byte // The row holds for all senders without one.
-			if cmd.Id.GetFirstSentMs() < kept.SinceMs {
-				session = kept.PayloadMark
-			} else if code == api.Code_CODE_NOT_FOUND && (kept.ScheduledMs == 0 || len(kept.PayloadMark) > 0) {
-				session = cmd.Id.GetSession()
-			}
-			tx.Save(row, &pb.OldSignalKey{
-				SinceMs: max(kept.SinceMs, min(cmd.Id.GetFirstSentMs(), tx.Now)), ScheduledMs: tx.Now + windowMs, PayloadMark: session,
-			})
+	if tx.HasFormat(12) && cmd.Step == nil && why.GetCode() != api.Code_CODE_CONFLICT {
+		noteSendingTime(tx, onceRefusalKey(tx, cmd), cmd, why.GetCode())
+		if !tx.HasFormat(13) {
+			noteSignalsSendingTimes(tx, cmd, why.GetCode())
 		}
 	}
-	note(onceRefusalKey(tx, cmd))
-	if code == api.Code_CODE_RUN_ENDED || code == api.Code_CODE_NOT_FOUND {
-		for _, effect := range cmd.Effects {
-			note(refusalKey(tx, effect.GetSignal()))
-		}
-	}
-}
-
-// CheckNotOvertaken refuses a command with a signal whose later copy has been refused, unless a third has been accepted since.
-// Such a transaction gets a conflict, so that a sender who is still there makes it again.
-func CheckNotOvertaken(tx *state.Tx, cmd *api.Command) *api.Error {
-	sentByMs := cmd.Id.GetFirstSentMs() + senderClockMs
-	if !tx.HasFormat(12) || cmd.Id == nil || sentByMs >= tx.Now {
-		return nil
-	}
-	if row := onceRefusalKey(tx, cmd); row != nil && len(cmd.Effects) > 0 {
-		if refused := new(pb.OldSignalKey); tx.Load(row, refused) && sentByMs < refused.SinceMs {
-			return api.Errorf(api.Code_CODE_CONFLICT, "a later transaction under the same idempotency key has failed, and its sender was told so")
-		}
-	}
-	for _, effect := range cmd.Effects {
-		s := effect.GetSignal()
-		row := refusalKey(tx, s)
-		if row == nil {
-			continue
-		}
-		refused := new(pb.OldSignalKey)
-		if !tx.Load(row, refused) || sentByMs >= refused.SinceMs || len(refused.PayloadMark) > 0 && !bytes.Equal(refused.PayloadMark, cmd.Id.Session) {
-			continue
-		}
-		if duplicate, err := load(tx, s.RunId).judgeRepeat(s); !duplicate && err == nil {
-			return api.Errorf(api.Code_CODE_RUN_ENDED, "a later copy of %q has found no live run %q, and its sender was told so: "+
-				"send it again if it is meant for a new run", s.Name, s.RunId)
-		}
-	}
-	return nil
 }

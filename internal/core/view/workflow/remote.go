@@ -162,7 +162,7 @@ func attemptRequest(tx *state.Tx, request *pb.Request, execute Executor) *pb.Out
 		outcome.Event, outcome.ExcessBytes, err = applyAtSite(tx, request, execute)
 		return err
 	})
-	if outcome.Refusal == nil {
+	if bindRefusal(tx, outcome.Refusal); outcome.Refusal == nil {
 		step.Sent, outcome.StartMarks = request.Step.Sent, marksAtSite(tx, request)
 	} else if current := outcome.Refusal.Current; current != nil {
 		// Home keeps a refusal in the run's row, for each of hundreds of branches. A worker needs only the key's name.
@@ -255,8 +255,12 @@ func sendEffect(tx *state.Tx, effect *api.Effect, origin []byte, execute Executo
 func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 	switch kind := effect.Kind.(type) {
 	case *api.Effect_Signal:
-		r, signal := readerOf(tx, kind.Signal)
-		if _, err := r.signal(signal); err.GetCode() == api.Code_CODE_RUN_ENDED {
+		err := checkUnbound(tx, kind.Signal)
+		if err == nil {
+			r, signal := readerOf(tx, kind.Signal)
+			_, err = r.signal(signal)
+		}
+		if err.GetCode() == api.Code_CODE_RUN_ENDED {
 			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_RUN_ENDED, err.Message)
 		} else if err.GetCode() == api.Code_CODE_IDEMPOTENCY_MISMATCH {
 			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_FAILED, err.Message)

@@ -124,7 +124,7 @@ func (r *run) judgeStart(s *api.Start, ofChild bool) (create bool, _ *api.Error)
 	case policy == api.IdPolicy_ID_POLICY_FAIL, ofChild:
 		return false, r.errTaken("was started earlier")
 	case !r.beganWith(s):
-		return false, r.errTaken("has another input")
+		return false, r.errTaken("has another input" + startStands(r.tx))
 	}
 	return false, nil
 }

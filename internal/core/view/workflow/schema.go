@@ -34,6 +34,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Members:         {Name: "scope-members", Parts: "nuu", Value: new(pb.Member)},
 	Jams:            {Name: "jams", Parts: "nnnnn", Value: new(pb.Grace)},
 	Refusals:        {Name: "refused-signals", Parts: "nnnnn", Value: new(pb.OldSignalKey)},
+	BoundKeys:       {Name: "bound-keys", Parts: "nnnnn", Value: new(pb.OldSignalKey)},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	Updates:         {Name: "updates", Parts: "nnnn", Value: new(pb.Update)},

@@ -28,6 +28,17 @@ const (
 
 // Signal handles a signal whose sender hears the answer. The caller undoes a failure.
 func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
+	result, err := deliverSignal(tx, s)
+	if err != nil {
+		tx.RefusedSignal, tx.SignalsRefusal = s, err
+	}
+	return result, err
+}
+
+func deliverSignal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
+	if err := checkUnbound(tx, s); err != nil {
+		return nil, err
+	}
 	r, s := readerOf(tx, s)
 	// An update's outcome may be kept for longer than its run.
 	isKnown := func() bool {
@@ -53,6 +64,9 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 	}
 	if err := r.checkSignal(s); err != nil {
 		return nil, err
+	}
+	if s.Start != nil {
+		unbind(r.tx, s)
 	}
 	result := state.Borrow[api.SignalResult](r.tx)
 	result.Accepted, result.Started = true, s.Start != nil && (!r.started() || r.ended())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/session"
 	"keelson.dev/keelson/internal/core/view/spelling"
 )
 
@@ -79,8 +80,8 @@ func (r *run) judgeKey(s *api.Signal) (duplicate bool, _ *api.Error) {
 		return found, nil
 	}
 	if mark := r.markOf(s); mark != nil && mark[0] == first[0] && !bytes.Equal(mark, first) {
-		return false, api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "run %q has had the signal %q with the key %q and another payload: "+
-			"give each signal its own key, and repeat one unchanged", r.id, s.Name, s.Key)
+		return false, api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "run %q has had the signal %q with the key %q and another payload: %s",
+			r.id, s.Name, s.Key, session.MismatchAdvice(r.tx, "give each signal its own key, and repeat one unchanged"))
 	}
 	return true, nil
 }

@@ -38,3 +38,11 @@ func otherSpellings(input []byte) [][]byte {
 func isQuoted(text string) bool { return len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' }
 
 func quoteText(text string) string { return `"` + escapeText.Replace(text) + `"` }
+
+// startStands goes with the refusal of another input. That may be a true repeat in another spelling, which would run twice under another id.
+func startStands(tx *state.Tx) string {
+	if !tx.HasFormat(13) {
+		return ""
+	}
+	return ". That first start was carried out, so if this is its repeat, send nothing more. Only for a different run"
+}

@@ -6,6 +6,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/invariant"
+	"keelson.dev/keelson/internal/core/view/session"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
@@ -36,7 +37,7 @@ func loadUpdate(tx *state.Tx, runID, name, id string) *update {
 	return u
 }
 
-// counts tells whether another update with this one's name and id is a duplicate. One that has surely had no effect may come again.
+// counts tells whether another update with this one's name and id is a repeat of one that may have had an effect.
 func (u *update) counts() bool {
 	return u.Outcome != nil && (u.Outcome.Error == nil || u.Outcome.Error.OutcomeUnknown)
 }
@@ -47,15 +48,30 @@ func (r *run) judgeRepeat(s *api.Signal) (duplicate bool, _ *api.Error) {
 		return r.judgeKey(s)
 	}
 	u := loadUpdate(r.tx, r.id, s.Name, s.UpdateId)
+	// A later run may have other code, so a copy of an input that did not decode could apply there. A mended input is no copy.
+	if r.tx.HasFormat(13) && u.Outcome.GetError().GetCode() == api.Code_CODE_INVALID {
+		return u.hasPayloadOf(s), nil
+	}
 	// If only one of the two has been through a codec, they cannot be compared, and the id decides.
 	differByCodec := r.tx.HasFormat(12) && (len(u.PayloadDigest) == 0) != (len(s.PayloadDigest) == 0)
-	if u.counts() && !differByCodec &&
-		!sameDigest(u.PayloadDigest, s.PayloadDigest) && !bytes.Equal(u.PayloadHash, hash(s.Payload, "")) &&
-		!bytes.Equal(u.PayloadHash, hash(valueOf(r.tx, s.Payload), "")) {
-		return false, api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "run %q has had the update %q with the id %q and another payload: "+
-			"give each request an id of its own", r.id, s.Name, s.UpdateId)
+	if u.counts() && !differByCodec && !u.hasPayloadOf(s) {
+		return false, api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "run %q has had the update %q with the id %q and another payload: %s",
+			r.id, s.Name, s.UpdateId, session.MismatchAdvice(r.tx, "give each request an id of its own"))
 	}
 	return u.counts(), nil
+}
+
+func (u *update) hasPayloadOf(s *api.Signal) bool {
+	return sameDigest(u.PayloadDigest, s.PayloadDigest) || bytes.Equal(u.PayloadHash, hash(s.Payload, "")) ||
+		bytes.Equal(u.PayloadHash, hash(valueOf(u.tx, s.Payload), ""))
+}
+
+// checkNotAbandoned refuses a copy of an update whose run has ended without reading it. One that adds a start is no copy.
+func (u *update) checkNotAbandoned(s *api.Signal) *api.Error {
+	if why := u.Outcome.GetError(); why.GetCode() == api.Code_CODE_RUN_ENDED && !why.OutcomeUnknown && (s.Start == nil || u.WithStart) {
+		return api.Errorf(why.Code, "%s, and that holds for every copy with the id %q: to reach a later run, send it with another id", why.Message, s.UpdateId)
+	}
+	return nil
 }
 
 // acceptUpdate makes the place for an answer.
@@ -64,7 +80,7 @@ func (r *run) acceptUpdate(s *api.Signal) {
 	r.tx.Reschedule(state.Chores, u.key, u.ScheduledMs, 0)
 	r.tx.Save(u.key, &pb.Update{
 		Outcome:     &api.UpdateOutcome{Status: api.UpdateOutcome_STATUS_UNREAD},
-		PayloadHash: hash(valueOf(r.tx, s.Payload), ""), PayloadDigest: s.PayloadDigest,
+		PayloadHash: hash(valueOf(r.tx, s.Payload), ""), PayloadDigest: s.PayloadDigest, WithStart: s.Start != nil && r.tx.HasFormat(13),
 	})
 }
 

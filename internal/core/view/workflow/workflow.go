@@ -71,6 +71,7 @@ const (
 	Updates                                           // run id, name, update's id
 	Jams                                              // the workflow and key of a room that is kept, and those of one that is awaited
 	Refusals                                          // run id, signal's name, its key, update's id
+	BoundKeys                                         // the same
 )
 
 // Those of searches.
@@ -105,7 +106,7 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return endingDue(tx, row)
 	case PastRuns:
 		return removePast(tx, row)
-	case OldSignalKeys:
+	case OldSignalKeys, BoundKeys:
 		expireOldKey(tx, row)
 		return 1
 	case Updates:

@@ -26,7 +26,7 @@ class KeelsonError(Exception):
         self.message, self.outcome_unknown, self.offset, self.epoch = message, outcome_unknown, offset, epoch
         self.key = ""
         """The key that a conflict or a bound was about."""
-        self._needs_format = False
+        self._needs_format = self._key_unbound = False
 
     def __str__(self) -> str:
         return f"{self.message} ({self.code}, {'outcome unknown' if self.outcome_unknown else 'not applied'})"

@@ -46,7 +46,12 @@ class Update(Generic[In, Out]):
             self._signal._fill(effect.signal, run_id, input, uid, start)
             effect.signal.update_id = update_id
 
-        await client._write(Write(fill))
+        try:
+            await client._write(Write(fill))
+        except KeelsonError as error:
+            if id is None and error._key_unbound:  # No other request has a random id.
+                raise KeelsonError(error.code, error.message) from None
+            raise
         while True:
             try:
                 question = {"run_id": run_id, "name": self.name, "update_id": update_id}

@@ -167,7 +167,11 @@ class Signal(Generic[T]):
         start: NewRun | None = None,
         idempotency_key: str | None = None,
     ) -> A:
-        """Sends a signal, and reports false if its `key` shows it to be a duplicate. docs/guides/signals.md explains the options."""
+        """Sends a signal, and reports false if its `key` shows it to be a duplicate. docs/guides/signals.md explains the options.
+
+        Once a key has got "run_ended", so does every signal with that key and no `start`, for the retention of idempotency keys.
+        "not_found" leaves the key free, so another copy may yet apply, and the outcome is unknown.
+        """
 
         def fill(effect: Message) -> None:
             self._fill(effect.signal, run_id, payload, uid, start)

@@ -1,5 +1,3 @@
-//go:build open
-
 package node_test
 
 import (
@@ -8,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -17,6 +16,7 @@ import (
 )
 
 func TestAFirstCopyThatAProxyHeldDoesNotApplyAfterItsRepeatWasRefused(t *testing.T) {
+	t.Parallel()
 	c := nodetest.Start(t, nodetest.Options{})
 	direct, url := c.Client.At(c.Addrs[0])
 	runs := apiconnect.NewWorkflowsClient(direct, url)
@@ -44,5 +44,21 @@ func TestAFirstCopyThatAProxyHeldDoesNotApplyAfterItsRepeatWasRefused(t *testing
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
 		t.Error("the next run has taken a signal whose sender was told that it was not applied")
+	}
+}
+
+func TestAKeyedNotFoundKeepsItsStatusAndSaysThatTheOutcomeIsUnknown(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	direct, url := c.Client.At(c.Addrs[0])
+	for _, test := range []struct{ method, more, outcome string }{
+		{"Signal", "", "not-applied"}, {"Signal", `, "key": "k"`, "unknown"}, {"Update", "", "not-applied"}, {"Update", `, "updateId": "u"`, "unknown"},
+	} {
+		body := strings.NewReader(`{"runId": "none", "name": "accept"` + test.more + "}")
+		response := sure(direct.Post(url+"/keelson.v1.Workflows/"+test.method, "application/json", body))
+		response.Body.Close()
+		if h := response.Header; response.StatusCode != http.StatusNotFound || h.Get("Keelson-Code") != "not_found" || h.Get("Keelson-Outcome") != test.outcome {
+			t.Errorf("%v: got %s with %v", test, response.Status, h)
+		}
 	}
 }
