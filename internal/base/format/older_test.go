@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,7 +72,7 @@ func TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	} {
 		for older := range uint32(format.Newest - 1) {
 			isReleased := older+1 == format.First
-			if older+1 == format.Oldest || older+1 == 9 || isReleased && (what == "verify" || what == "restore") {
+			if slices.Contains(format.Served, older+1) || isReleased && (what == "verify" || what == "restore") {
 				continue
 			}
 			t.Run(fmt.Sprint(what, " ", older+1), func(t *testing.T) {

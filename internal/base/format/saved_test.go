@@ -68,9 +68,14 @@ func unpack(t *testing.T, f uint32) (dir string) {
 	return dir
 }
 
+// savedFormats are those that this build serves. The data of the newest is saved as it is released.
+func savedFormats() []uint32 {
+	return slices.DeleteFunc(slices.Clone(format.Served), func(f uint32) bool { return !format.IsReleased(f) })
+}
+
 func eachFormat(t *testing.T, test func(t *testing.T, f uint32, dir string)) {
 	t.Parallel()
-	for _, f := range []uint32{format.Oldest, 9, format.Newest} {
+	for _, f := range savedFormats() {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) {
 			t.Cleanup(func() {
 				if t.Failed() {
@@ -175,7 +180,7 @@ func commandFields() (lines []string) {
 }
 
 func TestEveryFieldOfACommandKnowsItsFormat(t *testing.T) {
-	for _, f := range []uint32{format.Oldest, 9, format.Newest} {
+	for _, f := range savedFormats() {
 		now, then := commandFields(), strings.Split(strings.TrimSpace(savedText(t, f, "fields.txt")), "\n")
 		for _, line := range now {
 			name, _, _ := strings.Cut(line, " ")
@@ -311,7 +316,7 @@ func TestANodeStartsOnASavedFolderAndKeepsItsFormat(t *testing.T) {
 
 func TestTheBackupOfEveryReleaseFoundsAClusterOfTheNewestFormat(t *testing.T) {
 	t.Parallel()
-	for _, f := range []uint32{1, 5, 9, format.Newest} {
+	for _, f := range append(savedFormats(), format.First) {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { checkFacts(t, startFrom(t, unpack(t, f), "backup"), f, format.Newest) })
 	}
 }

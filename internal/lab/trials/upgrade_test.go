@@ -48,6 +48,7 @@ func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(t *testing
 	t.Parallel()
 	t.Run("from format 5", func(t *testing.T) { upgradeUnderLoad(t, process.Format5, format.Oldest) })
 	t.Run("from format 9", func(t *testing.T) { upgradeUnderLoad(t, process.Format9, 9) })
+	t.Run("from format 12", func(t *testing.T) { upgradeUnderLoad(t, process.Format12, 12) })
 }
 
 func upgradeUnderLoad(tt *testing.T, release process.Release, from uint32) {
