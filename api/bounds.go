@@ -1,10 +1,10 @@
 package api
 
 // Users name only the bounds that they change. These turn such a request into its effect, which says of each bound
-// what becomes of it. canKeep is false for a cluster whose format can only replace all bounds at once.
+// what becomes of it.
 
 // Limit is the change's effect.
-func (c *LimitChange) Limit(canKeep bool) (*Limit, *Error) {
+func (c *LimitChange) Limit() (*Limit, *Error) {
 	const zero = "the %s is 0, and must be above that: a limit cannot halt work, and a bound that you no longer want must be removed"
 	switch {
 	case c.Concurrency != nil && *c.Concurrency == 0:
@@ -13,12 +13,13 @@ func (c *LimitChange) Limit(canKeep bool) (*Limit, *Error) {
 		return nil, Errorf(Code_CODE_INVALID, zero, "rate")
 	case c.Burst != nil && c.Rate == nil:
 		return nil, Errorf(Code_CODE_INVALID, "a burst needs a rate")
+	case c.Concurrency == nil && c.Rate == nil:
+		return nil, Errorf(Code_CODE_INVALID, "a limit needs a concurrency or a rate: to lift one, remove it")
 	}
-	l := &Limit{Scope: c.Scope, Concurrency: c.GetConcurrency(), Rate: c.GetRate(), Burst: c.GetBurst()}
-	if canKeep && !l.Lifted() {
-		l.KeepConcurrency, l.KeepRate, l.KeepBurst = c.Concurrency == nil, c.Rate == nil, c.Burst == nil
-	}
-	return l, nil
+	return &Limit{
+		Scope: c.Scope, Concurrency: c.GetConcurrency(), Rate: c.GetRate(), Burst: c.GetBurst(),
+		KeepConcurrency: c.Concurrency == nil, KeepRate: c.Rate == nil, KeepBurst: c.Burst == nil,
+	}, nil
 }
 
 // Limit is the removal's effect.
@@ -44,11 +45,11 @@ func (l *Limit) Over(old *Limit) (*Limit, *Error) {
 	return next, k.err
 }
 
-// Retain is the change's effect.
-func (c *RetentionChange) Retain(canKeep bool) *Retain {
+// Effect makes the change.
+func (c *RetentionChange) Effect() *Effect {
 	r := &Retain{Stream: c.Stream, MaxAgeMs: c.GetMaxAgeMs(), MaxBytes: c.GetMaxBytes()}
-	if canKeep && (c.MaxAgeMs != nil || c.MaxBytes != nil) {
+	if c.MaxAgeMs != nil || c.MaxBytes != nil {
 		r.KeepMaxAge, r.KeepMaxBytes = c.MaxAgeMs == nil, c.MaxBytes == nil
 	}
-	return r
+	return &Effect{Kind: &Effect_Retain{Retain: r}}
 }

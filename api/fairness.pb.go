@@ -243,7 +243,7 @@ func (x *Limit) GetKeepBurst() bool {
 	return false
 }
 
-// LimitChange sets the bounds that it has, and leaves the others as they are. With none at all, it removes the limit.
+// LimitChange sets the bounds that it has, and leaves the others as they are. It needs a concurrency or a rate.
 type LimitChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Scope *LimitScope            `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`

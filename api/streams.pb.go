@@ -247,13 +247,13 @@ func (x *AppendResult) GetEnd() uint64 {
 	return 0
 }
 
-// Retain sets how much of a stream is kept, in place of the cluster's default. 0 means no limit.
+// Retain sets how much of a stream is kept. 0 means no limit.
 type Retain struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Stream   string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	MaxAgeMs int64                  `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	MaxBytes uint64                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	// The bound stays as an earlier Retain has set it.
+	// The bound stays as an earlier Retain has set it. An age that none has set follows the cluster's default.
 	KeepMaxAge    bool `protobuf:"varint,4,opt,name=keep_max_age,json=keepMaxAge,proto3" json:"keep_max_age,omitempty"`
 	KeepMaxBytes  bool `protobuf:"varint,5,opt,name=keep_max_bytes,json=keepMaxBytes,proto3" json:"keep_max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -325,8 +325,8 @@ func (x *Retain) GetKeepMaxBytes() bool {
 	return false
 }
 
-// RetentionChange sets how much of a stream is kept, in place of the cluster's default. A bound of 0 deletes nothing,
-// and one that is left out stays as it was set. With neither bound, the stream is kept whole.
+// RetentionChange sets how much of a stream is kept. A bound of 0 deletes nothing, and one that is left out stays as it is, so an
+// age that was never set follows the cluster's default. With neither bound, the stream is kept whole.
 type RetentionChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`

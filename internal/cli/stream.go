@@ -136,11 +136,12 @@ func (g *globals) streamRetain() *cobra.Command {
 	cmd = g.verb("retain STREAM", cobra.ExactArgs(1), "Set how much of a stream is kept; older records are deleted for good",
 		"  keelson stream retain events --max-age 168h --max-bytes 1000000000",
 		func(s *session, args []string) error {
-			return s.perform(s.RetainEffect(&api.RetentionChange{
+			change := &api.RetentionChange{
 				Stream: args[0], MaxAgeMs: ifGiven(cmd, "max-age", api.Millis(age)), MaxBytes: ifGiven(cmd, "max-bytes", bytes),
-			}))
+			}
+			return s.perform(change.Effect())
 		})
-	cmd.Flags().DurationVar(&age, "max-age", 0, "0 for any age (default: as it was set for this stream)")
+	cmd.Flags().DurationVar(&age, "max-age", 0, "0 for any age (default: as it was set for this stream, or else the cluster's)")
 	cmd.Flags().Uint64Var(&bytes, "max-bytes", 0, "0 for any size (default: as it was set for this stream)")
 	cmd.MarkFlagsOneRequired("max-age", "max-bytes")
 	return cmd

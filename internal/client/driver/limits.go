@@ -13,12 +13,9 @@ import (
 // knows what is in force everywhere.
 var lastSlot = span{api.Slots - 1, api.Slots}
 
-// keepsBoundsSince is the first format in which a change of a limit or a retention can leave a bound as it is.
-const keepsBoundsSince uint32 = 6
-
 // SetLimit returns once the change is in force in every partition.
 func (d *Driver) SetLimit(ctx context.Context, namespace string, change *api.LimitChange) error {
-	limit, refusal := change.Limit(d.HasFormat(keepsBoundsSince))
+	limit, refusal := change.Limit()
 	if refusal != nil {
 		return refusal
 	}
@@ -28,11 +25,6 @@ func (d *Driver) SetLimit(ctx context.Context, namespace string, change *api.Lim
 // RemoveLimit returns as SetLimit does.
 func (d *Driver) RemoveLimit(ctx context.Context, namespace string, removal *api.LimitRemoval) error {
 	return d.changeLimit(ctx, namespace, removal.Limit())
-}
-
-// RetainEffect is the effect that makes a change in this cluster.
-func (d *Driver) RetainEffect(change *api.RetentionChange) *api.Effect {
-	return &api.Effect{Kind: &api.Effect_Retain{Retain: change.Retain(d.HasFormat(keepsBoundsSince))}}
 }
 
 func (d *Driver) changeLimit(ctx context.Context, namespace string, limit *api.Limit) error {

@@ -16,7 +16,7 @@ func TestABoundOfZeroIsNotOneThatIsLeftOut(t *testing.T) {
 	limits, scope := service(g, apiconnect.NewLimitsClient), &api.LimitScope{Queue: "q"}
 	must(limits.Set(g.ctx, &api.LimitChange{Scope: scope, Concurrency: new(uint32(2))}))(g)
 	must(limits.Set(g.ctx, &api.LimitChange{Scope: scope, Rate: new(5.0)}))(g)
-	for _, zero := range []*api.LimitChange{{Scope: scope, Concurrency: new(uint32)}, {Scope: scope, Rate: new(float64)}} {
+	for _, zero := range []*api.LimitChange{{Scope: scope, Concurrency: new(uint32)}, {Scope: scope, Rate: new(float64)}, {Scope: scope}} {
 		if _, err := limits.Set(g.ctx, zero); connect.CodeOf(err) != connect.CodeInvalidArgument {
 			t.Errorf("%v: got %v", zero, err)
 		}

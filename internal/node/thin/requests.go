@@ -115,7 +115,7 @@ func (l *link) perform(ctx context.Context, r *api.ThinRequest, out *api.ThinRes
 	case *api.ThinRequest_FindDead:
 		out.Spans, err = d.FindDead(ctx, l.Namespace, kind.FindDead.Queue)
 	case *api.ThinRequest_Retain:
-		_, err = d.Do(l.onBehalf(ctx, r), &api.Command{Namespace: l.Namespace, Effects: []*api.Effect{d.RetainEffect(kind.Retain)}})
+		_, err = d.Do(l.onBehalf(ctx, r), &api.Command{Namespace: l.Namespace, Effects: []*api.Effect{kind.Retain.Effect()}})
 	case *api.ThinRequest_SetLimit:
 		err = d.SetLimit(l.onBehalf(ctx, r), l.Namespace, kind.SetLimit)
 	case *api.ThinRequest_RemoveLimit:

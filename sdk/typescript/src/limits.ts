@@ -2,7 +2,7 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
 import { numeric } from "./codec.js";
 import { partOf } from "./driver/driver.js";
-import { KEEPS_BOUNDS_SINCE, MAX_WAIT_MS, SLOTS } from "./driver/limits.js";
+import { MAX_WAIT_MS, SLOTS } from "./driver/limits.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { giveUp, invalid } from "./errors.js";
 import {
@@ -76,8 +76,8 @@ export class Limits {
   }
 
   /**
-   * Sets the bounds that are given, which must be above 0, and leaves the others of that limit as they are. With none at all, it removes
-   * the limit. It resolves once the change holds everywhere.
+   * Sets the bounds that are given, which must be above 0, and leaves the others of that limit as they are. It needs a concurrency or a
+   * rate. It resolves once the change holds everywhere.
    */
   async set(limit: Limit, options?: RequestOptions): Promise<void> {
     checkOptions(limit, "queue", "workflow", "key", "eachKey", "concurrency", "rate", "burst");
@@ -88,9 +88,8 @@ export class Limits {
         throw invalid(`the ${name} is ${bound}, and must be above 0: a limit cannot halt work, and limits.remove removes a bound`);
     }
     if (burst !== undefined && rate === undefined) throw invalid("a burst needs a rate");
-    const keeps = (bound?: number): boolean =>
-      bound === undefined && (concurrency ?? rate) !== undefined && this.#client.driver.hasFormat(KEEPS_BOUNDS_SINCE);
-    const kept = { keepConcurrency: keeps(concurrency), keepRate: keeps(rate), keepBurst: keeps(burst) };
+    if ((concurrency ?? rate) === undefined) throw invalid("a limit needs a concurrency or a rate: to lift one, use limits.remove");
+    const kept = { keepConcurrency: concurrency === undefined, keepRate: rate === undefined, keepBurst: burst === undefined };
     await this.#change({ scope: { queue, workflow, key, eachKey }, concurrency, rate, burst, ...kept }, options);
   }
 

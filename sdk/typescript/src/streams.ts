@@ -3,7 +3,7 @@ import type { Client } from "./client.js";
 import { decode, encode, fullName, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { readWithOthers } from "./driver/follow.js";
-import { KEEPS_BOUNDS_SINCE, MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
+import { MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
 import type { Read } from "./gen/api/streams_pb.js";
 import { invalid, KeelsonError } from "./errors.js";
 import { consumeInGroup, type GroupOptions } from "./group.js";
@@ -174,14 +174,13 @@ export class Streams<T> {
   }
 
   /**
-   * Sets a stream's retention, in place of the cluster's default. A bound that is left out stays as an earlier call has set it.
+   * Sets a stream's retention. A bound that is left out stays as it is, so an age that was never set follows the cluster's default.
    * With neither bound, the whole stream is kept.
    */
   async retain(client: Client, stream: string, options: Retention & RequestOptions): Promise<void> {
     checkOptions(options, "maxAgeMs", "maxBytes");
     const { maxAgeMs, maxBytes } = options;
-    const keeps = (bound?: number): boolean =>
-      bound === undefined && (maxAgeMs ?? maxBytes) !== undefined && client.driver.hasFormat(KEEPS_BOUNDS_SINCE);
+    const keeps = (bound?: number): boolean => bound === undefined && (maxAgeMs ?? maxBytes) !== undefined;
     const keep = {
       maxAgeMs: millis("maxAgeMs", maxAgeMs),
       maxBytes: whole("maxBytes", maxBytes),

@@ -12,7 +12,7 @@ test("each bound of a limit is set and removed by itself, and none can be 0", as
   await limits.set({ queue, rate: 5, burst: 9 });
   await limits.set({ queue, concurrency: 2 });
   await limits.set({ queue, rate: 7 });
-  for (const bounds of [{ concurrency: 0 }, { rate: 0 }, { concurrency: 0, rate: 1 }, { concurrency: NaN }, { concurrency: 0.5 }])
+  for (const bounds of [{}, { concurrency: 0 }, { rate: 0 }, { concurrency: 0, rate: 1 }, { concurrency: NaN }, { concurrency: 0.5 }])
     await assert.rejects(limits.set({ queue, ...bounds }), { code: "invalid" });
   assert.deepEqual(await limit(), { queue, concurrency: 2, rate: 7, burst: 9 });
   await limits.remove({ queue, rate: true });

@@ -17,16 +17,16 @@ const (
 	maxTrimEveryMs = 60_000
 )
 
-// Retain gives a stream limits of its own.
+// Retain gives a stream limits of its own. Its age follows the cluster's default until it is set.
 func Retain(tx *state.Tx, retain *api.Retain) {
 	s := load(tx, retain.Stream)
 	s.object.Edit()
 	s.advanceFirst(tx)
-	if !s.OwnRetention { // Its trims move to the other agenda.
+	ownsAge := !retain.KeepMaxAge || !tx.HasFormat(13)
+	if ownsAge && !s.OwnRetention { // Its trims move to the other agenda.
 		tx.Reschedule(state.Chores, s.object.Key(), s.ScheduledMs, 0)
-		s.ScheduledMs = 0
+		s.OwnRetention, s.ScheduledMs = true, 0
 	}
-	s.OwnRetention = true
 	if !retain.KeepMaxAge {
 		s.MaxAgeMs = retain.MaxAgeMs
 	}

@@ -34,7 +34,7 @@ type StreamHead struct {
 	FirstAgingMs         int64  `protobuf:"varint,11,opt,name=first_aging_ms,json=firstAgingMs,proto3" json:"first_aging_ms,omitempty"`
 	FirstUncertainUpToMs int64  `protobuf:"varint,30,opt,name=first_uncertain_up_to_ms,json=firstUncertainUpToMs,proto3" json:"first_uncertain_up_to_ms,omitempty"`
 	FirstBytesBefore     uint64 `protobuf:"varint,6,opt,name=first_bytes_before,json=firstBytesBefore,proto3" json:"first_bytes_before,omitempty"`
-	// The limits are the stream's own, in place of the cluster's default.
+	// The age is the stream's own, in place of the cluster's default.
 	OwnRetention bool   `protobuf:"varint,7,opt,name=own_retention,json=ownRetention,proto3" json:"own_retention,omitempty"`
 	MaxAgeMs     int64  `protobuf:"varint,8,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	MaxBytes     uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`

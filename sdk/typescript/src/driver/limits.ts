@@ -26,6 +26,3 @@ export const DEFAULT_GROUP_LEASE_MS = 10_000;
 export function storable(text: string): string {
   return text.slice(0, new TextEncoder().encodeInto(text, new Uint8Array(MAX_TEXT_BYTES)).read);
 }
-
-/** The first format in which a change of a limit or a retention can leave a bound as it is. */
-export const KEEPS_BOUNDS_SINCE = 9;

@@ -113,7 +113,7 @@ export const LimitSchema: GenMessage<Limit> = /*@__PURE__*/
   messageDesc(file_api_fairness, 1);
 
 /**
- * LimitChange sets the bounds that it has, and leaves the others as they are. With none at all, it removes the limit.
+ * LimitChange sets the bounds that it has, and leaves the others as they are. It needs a concurrency or a rate.
  *
  * @generated from message keelson.v1.LimitChange
  */

@@ -115,7 +115,7 @@ export const AppendResultSchema: GenMessage<AppendResult> = /*@__PURE__*/
   messageDesc(file_api_streams, 3);
 
 /**
- * Retain sets how much of a stream is kept, in place of the cluster's default. 0 means no limit.
+ * Retain sets how much of a stream is kept. 0 means no limit.
  *
  * @generated from message keelson.v1.Retain
  */
@@ -136,7 +136,7 @@ export type Retain = Message<"keelson.v1.Retain"> & {
   maxBytes: bigint;
 
   /**
-   * The bound stays as an earlier Retain has set it.
+   * The bound stays as an earlier Retain has set it. An age that none has set follows the cluster's default.
    *
    * @generated from field: bool keep_max_age = 4;
    */
@@ -156,8 +156,8 @@ export const RetainSchema: GenMessage<Retain> = /*@__PURE__*/
   messageDesc(file_api_streams, 4);
 
 /**
- * RetentionChange sets how much of a stream is kept, in place of the cluster's default. A bound of 0 deletes nothing,
- * and one that is left out stays as it was set. With neither bound, the stream is kept whole.
+ * RetentionChange sets how much of a stream is kept. A bound of 0 deletes nothing, and one that is left out stays as it is, so an
+ * age that was never set follows the cluster's default. With neither bound, the stream is kept whole.
  *
  * @generated from message keelson.v1.RetentionChange
  */
