@@ -116,8 +116,10 @@ type Layout struct {
 	FormerAddrs []string `protobuf:"bytes,97,rep,name=former_addrs,json=formerAddrs,proto3" json:"former_addrs,omitempty"`
 	// For partitions that were down meanwhile. Oldest first, and at most 8. It is set from format 12 on.
 	LoweredRetentions []*LoweredRetentions `protobuf:"bytes,120,rep,name=lowered_retentions,json=loweredRetentions,proto3" json:"lowered_retentions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// When the format was last raised, or 0. It is set from format 13 on.
+	RaisedMs      int64 `protobuf:"varint,130,opt,name=raised_ms,json=raisedMs,proto3" json:"raised_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Layout) Reset() {
@@ -295,6 +297,13 @@ func (x *Layout) GetLoweredRetentions() []*LoweredRetentions {
 		return x.LoweredRetentions
 	}
 	return nil
+}
+
+func (x *Layout) GetRaisedMs() int64 {
+	if x != nil {
+		return x.RaisedMs
+	}
+	return 0
 }
 
 // Ancestor names an earlier layout.
@@ -2737,7 +2746,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\x8c\x06\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xaa\x06\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2766,7 +2775,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\frevoked_keys\x18S \x03(\tR\vrevokedKeys\x12\x18\n" +
 	"\achanges\x18Z \x03(\x06R\achanges\x12!\n" +
 	"\fformer_addrs\x18a \x03(\tR\vformerAddrs\x12L\n" +
-	"\x12lowered_retentions\x18x \x03(\v2\x1d.keelson.v1.LoweredRetentionsR\x11loweredRetentions\"@\n" +
+	"\x12lowered_retentions\x18x \x03(\v2\x1d.keelson.v1.LoweredRetentionsR\x11loweredRetentions\x12\x1c\n" +
+	"\traised_ms\x18\x82\x01 \x01(\x03R\braisedMs\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +

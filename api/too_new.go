@@ -11,3 +11,6 @@ const UnknownToNode = "the request uses something that this node does not know"
 func (e *Error) TooNew() bool {
 	return e.GetNeedsFormat() != 0 || e.GetCode() == Code_CODE_INVALID && strings.HasPrefix(e.Message, UnknownToNode)
 }
+
+// OldSDK is what a client is told that the cluster cannot serve rightly.
+const OldSDK = "this SDK is too old for the cluster, and would misread its runs: build the program with the SDK of the nodes' release"

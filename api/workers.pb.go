@@ -294,6 +294,7 @@ type Claim struct {
 	// The keys that the runs will probably read first. Only a claim that waits gets them.
 	Prefetch []*Prefetch `protobuf:"bytes,30,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
 	// The worker opens every call before its code starts. So however it loses a run, that is not left unsettled.
+	// From format 13 on, a claim without it is refused.
 	OpensCalls    bool `protobuf:"varint,12,opt,name=opens_calls,json=opensCalls,proto3" json:"opens_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/gateway"
@@ -105,9 +106,9 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 	if m == nil {
 		return
 	}
-	noRevision := r.Header.Get(transport.RevisionHeader) == ""
-	if noRevision && gateway.NeedsRevision(m.Layout()) && r.Header.Get("Upgrade") == transport.Protocol {
-		http.Error(w, gateway.ErrOldSDK.Message, http.StatusUpgradeRequired)
+	// The transport itself lets this pass, since the nodes of format 5 state no revision to their peers either.
+	if r.Header.Get(transport.RevisionHeader) == "" && r.Header.Get("Upgrade") == transport.Protocol {
+		http.Error(w, api.OldSDK, http.StatusUpgradeRequired)
 		return
 	}
 	conn, err := transport.Accept(w, r)
@@ -119,7 +120,7 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		guest.Hold(lobby.TLSBytes)
 	}
 	caller := access.CallerOf(r.Context())
-	client := gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest, NoRevision: noRevision}
+	client := gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest}
 	if workFor := func(namespace string) { guest.WorkFor(caller.Tenant(namespace)) }; caller.Token != nil {
 		workFor("")
 	} else {

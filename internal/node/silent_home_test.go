@@ -90,7 +90,7 @@ func (s *silentHome) claim(name string) *api.Hold {
 	}
 	do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: id, Workflow: name}}})
 	lease := do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}}).GetRenew().Lease
-	claim := &api.Claim{Lease: lease, Limit: 1, Sources: []*api.Claim_Source{{Workflow: name}}}
+	claim := &api.Claim{Lease: lease, OpensCalls: true, Limit: 1, Sources: []*api.Claim_Source{{Workflow: name}}}
 	return do(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}}).GetClaim().Runs[0].Hold
 }
 

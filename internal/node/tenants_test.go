@@ -44,7 +44,7 @@ func (n tenant) furnish() {
 	n.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "x", Workflow: "x", Input: data, Tags: []*api.Tag{{Name: "x", Value: "x"}}}}})
 	n.do(&api.Effect{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: "x", Name: "x", UpdateId: "x", Payload: data}}})
 	lease := n.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: hour, Worker: "x", Workflows: []string{"x"}}}}).GetRenew().Lease
-	run := n.do(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: lease, Sources: []*api.Claim_Source{{Workflow: "x"}}}}}).GetClaim().Runs[0]
+	run := n.do(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: lease, OpensCalls: true, Sources: []*api.Claim_Source{{Workflow: "x"}}}}}).GetClaim().Runs[0]
 	n.do(&api.Effect{Kind: &api.Effect_SetLimit{SetLimit: &api.Limit{Scope: &api.LimitScope{Queue: "other"}, Concurrency: 1}}})
 	n.secrets["lease"], n.secrets["job_id"], n.secrets["epoch"] = []any{jobs[1].Lease, lease}, []any{jobs[0].Id}, []any{run.Hold.Epoch}
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
@@ -45,21 +44,6 @@ func startThisBuild(t *testing.T, n *cluster.Node) {
 	n.Program, err = process.Program(process.Keelson)
 	check(t, err)
 	check(t, n.Start(t.Context()))
-}
-
-// startUnraisedCluster has nodes of this build, and the last release's format.
-func startUnraisedCluster(t *testing.T, opts cluster.Options) *cluster.Cluster {
-	t.Helper()
-	var err error
-	opts.Program, err = process.LastRelease.Program(process.Keelson)
-	check(t, err)
-	c := clustertest.Start(t, opts)
-	for _, n := range c.Nodes {
-		check(t, n.Terminate())
-		startThisBuild(t, n)
-	}
-	check(t, c.AwaitCaughtUp(t.Context()))
-	return c
 }
 
 func eachUpgradable(t *testing.T, test func(*testing.T, process.Release)) {
@@ -124,7 +108,7 @@ func finishWork(user client, lost call) {
 
 func TestTheBackupOfEachReleaseRestoresAndItsWorkGoesOn(t *testing.T) {
 	t.Parallel()
-	for _, release := range []process.Release{process.Format1, process.Format5, process.Format9} {
+	for _, release := range []process.Release{process.Format1, process.Format5, process.Format9, process.Format12} {
 		t.Run(string(release), func(t *testing.T) {
 			t.Parallel()
 			eachFullSDK(t, func(t *testing.T, sdk string) {
@@ -145,7 +129,7 @@ func TestTheBackupOfEachReleaseRestoresAndItsWorkGoesOn(t *testing.T) {
 	}
 }
 
-func TestTheLastReleasesFolderOpensAfterAKillAndItsSDKsFinishItsWorkAfterTheRaise(t *testing.T) {
+func TestEachReleasesFolderOpensAfterAKillAndTheLastSDKsFinishItsWorkAfterTheRaise(t *testing.T) {
 	eachUpgradable(t, openAfterAKill)
 }
 
@@ -173,7 +157,7 @@ func upgradeUnderOldAndNewSDKs(t *testing.T, release process.Release) {
 		users = append(users, userOf(t, startSubject(t, sdk), c), userOf(t, startReleasedSubject(t, process.LastRelease, sdk), c))
 	}
 	lasting := len(users)
-	if release != process.LastRelease {
+	if release == process.Format9 { // These nodes serve no earlier SDK.
 		for sdk := range fullSDKs {
 			users = append(users, userOf(t, startReleasedSubject(t, release, sdk), c))
 		}
@@ -260,52 +244,55 @@ func TestSearchesAreRefusedUntilTheRaiseAndThenFindTheRunsOfFormat5(t *testing.T
 	}
 }
 
-// The two releases' SDKs say the same when they connect.
-func TestOnlyAnSDKThatIsTooOldIsRefused(t *testing.T) {
+func TestAnSDKThatStatesNoRevisionIsRefusedInEveryFormat(t *testing.T) {
 	t.Parallel()
-	c := startUnraisedCluster(t, cluster.Options{Partitions: 3, Secure: true})
+	unraised, _ := startReleasedCluster(t, process.Format5, 1)
+	check(t, unraised.Nodes[0].Kill())
+	startThisBuild(t, unraised.Nodes[0])
+	clusters := []*cluster.Cluster{unraised, clustertest.Start(t, cluster.Options{Nodes: 1})}
 	eachFullSDK(t, func(t *testing.T, sdk string) {
-		const refused = `error {"code": "invalid", "unknown": false, "message": "~this SDK is too old"}`
-		place := func() object { return with(with(newPlace(c), "ca", c.Credentials.CA), "token", c.Credentials.Token) }
-		last := startReleasedSubject(t, process.Format5, sdk)
-		for _, reading := range []time.Duration{0, time.Second} { // The second is longer than an SDK takes to open direct links.
-			user := client{last, t, place()}
-			for i, began := 0, time.Now(); time.Since(began) < reading; i++ {
-				user.begin(`get {"key": "%d"}`, i).value()
+		for _, c := range clusters {
+			for _, release := range []process.Release{process.Format1, process.Format5} {
+				user := client{startReleasedSubject(t, release, sdk), t, newPlace(c)}
+				user.begin(`get {"key": "k"}`).want(`error {"message": "~this SDK is too old"}`)
 			}
-			for i := range 10 {
-				user.begin(`add {"key": "%d", "by": 1}`, i).want("1")
-			}
+			client{startReleasedSubject(t, process.LastRelease, sdk), t, newPlace(c)}.begin(`add {"key": "k", "by": 1}`).want("1")
 		}
-		present, tooOld := startSubject(t, sdk), startReleasedSubject(t, process.Format1, sdk)
-		eventually(t, "a worker whose first command comes soon enough to be judged", func() bool {
-			user := client{present, t, place()}
-			user.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).value()
-			worker := client{tooOld, t, user.options}.begin("work")
-			worked := func() bool { return len(user.begin(`history {"run": "r"}`).value().([]any)) > 0 }
-			eventually(t, "the worker to end or to work", func() bool { return len(worker.answer) > 0 || worked() })
-			if len(worker.answer) == 0 {
-				worker.stop()
-				return false
-			}
-			worker.want(refused)
-			worker.begin(`add {"key": "0", "by": 1}`).want(refused)
-			user.begin(`history {"run": "r"}`).want(`[]`)
-			return true
-		})
 	})
 }
 
-func TestAfterTheRaiseAnSDKThatStatesNoRevisionIsRefused(t *testing.T) {
+func TestAWorkerOfFormat9EndsBeforeItTakesARun(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1})
 	eachFullSDK(t, func(t *testing.T, sdk string) {
-		for _, release := range []process.Release{process.Format1, process.Format5} {
-			user := client{startReleasedSubject(t, release, sdk), t, newPlace(c)}
-			user.begin(`get {"key": "k"}`).want(`error {"message": "~this SDK is too old"}`)
-		}
-		client{startReleasedSubject(t, process.LastRelease, sdk), t, newPlace(c)}.begin(`add {"key": "k", "by": 1}`).want("1")
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		user.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).value()
+		old := client{startReleasedSubject(t, process.Format9, sdk), t, user.options}
+		old.begin("work").want(`error {"code": "invalid", "message": "~this SDK is too old"}`)
+		user.begin(`history {"run": "r"}`).want(`[]`)
 	})
+}
+
+func TestFormat5RefusesToSetOneBoundSinceThatWouldDropTheOthers(t *testing.T) {
+	t.Parallel()
+	c, _ := startReleasedCluster(t, process.Format5, 1)
+	check(t, c.Nodes[0].Kill())
+	startThisBuild(t, c.Nodes[0])
+	requests := []string{`limit {"count": 5}`, `retain {"name": "s", "ms": 60000}`}
+	var users []client
+	for sdk := range sdks {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		for _, request := range requests {
+			user.begin("%s", request).want(`error {"code": "invalid", "unknown": false, "message": "~keelson cluster upgrade"}`)
+		}
+		users = append(users, user)
+	}
+	raise(t, c)
+	for _, user := range users {
+		for _, request := range requests {
+			user.begin("%s", request).value()
+		}
+	}
 }
 
 func TestWhatTheClusterCannotTakeYetBlocksARunAndDoesNotFailIt(t *testing.T) {
@@ -357,8 +344,8 @@ func TestWhatTheClusterCannotTakeYetBlocksARunAndDoesNotFailIt(t *testing.T) {
 	})
 }
 
-// The last release pushed the text "42" without quotes, also for a run.
-func TestAKeyedPushOfATextIsTheSameAsTheLastReleasesBeforeTheRaise(t *testing.T) {
+// The release of format 9 pushed the text "42" without quotes, also for a run.
+func TestAKeyedPushOfATextIsTheSameAsThatOfFormat9BeforeTheRaise(t *testing.T) {
 	t.Parallel()
 	program, err := process.Format9.Program(process.Keelson)
 	check(t, err)

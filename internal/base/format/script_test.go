@@ -125,7 +125,7 @@ type held struct {
 
 func (s *script) claim() *held {
 	s.Helper()
-	reply := s.send(`wait_ms: 20000 effects {claim {lease: %d sources {workflow: "flow" queue: "orders"}}}`, s.lease)
+	reply := s.send(`wait_ms: 20000 effects {claim {lease: %d opens_calls: true sources {workflow: "flow" queue: "orders"}}}`, s.lease)
 	return &held{script: s, hold: reply.Results[0].GetClaim().Runs[0].Hold}
 }
 

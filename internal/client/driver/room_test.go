@@ -43,7 +43,7 @@ func TestWaitingRequestsDoNotKeepOutThoseOfAnotherPurpose(t *testing.T) {
 		t.Fatal("the waits were not sent")
 	}
 
-	claim := &api.Claim{Lease: 1, Limit: 1, Sources: []*api.Claim_Source{{Workflow: "w"}}}
+	claim := &api.Claim{Lease: 1, OpensCalls: true, Limit: 1, Sources: []*api.Claim_Source{{Workflow: "w"}}}
 	_, claimErr := c.Do(ctx, &api.Command{WaitMs: 1000, Effects: []*api.Effect{{Kind: &api.Effect_Claim{Claim: claim}}}})
 	_, popErr := c.Pop(ctx, "", &api.Pop{Queue: "q", Limit: 1}, time.Second)
 	_, readErr := c.Ask(ctx, &api.Query{WaitMs: 1000, Kind: &api.Query_Read{Read: &api.Read{Stream: "s"}}})

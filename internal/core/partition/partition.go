@@ -122,6 +122,8 @@ func (p *Partition) Submit(r *Request) {
 		p.leader.submitCut(r)
 	case r.format > p.Format():
 		p.refuse(r, errTooNew(r.format, p.layout.Format))
+	case isOldWorkersClaim(r.command, p.layout):
+		p.refuse(r, errOldWorker)
 	default:
 		p.leader.submit(r)
 	}

@@ -88,7 +88,7 @@ func (t *task) exchange(call func() *api.Call, waitMs uint32, copies int) *api.R
 		})
 		t.block()
 		if answer != nil && !answer.Behind {
-			if reply := replyOf(answer); !reply.Error.GetCode().Retryable() {
+			if reply := replyOf(answer); !t.mayPass(reply.Error) {
 				t.seen[answer.Partition] = max(t.seen[answer.Partition], answer.Index)
 				return reply
 			}
@@ -118,6 +118,11 @@ func (t *task) try(cmd *api.Command, copies int, expected ...api.Code) *api.Repl
 	s.open = slices.DeleteFunc(s.open, func(number uint64) bool { return number == cmd.Id.Number })
 	t.c.counts["commands"]++
 	return t.heard(cmd, reply, expected)
+}
+
+// mayPass tells, as an SDK does, whether to send a refused request again. A leader may hear of a raise after the client.
+func (t *task) mayPass(refusal *api.Error) bool {
+	return refusal.GetCode().Retryable() || refusal.GetNeedsFormat() != 0 && refusal.NeedsFormat <= t.c.layout.Format
 }
 
 func (cl *client) session(partition uint32) *session {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
@@ -26,8 +25,8 @@ const (
 type shape struct {
 	// What the cluster is founded with.
 	nodes, partitions, replicas int
-	// lastRelease has it founded in that one's format.
-	lastRelease bool
+	// olderFormat is the one that it is founded in, or 0 for the newest.
+	olderFormat uint32
 	// sizes are the numbers of replicas that a partition may be given.
 	sizes []int
 	// changeable is the chance that a fault comes just after a change of the cluster.
@@ -116,8 +115,8 @@ func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 	var err *api.Error
 	c.layout, err = directory.Plan(init)
 	c.require(err == nil, protocol, "plan the cluster: %v", err)
-	if s.lastRelease {
-		c.layout.Format = format.Oldest
+	if s.olderFormat != 0 {
+		c.layout.Format = s.olderFormat
 	}
 	// The audit reads every key's changes from the first on, and a backlog behind a limit can outlast the default window.
 	// This one is still shorter than a wrong clock's error, so changes that are dropped early would show.

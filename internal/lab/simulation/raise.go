@@ -6,10 +6,22 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
-// From firstRaisingSeed on, a run begins in the last release's format, and is raised in the midst of its load and its faults.
-const firstRaisingSeed = 1_000_000_000
+// From firstRaisingSeed on, a run begins in format 5, and is raised in the midst of its load and its faults.
+// From firstSeedOfFormat12 on, it begins in that format.
+const firstRaisingSeed, firstSeedOfFormat12 = 1_000_000_000, 1_200_000_000
+
+func olderFormatOf(seed uint64) uint32 {
+	switch {
+	case seed >= firstSeedOfFormat12:
+		return 12
+	case seed >= firstRaisingSeed:
+		return format.Oldest
+	}
+	return 0
+}
 
 // planRaise picks a moment, and mostly begins a split just before it.
 func (n *nemesis) planRaise() {
@@ -30,10 +42,11 @@ func (c *cluster) raise() {
 			c.counts["messages under way at a raise"] += leader.partition.Backlog().Relay
 		}
 	}
-	c.publish(func(l *api.Layout) { l.Format = format.Newest }, "the format is raised")
+	now := virtual.Epoch.Add(c.Now())
+	c.publish(func(l *api.Layout) { l.Format, l.RaisedMs = format.Newest, now.UnixMilli() }, "the format is raised")
 }
 
-// unraised names a replica whose disk still needs the last release's logic, if there is one.
+// unraised names a replica whose disk still needs an older format's logic, if there is one.
 func (c *cluster) unraised() string {
 	for _, p := range c.layout.DataPartitions() {
 		if missing := c.unraisedIn(p); missing != "" {

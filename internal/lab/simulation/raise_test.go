@@ -8,18 +8,25 @@ import (
 	"testing"
 	"testing/cryptotest"
 
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 func TestTheFormatIsRaisedAmidLoadAndFaults(t *testing.T) {
 	t.Parallel()
+	t.Run("from format 5", func(t *testing.T) { raiseAmidFaults(t, firstRaisingSeed) })
+	t.Run("from format 12", func(t *testing.T) { raiseAmidFaults(t, firstSeedOfFormat12) })
+}
+
+func raiseAmidFaults(t *testing.T, firstSeed int) {
+	t.Parallel()
 	const seeds = 6
 	var mu sync.Mutex
 	var splits, messages int
 	err := parallel.Count(seeds, seeds, func(i int) error {
-		result, err := playApart(t, uint64(firstRaisingSeed+i))
+		result, err := playApart(t, uint64(firstSeed+i))
 		if err != nil {
-			return fmt.Errorf("seed %d broke %w\nreplay it with: make sim-replay SIM_SEED=%[1]d", firstRaisingSeed+i, err)
+			return fmt.Errorf("seed %d broke %w\nreplay it with: make sim-replay SIM_SEED=%[1]d", firstSeed+i, err)
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -56,7 +63,7 @@ func TestTheFormatIsRaisedAtEveryStageOfAStepBetweenPartitions(t *testing.T) {
 func raiseAt(t *testing.T, late uint32, way way, stage int) (struck bool) {
 	const seed = 1
 	cryptotest.SetGlobalRandom(t, seed)
-	c := newCluster(newWorld(seed), shape{nodes: 6, partitions: 2, replicas: 3, lastRelease: true}, io.Discard)
+	c := newCluster(newWorld(seed), shape{nodes: 6, partitions: 2, replicas: 3, olderFormat: format.Oldest}, io.Discard)
 	err := c.play(func() {
 		s, nodes := c.beginRemoteStep(way), c.layout.Partition(late).Nodes
 		struck = c.runToStage(c.leader(late).s, stage)

@@ -23,7 +23,7 @@ type Result struct {
 // down to each request. Raft draws on crypto/rand, which the caller must have seeded.
 func Run(w *virtual.World, seed uint64, log io.Writer, verbose bool) (Result, error) {
 	s := drawShape(w)
-	s.lastRelease = seed >= firstRaisingSeed
+	s.olderFormat = olderFormatOf(seed)
 	s.filePerTable = seed%8 == 0 // Those cost half as much again.
 	c := newCluster(w, s, log)
 	c.verbose = verbose
@@ -36,7 +36,7 @@ func Run(w *virtual.World, seed uint64, log io.Writer, verbose bool) (Result, er
 		c.asAuditor((*task).setLimits)
 		c.startLoad()
 		n := newNemesis(c)
-		if s.lastRelease {
+		if s.olderFormat != 0 {
 			n.planRaise()
 		}
 		n.strikeMany()

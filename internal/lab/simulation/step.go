@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/client/worker/steps"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
@@ -94,7 +95,7 @@ func (s *liveStep) attempt() *api.Command {
 		} else if s.ending != nil && s.place.Branch == "" {
 			step.Finish = s.ending
 			c.counts["calls that finish their run"]++
-		} else if next := s.following; next != nil && next.wait() != nil && s.place.Branch == "" && c.hasNewestFormat() && c.Chance(0.7) {
+		} else if next := s.following; next != nil && next.wait() != nil && s.place.Branch == "" && c.hasFormat9() && c.Chance(0.7) {
 			step.ThenName, step.ThenWait, next.began = s.run.nameOf(next), next.wait(), cmp.Or(next.began, c.Now())
 		}
 	case startChild:
@@ -104,11 +105,12 @@ func (s *liveStep) attempt() *api.Command {
 	}
 	waits := step.Wait != nil || step.ThenWait != nil
 	step.Yield = (waits || step.Retry != nil) && s.place.Branch == "" && c.Chance(0.5)
-	step.Stay = waits && !step.Yield && c.hasNewestFormat() && c.Chance(0.5)
+	step.Stay = waits && !step.Yield && c.hasFormat9() && c.Chance(0.5)
 	return cmd
 }
 
-func (c *cluster) hasNewestFormat() bool { return !c.lastRelease || c.unraised() == "" }
+// hasFormat9 tells whether every replica surely has what that format brought.
+func (c *cluster) hasFormat9() bool { return c.olderFormat != format.Oldest || c.unraised() == "" }
 
 // wait is what the step waits for, or nil if it is no wait.
 func (s *step) wait() *api.Wait {
@@ -128,7 +130,7 @@ func (s *step) wait() *api.Wait {
 func (s *liveStep) childStart() *api.Effect {
 	child := s.child
 	if !child.sent {
-		hasScopes := s.c.hasNewestFormat()
+		hasScopes := s.c.hasFormat9()
 		child.sent, child.detached = true, hasScopes && child.wantsToDetach
 		child.inScope = hasScopes && !child.detached
 	}

@@ -32,7 +32,7 @@ type tenders struct {
 
 func (t *task) useTender() {
 	c := t.c
-	if !c.hasNewestFormat() {
+	if !c.hasFormat9() {
 		return
 	}
 	id := within(pick(c, c.routes), c.token("tender"))

@@ -90,6 +90,7 @@ func (t *task) awaitRenewal(l *lease) {
 func (t *task) claim(l *lease) {
 	for !l.ended && !l.split {
 		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}, {Workflow: cartWorkflow}, {Workflow: tenderWorkflow}}}
+		claim.OpensCalls = t.c.layout.Format >= 12
 		for _, first := range []bool{true, false} {
 			claim.Prefetch = append(claim.Prefetch, &api.Prefetch{Workflow: workflow, First: first, Before: "{", After: "}/counter", Swaps: first})
 		}
@@ -154,7 +155,7 @@ func (t *task) renew(l *lease) {
 	l.dozing = l.users == 1 && !l.split && t.c.Chance(0.5)
 	if l.dozing {
 		renew.DozeMs = dozeTime.Milliseconds()
-		if t.c.hasNewestFormat() && t.c.Chance(0.5) {
+		if t.c.hasFormat9() && t.c.Chance(0.5) {
 			renew.RouseMs = leaseTime.Milliseconds() * 5 / 6
 		}
 	}

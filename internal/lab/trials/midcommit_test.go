@@ -101,7 +101,7 @@ func (t *trial) claimRuns(d *driver.Driver) (holds []*api.Hold) {
 	opened, err := do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: giveUp.Milliseconds(), Worker: "test", Workflows: []string{"booking"}}}})
 	t.check(err)
 	for len(holds) < heldSteps {
-		claim := &api.Claim{Lease: opened[0].GetRenew().Lease, Sources: []*api.Claim_Source{{Workflow: "booking"}}, Limit: api.MaxPage}
+		claim := &api.Claim{Lease: opened[0].GetRenew().Lease, OpensCalls: true, Sources: []*api.Claim_Source{{Workflow: "booking"}}, Limit: api.MaxPage}
 		claimed, err := do(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}})
 		t.check(err)
 		for _, run := range claimed[0].GetClaim().Runs {

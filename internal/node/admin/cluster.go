@@ -121,7 +121,12 @@ func (s clusterService) Upgrade(ctx context.Context, wish *api.Upgrade) (*api.La
 		return nil, err
 	}
 	statuses := m.AskAll(ctx, m.Layout())
-	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.Upgrade(layout, statuses, wish.Format) })
+	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error {
+		if wish.Format > layout.Format && wish.Format >= 13 {
+			layout.RaisedMs = s.Now().UnixMilli()
+		}
+		return placement.Upgrade(layout, statuses, wish.Format)
+	})
 }
 
 func (s clusterService) HandOver(ctx context.Context, h *api.HandOver) (*api.Empty, error) {

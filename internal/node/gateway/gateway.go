@@ -96,9 +96,6 @@ func (g *Gateway) SetLayout(layout *api.Layout) {
 	defer g.mu.Unlock()
 	g.public = layout.Public()
 	for conn, client := range g.clients {
-		if client.NoRevision && NeedsRevision(layout) {
-			go conn.Close()
-		}
 		Answers{conn}.Answer([]*api.Answer{{Layout: client.sees(layout, g.public)}})
 	}
 	g.layout.Store(layout)

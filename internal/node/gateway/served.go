@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -47,8 +46,7 @@ type served struct {
 	// unanswered is the cost of its calls. settled is the part of that which the next Answer gives back.
 	unanswered, settled atomic.Int64
 	// gone is set once its connection has ended.
-	gone  atomic.Bool
-	probe revisionProbe
+	gone atomic.Bool
 
 	gateway   *Gateway
 	withdrawn withdrawn
@@ -100,7 +98,6 @@ func (s *served) introduce(calls []*api.Call) {
 }
 
 var (
-	commandID        = new(api.Command).ProtoReflect().Descriptor().Fields().ByName("id").Number()
 	commandNamespace = new(api.Command).ProtoReflect().Descriptor().Fields().ByName("namespace").Number()
 	queryNamespace   = new(api.Query).ProtoReflect().Descriptor().Fields().ByName("namespace").Number()
 )
@@ -147,7 +144,7 @@ func (s *served) accept(calls []*api.Call) (accepted []*api.Call, cost int) {
 		if body, _ := bodyOf(call); len(body) == 0 {
 			s.withdraw(call.Tag)
 		}
-		if err := cmp.Or(check(call, s.Trusted), s.probe.check(call)); err != nil {
+		if err := check(call, s.Trusted); err != nil {
 			s.Answer([]*api.Answer{{Tag: call.Tag, Reply: err.Encoded()}})
 			return true
 		}
@@ -169,11 +166,6 @@ func (s *served) answer(answers []*api.Answer, writeNow bool) {
 	settled := s.settled.Swap(0)
 	unanswered := s.unanswered.Add(-settled) + settled
 	s.release(int(settled))
-	if s.NoRevision {
-		for _, answer := range answers {
-			answer.Reply = markNewerSteps(answer.Reply)
-		}
-	}
 	if s.Memory != nil {
 		size := 0
 		for _, answer := range answers {

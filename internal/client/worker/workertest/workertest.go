@@ -35,7 +35,7 @@ func Crash(ctx context.Context, addrs []string, namespace, workflow string, time
 		if err != nil {
 			return err
 		}
-		claim := &api.Claim{Lease: opened.GetRenew().GetLease(), Limit: api.MaxPage, Sources: []*api.Claim_Source{{Workflow: workflow}}}
+		claim := &api.Claim{Lease: opened.GetRenew().GetLease(), OpensCalls: true, Limit: api.MaxPage, Sources: []*api.Claim_Source{{Workflow: workflow}}}
 		claimed, err := do(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, leaseMs/2)
 		if err != nil {
 			return err

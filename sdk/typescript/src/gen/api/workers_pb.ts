@@ -186,6 +186,7 @@ export type Claim = Message<"keelson.v1.Claim"> & {
 
   /**
    * The worker opens every call before its code starts. So however it loses a run, that is not left unsettled.
+   * From format 13 on, a claim without it is refused.
    *
    * @generated from field: bool opens_calls = 12;
    */
