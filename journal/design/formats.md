@@ -61,9 +61,12 @@ Since format 9 was released, nothing more is frozen. A second copy of the views 
 failed only because nothing noticed a missing gate. Now a test does: it plays the fuzzer's logs to a build of the release and to the
 live views, and compares digests, replies and work after each entry.
 
-1. Put every change to what an entry reads, writes or answers under `tx.Mended()`. Retire the old logic into the package's file for format 9.
+1. Put every change to what an entry reads, writes or answers under `tx.HasFormat(N)`. Retire the old logic into a file that is named for its last format.
 2. Leave new fields of rows unset until the raise, and list new fields of commands in `format.Since`.
-3. Raise `format.Newest` if a build with the present one has been published, and run `make save-format` last.
+3. If `format.Newest` has been released, raise it, add the old one to `format.Served`, and add its commit to `process.Release` and the comparison.
+4. At a release, run `make save-format`, and add the format to `released`.
+
+[Format 13](format-13.md) says why gates name their format.
 
 ## How formats 6 to 9 were made
 
