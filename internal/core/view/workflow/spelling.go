@@ -44,5 +44,5 @@ func startStands(tx *state.Tx) string {
 	if !tx.HasFormat(13) {
 		return ""
 	}
-	return ". That first start was carried out, so if this is its repeat, send nothing more. Only for a different run"
+	return ": that first start was carried out, so if this is its repeat, send nothing more. Only for a different run"
 }
