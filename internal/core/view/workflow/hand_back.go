@@ -3,17 +3,15 @@ package workflow
 import (
 	"slices"
 
-	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
-// A run that was made to give up its room may be what the borrower waits for, to signal or cancel it. So while the lender is held, it
-// asks for the room back, and a borrower that waits for a signal hands it over.
-// Both go to the front of the gate's line before the permit is returned, so that no third run gets in while the borrower is half done.
-// The lender repeats this, so any notice may be lost.
+// A busy run that makes room for a held one lends it to that very run, and is next after it. Each goes to the front of the gate's
+// line before the permit is returned, so that no third run gets in while the lender is half done.
 //
-// The limit may be what keeps the two apart, so a borrower that waits for no signal keeps the room.
+// The borrower keeps the room until it ends, whatever it waits for, since the limit may be what keeps the two apart. roomless.go
+// has what the lender can do meanwhile. A held lender asks again and again which borrowers have ended, so any notice may be lost.
 
 const (
 	// Other runs ask with priority 0.
@@ -54,21 +52,11 @@ func (r *run) handBackMessages(stage pb.Held_HandBack, room *pb.Room, to ...stri
 	return messages
 }
 
-// canSpare tells whether the run has a room, has nothing to do, and waits for a signal.
-func (r *run) canSpare(room *pb.Room) bool {
-	if i := r.permitFor(room); i < 0 || r.Permits[i].Ask != 0 || !r.Begun || r.StandsAside || r.needsWorker() || r.hasRemoteStep() {
-		return false
-	}
-	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool {
-		return awaitsAnySignal(o.Step) && (o.Step.Place.Branch == "" || r.Lease == 0 || r.stays()) // The main line waits alone.
-	})
-}
-
 // takeHandBack plays either part, and returns the answer.
 func (r *run) takeHandBack(held *pb.Held) []*pb.Message {
 	switch held.HandBack {
 	case pb.Held_HAND_BACK_WANTED:
-		if r.canSpare(held.Room) {
+		if r.canSpareInFormat12(held.Room) {
 			return r.handBackMessages(pb.Held_HAND_BACK_OFFERED, held.Room, held.RunId)
 		}
 		if !r.started() || r.ended() {
@@ -89,16 +77,7 @@ func (r *run) takeHandBack(held *pb.Held) []*pb.Message {
 			return r.handBackMessages(pb.Held_HAND_BACK_ACCEPTED, held.Room, held.RunId)
 		}
 	case pb.Held_HAND_BACK_ACCEPTED:
-		if i := r.permitFor(held.Room); r.canSpare(held.Room) {
-			spared := r.Permits[i:]
-			r.Permits, r.AwaitsRoomBack = slices.Clone(r.Permits[:i]), true
-			r.askForPermit(borrowerPriority)
-			limit.Return(r.tx, spared)
-			if r.lendTo(held.RunId); r.Lease != 0 {
-				r.release(r.Wanted)
-			}
-			r.save()
-		}
+		r.spareRoomInFormat12(held)
 	case pb.Held_HAND_BACK_ENDED:
 		if slices.Contains(r.LentTo, held.RunId) {
 			r.forgetBorrower(held.RunId)

@@ -89,8 +89,9 @@ func TestTwoLimitsDoNotJamEachOther(t *testing.T) {
 	want(t, "a child has room", c.describe(ofA).Status == ready || c.describe(ofB).Status == ready, true)
 }
 
-func TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
+func TestInFormat12AChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent(t *testing.T) {
 	c, kid, other := newCluster(t), in(site, "kid"), in(third, "other")
+	c.at.Format = 12
 	c.limitKey("a", 1)
 	h := c.beginWithKey(in(home, "parent"), "a")
 	h.startAndAwait(0, childWithKey(kid, "a"))
@@ -156,21 +157,77 @@ func TestALimitStillCountsItsRunsAfterARecovery(t *testing.T) {
 // lendRoom has a busy parent make room for its child, and want it back.
 func lendRoom(t *testing.T) (c *cluster, parent, kid *held) {
 	c = newCluster(t)
+	parent, kid = c.lendRoom()
+	return c, parent, kid
+}
+
+func (c *cluster) lendRoom() (parent, kid *held) {
 	c.limitKey("a", 1)
 	parent = c.beginWithKey(in(home, "parent"), "a")
 	parent.startAndAwait(0, childWithKey(in(site, "kid"), "a"))
 	c.letHeldRunsTell()
 	parent.step("0.1/0", signalOr("tick", 200))
 	c.letHeldRunsTell()
-	return c, parent, c.takeAt(in(site, "kid"))
+	return parent, c.takeAt(in(site, "kid"))
 }
 
-func TestAChildThatPollsForASignalHandsTheRoomBack(t *testing.T) {
-	c, parent, kid := lendRoom(t)
+func TestABusyParentDoesNoWorkWhileItsChildWaitsForAnothersSignal(t *testing.T) {
+	for _, waits := range []*api.Command{signalOr("webhook", minute), yielding(signalOr("webhook", minute))} {
+		c, parent, kid := lendRoom(t)
+		c.do(&api.Start{RunId: in(third, "other"), Workflow: flow, FairnessKey: "a"})
+		kid.step("0", waits)
+		c.letHeldRunsTell()
+		works := c.describe(parent.id()).Status == ready && c.takeAt(parent.id()).step("0.1/0", opening("write")).RetryNow
+		want(t, "the parent works in the middle of its child", works, false)
+
+		if c.signal(kid.id(), "webhook", ""); waits.Step.Yield {
+			kid = c.takeAt(kid.id())
+		}
+		kid.finish("")
+		c.letHeldRunsTell()
+		c.wantStatus(in(third, "other"), waiting)
+		want(t, "it works after its child", c.takeAt(parent.id()).step("0.1/0", opening("write")).RetryNow, true)
+	}
+}
+
+func TestABusyParentSignalsTheChildThatHasItsRoom(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	parent := c.beginWithKey(in(home, "parent"), "a")
+	parent.step("0", childWithKey(kid, "a"))
+	poll := func() *api.Command { return wait("poll", &api.Wait{ChildRunId: kid, ForMs: new(int64(3 * second))}) }
+	parent.step("1", poll())
+	c.letHeldRunsTell()
+	want(t, "the parent is taken away", parent.step("2", poll()).Yielded, true)
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.letHeldRunsTell()
+	parent = c.takeAt(parent.id())
+	want(t, "it polls without room", parent.step("2", poll()).Yielded, false)
+	c.letHeldRunsTell()
+	parent.step("3", sending(commit("tell"), &api.Signal{RunId: kid, Name: "stop"}))
+	c.settle()
+	c.wantStatus(kid, ready)
+}
+
+func TestAChildThatHandedTheRoomBackInFormat12GetsItAgain(t *testing.T) {
+	c := newCluster(t)
+	newest := c.at.Format
+	c.at.Format = 12
+	parent, kid := c.lendRoom()
 	kid.step("0", signalOr("stop", minute))
 	c.letHeldRunsTell()
 	c.wantStatus(parent.id(), ready)
 	c.wantStatus(kid.id(), waiting)
+
+	c.at.Format = newest
+	parent = c.takeAt(parent.id())
+	c.signal(kid.id(), "stop", "")
+	c.letHeldRunsTell()
+	c.wantStatus(kid.id(), waiting)
+	want(t, "the parent is taken away", parent.step("0.1/0", signalOr("tick", 200)).Yielded, true)
+	c.letHeldRunsTell()
+	c.wantStatus(kid.id(), ready)
 }
 
 func TestAChildThatWillGoOnByItselfKeepsTheRoom(t *testing.T) {

@@ -63,14 +63,6 @@ func TestParallelWaitsTakeLargeSignals(t *testing.T) {
 	}
 }
 
-func TestABusyParentDoesNoWorkWhileItsChildWaitsForAnothersSignal(t *testing.T) {
-	c, parent, kid := lendRoom(t)
-	kid.step("0", yielding(signalOr("webhook", minute)))
-	c.letHeldRunsTell()
-	works := c.describe(parent.id()).Status == ready && c.takeAt(parent.id()).step("0.1/0", opening("write")).RetryNow
-	want(t, "the parent works in the middle of its child", works, false)
-}
-
 func TestOneResumeEndsTheDoubtOfAllJobsThatARunPushes(t *testing.T) {
 	c, w, h := afterLoss(t)
 	c.releaseRuns("")

@@ -67,7 +67,7 @@ func TestABusyParentGetsItsRoomBackUnderTwoLimits(t *testing.T) {
 	c.letHeldRunsTell()
 	parent.step("0.1/0", signalOr("tick", 200))
 	c.letHeldRunsTell()
-	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.takeAt(kid).finish("")
 	c.letHeldRunsTell()
 	c.wantStatus(other, waiting)
 	want(t, "the parent has room", c.takeAt(parent.id()).step("0.1/0", opening("work")).RetryNow, true)
