@@ -210,15 +210,14 @@ func (e *execution) untilAbandoned() time.Duration {
 	return soonest + stopGrace
 }
 
-// watch abandons code that outlasts its time-out. Until then, it stops the run if a terminate or a
-// pause takes that away during a call, which nobody would notice otherwise before the call has ended.
-// It does so too if the worker has been cut off for so long that it has probably lost the run.
+// watch abandons code that outlasts its time-out. Until then, it keeps a watch on the hold of a call's run.
 func (e *execution) watch() {
 	s, r := e.step, e.step.run
 	e.startTimer()
 	if s.kind == api.StepKind_STEP_KIND_COMMIT {
 		go e.watchStalls()
 	}
+	var hold *holdWatch
 	for check := e.began.Add(holdCheckEvery); e.untilAbandoned() > 0; check = time.Now().Add(holdCheckEvery) {
 		select {
 		case <-e.left:
@@ -226,14 +225,10 @@ func (e *execution) watch() {
 		case <-time.After(min(time.Until(check), e.untilAbandoned())):
 		}
 		if s.kind == api.StepKind_STEP_KIND_CALL && r.ctx.Err() == nil {
-			asking, cancel := context.WithTimeout(r.ctx, min(leaseTime, e.untilAbandoned()))
-			question := &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: &s.place}}
-			_, refusal := r.ask(asking, &api.Query{Consistency: api.Consistency_CONSISTENCY_HINT, Kind: question})
-			cutOff := asking.Err() != nil && r.lease.timeLeft() < -cutOffGrace
-			cancel()
-			if !isClosed(e.left) && (cutOff || refusal.GetCode() == api.Code_CODE_LEASE_LOST) {
-				r.stop(r.handBack())
+			if hold == nil { // Most calls are over by now.
+				hold = watchHold(e)
 			}
+			hold.ask(min(leaseTime, e.untilAbandoned()))
 		}
 	}
 	if r.worker.Remote != nil {

@@ -67,8 +67,10 @@ const (
 	holdCheckEvery = time.Second
 	// newsLife is how old the last word from a run's home may be when a call begins. Otherwise the worker asks first.
 	newsLife = 100 * time.Millisecond
-	// cutOffGrace is how long a call goes on while its worker is unsure of the lease and gets no answer. It outlasts an election.
+	// cutOffGrace is how long a call goes on while its worker is unsure of the lease. It outlasts an election.
 	cutOffGrace = 5 * time.Second
+	// unansweredGrace is how long it goes on while the lease is renewed, but nothing says whether the run is still held.
+	unansweredGrace = 9 * time.Second
 	// stopGrace is how long a worker waits for code that has been told to stop, and for the cluster to take its lease back.
 	stopGrace = time.Second
 	// lateAnswerTime is how long after the end of a lease the worker still waits to hear whether a call has ended its run.

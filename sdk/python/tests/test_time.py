@@ -108,6 +108,16 @@ async def test_patience_is_bounded_for_a_worker_and_ends_after_a_calm_minute():
     assert (ticks_to_leave(worker), ticks_to_leave(calm)) == (16, 4)
 
 
+async def test_a_worker_whose_ticks_are_late_leaves_a_silent_node_by_the_clock():
+    worker, client = Link("a:1", 64), Link("a:1", 64)
+    worker.bound_silence(6, 16)
+    for link in worker, client:
+        link._heard_at -= 9
+        link._tick()
+        link._timer.cancel()
+    assert (worker.ended, client.ended) == (True, False)
+
+
 async def test_a_write_after_a_long_standstill_is_not_dated_by_an_old_frame(proxy, monkeypatch):
     async with keelson.connect(proxy.addr) as client:
         link, clock, losses = client._connection._link, _link.lease_clock, [True]

@@ -83,10 +83,13 @@ class Link(asyncio.Protocol):
         self._ticks = self._silent_ticks = 0
         self.silence_ticks, self._calm_ticks = silence_ticks, 0
         self._least_silence, self._most_silence = FIRST_SILENCE_TICKS, 3 * MAX_SILENCE_TICKS
+        self._heard_at, self._most_silent_seconds = self._loop.time(), float("inf")
         # The node gave `time_ms` no earlier than this.
         self._dated_at = lease_clock()
 
     def bound_silence(self, least: int, most: int) -> None:
+        """`most` holds on the clock too, since a busy process has fewer ticks."""
+        self._most_silent_seconds = most * TICK
         self._least_silence, self._most_silence, self.silence_ticks = least, most, max(self.silence_ticks, least)
 
     def knows_the_time(self) -> bool:
@@ -175,7 +178,8 @@ class Link(asyncio.Protocol):
         if self._calm_ticks >= _CALM_TICKS:
             self.silence_ticks = self._least_silence
         allowed = min(self.silence_ticks * (3 if self._received else 1), self._most_silence)
-        self.fell_silent = self._silent_ticks > allowed or any(due < self._ticks for _, _, due, _ in self._pending.values())
+        too_long = self._silent_ticks > allowed or self._loop.time() - self._heard_at > self._most_silent_seconds
+        self.fell_silent = too_long or any(due < self._ticks for _, _, due, _ in self._pending.values())
         if self.fell_silent:
             self.end()
 
@@ -189,7 +193,7 @@ class Link(asyncio.Protocol):
         self.writable.set()
 
     def data_received(self, data: bytes) -> None:
-        self._silent_ticks = 0
+        self._silent_ticks, self._heard_at = 0, self._loop.time()
         received = self._received
         received += data
         if not self._upgraded and not self._read_head():

@@ -20,7 +20,7 @@ log = logging.getLogger("keelson")
 _PING_MS = 250
 # To leave a node costs the leases, so a worker waits as long as those last.
 _LEAST_SILENCE_TICKS = 6
-# Nothing else stops the calls of a worker that is cut off.
+# Nothing else stops the calls of a worker that is cut off, and compensations wait only so long for those.
 _MOST_SILENCE_TICKS = 16
 # A loop that is behind but gets on is said to be blocked for only so long. The node then stops claiming, and hands nothing back.
 _BUSY_PINGS = 4

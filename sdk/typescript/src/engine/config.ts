@@ -63,8 +63,10 @@ export const NEWS_LIFE_MS = 100;
 export const MAX_LATE_ANSWERS = 3;
 /** The first format with `Claim.opensCalls` and `Retry.notBegun`. */
 export const OPENED_CALLS_SINCE = 10;
-/** How long a call goes on while its worker is unsure of the lease and gets no answer. It outlasts an election. */
+/** How long a call goes on while its worker is unsure of the lease. It outlasts an election. */
 export const CUT_OFF_GRACE_MS = 5000;
+/** How long it goes on while the lease is renewed, but nothing says whether the run is still held. */
+export const UNANSWERED_GRACE_MS = 9000;
 /** After so long, code between two steps is taken to hang. */
 export const STUCK_MS = 30_000;
 /** How long a worker waits for code that has been told to stop, and for the cluster to take its lease back. */

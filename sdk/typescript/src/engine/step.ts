@@ -7,7 +7,7 @@ import { MAX_WAIT_MS, storable } from "../driver/limits.js";
 import { conditionRoute, nameSlot, routeOf, routeSlot, siteOf } from "../driver/route.js";
 import { isTooNew } from "../driver/too-new.js";
 import type { Turn } from "../driver/turn.js";
-import { codeOf, Misuse, type KeelsonError } from "../errors.js";
+import { Misuse, type KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
 import { CommandSchema, Consistency, type Command, type Condition, type Effect, type StepSchema } from "../gen/api/command_pb.js";
 import { Code, ErrorSchema, type Error as Refusal } from "../gen/api/errors_pb.js";
@@ -17,7 +17,6 @@ import { create } from "../protobuf.js";
 import { Attempt, delayAfter, idempotencyKey, timeoutAfter, type Policy, type Product } from "./attempt.js";
 import type { Branch } from "./branch.js";
 import {
-  CUT_OFF_GRACE_MS,
   COSTLY_STAY_CYCLE,
   HOLD_CHECK_MS,
   LEASE_MS,
@@ -37,6 +36,7 @@ import {
 } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
+import { watchHold } from "./hold.js";
 import { lostHistoryHad } from "./jobs.js";
 import { awaitingUpgrade, isFinal, isGone, type Lease } from "./lease.js";
 import { LOST_RACE } from "./race.js";
@@ -97,7 +97,6 @@ export class Step {
   #turn?: Turn;
   /** The reads of the attempt whose command is on its way. */
   #reads?: Condition[];
-  #checkingHold = false;
   /** Is that of the attempt whose retry is being recorded. */
   #leftRunning: Product["leftRunning"];
   /** Set once the step's code has started in this activation. */
@@ -257,13 +256,17 @@ export class Step {
         return this.#cancellation ? this.#failed(this.#cancellation) : this.#postponed("the worker has too many calls in progress");
       }
       lease.lendCredit(run);
-      const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS).unref();
+      const stopWatching = watchHold(
+        lease,
+        () => (run.stopped ? never() : this.#ask(0, false)),
+        () => run.stop(HAND_BACK),
+      );
       const stopKeepingJobs = this.branch.popped.keep(lease.config.driver, () => !run.stopped);
       let product;
       try {
         product = await this.#try(policy, (attempt) => this.branch.racing?.during(attempt, () => noting(attempt)) ?? noting(attempt));
       } finally {
-        clearInterval(holdCheck);
+        stopWatching();
         stopKeepingJobs();
         lease.reclaimCredit(run);
         lease.config.calls.give(this.name);
@@ -528,15 +531,6 @@ export class Step {
       this.#hear(sentMs);
       this.#isDecided(partOf(reply, "step"));
     });
-  }
-
-  /** Stops the run if a terminate or a pause has taken it away during a long call, or if the worker has been cut off for long. */
-  async #checkHold(): Promise<void> {
-    if (this.#checkingHold && this.#lease.overdueMs > CUT_OFF_GRACE_MS) this.#run.stop(HAND_BACK);
-    if (this.#run.stopped || this.#checkingHold) return;
-    this.#checkingHold = true;
-    if ((await this.#ask(0, false).catch(codeOf)) === Code.LEASE_LOST) this.#run.stop(HAND_BACK);
-    this.#checkingHold = false;
   }
 
   #command({ result, failure, sent, wait, retry }: StepFields, conditions?: Product["conditions"], effects?: Product["effects"]): Command {
