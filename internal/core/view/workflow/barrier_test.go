@@ -8,7 +8,7 @@ import (
 
 func (c *cluster) outlastStrayCalls() {
 	c.settle()
-	c.pass(11 * second)
+	c.pass(21 * second)
 	c.settle()
 }
 

@@ -50,10 +50,8 @@ func (r *run) terminate(why string, copied int) {
 	if r.tx.HasFormat(12) {
 		r.listLosersSignals()
 	}
-	if r.Lease != 0 {
-		r.noteStrayCalls()
-	}
-	if r.Heir == "" { // Its parent's compensations wait for these, and so do those of a later fork.
+	r.noteStrayCalls()
+	if r.Heir == "" { // Its parent's compensations wait for these. An heir has them already.
 		r.enlistStrayCall("", false)
 	}
 	r.Unsettled = r.mayHaveUnrecordedCall() // The end forgets the holder and the open steps.

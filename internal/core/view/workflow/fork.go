@@ -63,10 +63,10 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 			r.standInFor(source)
 		}
 		r.SharesLimit = source.SharesLimit
-		if !source.ended() {
-			r.StrayCalls = source.StrayCalls
-			r.enlistStrayCall("", false)
-		}
+		r.inheritStrayCallsInFormat12(source)
+	}
+	if tx.HasFormat(13) {
+		r.inheritStrayCalls(source.callsActUntil())
 	}
 	if tx.HasFormat(12) && !r.IsChild {
 		r.seekAdoption(source)

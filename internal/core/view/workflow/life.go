@@ -97,6 +97,10 @@ func (r *run) finish(f *api.Finish) {
 	if ending.Failure.GetKind() == api.Failure_KIND_CANCELED {
 		ending.Status = api.RunStatus_RUN_STATUS_CANCELED
 	}
+	if r.tx.HasFormat(13) && slices.ContainsFunc(r.Open, isCall) { // The code has left it behind, and no event will close it.
+		r.noteStrayCalls()
+		r.enlistStrayCall("", false)
+	}
 	r.end(ending)
 }
 

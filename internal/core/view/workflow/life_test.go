@@ -148,6 +148,7 @@ func TestFork(t *testing.T) {
 
 	h = f
 	h.step("1", join())
+	c.outlastStrayCalls()
 	h.step("2", compensating(call("undo", "")))
 	h.finish("")
 	c.refused(fork("copies the compensation", 3), api.Code_CODE_WRONG_STATUS)

@@ -13,7 +13,7 @@ import (
 // A remnant is a run's own work that can still take effect after its step is over:
 //
 //   - what the step has sent, until the relay has delivered it;
-//   - a call that a worker may have been making when it lost the run, until that worker must have given it up;
+//   - a call that a worker may have been making when it lost the run, until that worker must have given it up (stray_call.go);
 //   - the remnants of a run whose end it has waited for, and which is no member, such as a detached child.
 //
 // It is a member of the run's scope, so whatever waits for children waits for it too, in this run and in all above.
@@ -23,8 +23,6 @@ import (
 // when a compensation, a join or the run's end finds them still in the outbox.
 
 const (
-	// strayCallMs is how long a call can outlast its worker's hold. A worker that is cut off ends its calls sooner than that.
-	strayCallMs = 10_000
 	// maxSentSteps bounds Run.sent.
 	maxSentSteps = 8
 	// The outbox is looked at again after a quarter of the wait so far, within these bounds.
@@ -50,33 +48,6 @@ func (r *run) enlistSent(matches func(*pb.Member) bool) {
 		default:
 			r.Sent = append(r.Sent, sent)
 		}
-	}
-}
-
-// noteStrayCalls is for a holder that loses the run without having said that its code has returned.
-func (r *run) noteStrayCalls() {
-	if r.tx.HasFormat(12) && r.mayHaveUnrecordedCall() {
-		r.StrayCalls = new(pb.Grace)
-		r.StrayCalls.UntilMs, r.StrayCalls.Doubt = r.tx.Delay(strayCallMs)
-	}
-}
-
-// judgeStrayCall looks at an event that is about to be recorded. After a success the call's key makes a stray attempt harmless.
-func (r *run) judgeStrayCall(event *api.Event) {
-	if r.StrayCalls == nil {
-		return
-	}
-	if event.Kind == api.StepKind_STEP_KIND_CALL && event.Failure != nil {
-		r.enlistStrayCall(event.Place.Branch, event.Compensating)
-	}
-	if event.Place.Branch == "" && r.Lease != 0 {
-		r.StrayCalls = nil
-	}
-}
-
-func (r *run) enlistStrayCall(branch string, compensating bool) {
-	if r.StrayCalls != nil && endOf(r.tx, r.StrayCalls) > r.tx.Now {
-		r.addRemnant(&pb.Member{Branch: branch, Compensating: compensating, Call: r.StrayCalls})
 	}
 }
 

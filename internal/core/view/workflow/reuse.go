@@ -214,7 +214,7 @@ func (r *run) unusedOrigin(origin []byte) []byte {
 
 // begin starts a run under an id that is free, or whose run has ended.
 func (r *run) begin(next *pb.PendingStart) {
-	origin := next.Origin
+	origin, strayCalls := next.Origin, r.callsActUntil()
 	if r.ended() {
 		origin = r.unusedOrigin(origin)
 		r.retire()
@@ -222,6 +222,9 @@ func (r *run) begin(next *pb.PendingStart) {
 	r.start(next.Start, origin)
 	r.inheritDoubt(state.Either(next.Repetition, r.tx.RepeatedIf(next.LossSeen < r.tx.LastLoss())))
 	r.catchUp(next)
+	if r.tx.HasFormat(13) {
+		r.inheritStrayCalls(strayCalls)
+	}
 }
 
 // beginNext follows a run's end with the start that has waited for it, if there is one.

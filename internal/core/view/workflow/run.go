@@ -160,6 +160,9 @@ func (r *run) addNews() {
 
 // release ends the hold, if there is one.
 func (r *run) release(wanted bool) {
+	if r.tx.HasFormat(13) && r.hasCallUnderWay() {
+		r.noteStrayCalls()
+	}
 	r.Lease, r.Epoch, r.Revoked, r.Wanted = 0, 0, false, wanted
 	r.Roomless = false
 	r.endProbation()

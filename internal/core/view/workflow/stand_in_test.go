@@ -10,6 +10,7 @@ import (
 func (c *cluster) forkChild(kid *held) *held {
 	c.t.Helper()
 	kid.step("0", call("reserve", ""))
+	defer c.outlastStrayCalls() // Its worker still holds it.
 	return c.worker(owner(api.NameSlot(namespace, kid.id())), longLease).forkOf(kid, 1)
 }
 

@@ -20,7 +20,7 @@ func withAndWithoutAStepOut(t *testing.T, name string, tell func(c *cluster, w *
 			for _, run := range c.ask(&api.ListRuns{}).GetListRuns().GetRuns() {
 				c.tryEffect(&api.Control{RunId: run.RunId, Action: terminate})
 			}
-			c.settle()
+			c.outlastStrayCalls()
 			c.pass(retention + 1)
 			c.wantNoRows()
 		})

@@ -1,0 +1,73 @@
+package workflow
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+)
+
+// Home can take a run from its worker at once, but the worker's call goes on until the worker hears of that, or gives up hope.
+// callsActUntil says until when. It is noted as a hold ends, and becomes a remnant as soon as no later attempt can make the call
+// harmless: when the call is recorded as failed, when its run ends, and when a fork or a new run takes that run's place.
+
+// strayCallMs is how long a call can outlast its worker's hold. A worker ends a call 8 s after the last renewal of its lease, or
+// 10 s after it has last heard that it has the run. The Go SDK of format 12 takes up to 13 s. A thin worker that is cut off from its
+// node just before that would have told it takes 8.5 s more.
+const strayCallMs = 20_000
+
+// callsActUntil says until when a call of the run may still act, if the present hold were to end now. It may be nil, or past.
+func (r *run) callsActUntil() *pb.Grace {
+	if r.Lease == 0 || !r.holderMayBeCalling() {
+		return r.StrayCalls
+	}
+	grace, ms := new(pb.Grace), int64(strayCallMs)
+	if !r.tx.HasFormat(13) {
+		ms = strayCallMsOfFormat12
+	}
+	grace.UntilMs, grace.Doubt = r.tx.Delay(ms)
+	return grace
+}
+
+func (r *run) holderMayBeCalling() bool {
+	mayHaveLostOpening := r.tx.HasFormat(13) && r.Lease <= r.tx.LastVoidLease()
+	return mayHaveLostOpening || r.tx.HasFormat(12) && r.mayHaveUnrecordedCall()
+}
+
+// hasCallUnderWay tells whether a call is open, and its holder free to make it.
+func (r *run) hasCallUnderWay() bool {
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return isCall(o) && !pending(o) })
+}
+
+func isCall(o *pb.Open) bool { return o.Step.Kind == api.StepKind_STEP_KIND_CALL }
+
+// noteStrayCalls comes before the end of a hold. release sees to that for the calls that are open, so only a holder that may
+// have begun others needs it.
+func (r *run) noteStrayCalls() { r.StrayCalls = r.callsActUntil() }
+
+// judgeStrayCall looks at an event that is about to be recorded. After a success the call's key makes a stray attempt harmless.
+func (r *run) judgeStrayCall(event *api.Event) {
+	if r.StrayCalls == nil {
+		return
+	}
+	if event.Kind == api.StepKind_STEP_KIND_CALL && event.Failure != nil {
+		r.enlistStrayCall(event.Place.Branch, event.Compensating)
+	}
+	if event.Place.Branch == "" && r.Lease != 0 {
+		r.StrayCalls = nil
+	}
+}
+
+func (r *run) enlistStrayCall(branch string, compensating bool) {
+	if r.StrayCalls != nil && endOf(r.tx, r.StrayCalls) > r.tx.Now {
+		r.addRemnant(&pb.Member{Branch: branch, Compensating: compensating, Call: r.StrayCalls})
+	}
+}
+
+// inheritStrayCalls is for a run that has just begun in another's place. Its compensations may undo what that one's call does.
+func (r *run) inheritStrayCalls(until *pb.Grace) {
+	if until != nil && endOf(r.tx, until) > r.tx.Now {
+		r.StrayCalls = until
+		r.enlistStrayCall("", false)
+	}
+}
