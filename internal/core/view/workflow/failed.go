@@ -14,6 +14,17 @@ func (r *run) hasFailedUnrecorded() bool {
 	return r.tx.HasFormat(12) && r.Undoing && r.ChildrenCanceledAt != 0 && r.Cancel == nil
 }
 
+// keepsPathOfFailure tells whether newer code must be told to take the path on which the run has failed. Once a compensation is
+// recorded, its stamp does that, and the later ones may take new paths.
+func (r *run) keepsPathOfFailure() bool {
+	if !r.tx.HasFormat(13) || !r.hasFailedUnrecorded() {
+		return false
+	}
+	events := r.events()
+	r.tx.Spend(len(events) * eventWork)
+	return !undoesRun(events)
+}
+
 // blockPastFailure takes the run from a worker whose code does something else.
 func (r *run) blockPastFailure(what string) {
 	r.Losses = nil

@@ -50,7 +50,9 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 		r.getFurther(step.Place)
 	}
 	r.noteProgress(step)
-	r.NeedsVersion = max(r.NeedsVersion, step.NeedsVersion)
+	if !isPastFailure || !tx.HasFormat(13) { // The path of a step that is not taken must not shut out the code that has failed.
+		r.NeedsVersion = max(r.NeedsVersion, step.NeedsVersion)
+	}
 	r.Trace = cmp.Or(cmd.Trace, r.Trace)
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil

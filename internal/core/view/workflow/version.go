@@ -18,6 +18,8 @@ import (
 //   - NeedsVersion rises when the code has taken a new path, before any call on that path is made. No claim with a
 //     lower version gets the run. Until then it may go back to older code, as after a rollback.
 //
+// A failure that has canceled children is such an effect too, so no claim raises Version past it: see failed.go.
+//
 // journal/design/deploys.md has the alternatives.
 
 // adoptVersion sets the version for a holder that has this one.
@@ -29,9 +31,12 @@ func (r *run) adoptVersion(version uint32) {
 		r.SeenByNewer = new(r.Steps - r.UnheldSteps)
 	}
 	r.HolderVersion, r.UnheldSteps = version, 0
-	if r.Unsettled {
+	switch {
+	case r.Unsettled:
 		r.Version, r.NewestVersion = min(r.Version, version), max(r.NewestVersion, version)
-	} else {
+	case version > r.Version && r.keepsPathOfFailure():
+		r.NewestVersion = version
+	default:
 		r.Version, r.NewestVersion = version, version
 	}
 }
