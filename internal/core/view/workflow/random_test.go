@@ -36,6 +36,7 @@ func TestRandomRuns(t *testing.T) {
 			s.checkCensus()
 			s.checkSearches()
 			s.audit()
+			s.outlastStrayCalls() // Their ends send messages, which passing time does not relay.
 			s.pass(retention + 1)
 			s.wantNoRows()
 			s.auditSignals()
