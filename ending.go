@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"keelson.dev/keelson/internal/client/codec"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/client/worker"
 )
@@ -13,7 +14,7 @@ import (
 
 // needsOtherCode tells whether an error is no decision of the code that has returned it: only other code, a key or an upgrade can mend it.
 func needsOtherCode(err error) bool {
-	return err != nil && (errors.Is(err, errMisuse) || errors.Is(err, ErrCodec) ||
+	return err != nil && (errors.Is(err, errMisuse) || errors.Is(err, ErrCodec) || errors.Is(err, codec.ErrMissingField) ||
 		errors.Is(err, ErrCrossRoute) && errors.Is(err, ErrNotApplied) || driver.Refusal(err).TooNew())
 }
 

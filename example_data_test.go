@@ -291,3 +291,27 @@ func ExampleClient_TransactOnce() {
 	// true <nil>
 	// false <nil>
 }
+
+func ExampleRest() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	type address struct {
+		City string
+		Rest keelson.Rest `json:",embed"`
+	}
+	type customer struct{ Home, Billing address }
+	customers, asText := keelson.NewKeys[customer]("customer/"), keelson.NewKeys[string]("customer/")
+	exitOn(asText.Put(ctx, client, "ada", `{"Home":{"City":"Oslo","Zip":"0150"},"Vip":true}`)) // as newer code has written it
+
+	exitOn(client.Transact(ctx, func(tx *keelson.Tx) error {
+		ada, err := customers.GetTx(tx, "ada")
+		if err != nil {
+			return err
+		}
+		ada.Billing = ada.Home
+		return customers.PutTx(tx, "ada", ada)
+	}))
+	fmt.Println(asText.Get(ctx, client, "ada"))
+	// Output: {"Home":{"City":"Oslo","Zip":"0150"},"Billing":{"City":"Oslo","Zip":"0150"},"Vip":true} <nil>
+}

@@ -3,7 +3,6 @@ package keelson
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -103,16 +102,10 @@ func (k Keys[T]) readTx(tx *Tx, key string, withVersion bool) (Entry[T], error) 
 		return Entry[T]{Key: key}, err
 	}
 	entry, err := k.entry(tx.client.sealer, kv)
-	if errors.Is(err, ErrCodec) { // It says nothing about the key, so no outcome may rest on it.
+	if needsOtherCode(err) { // It says nothing about the key, so no outcome may rest on it.
 		return entry, tx.fail(err)
 	}
 	tx.unreadable = cmp.Or(tx.unreadable, err)
-	if origins := codec.NoteOrigins(tx.origins[kv.Key], entry.Value); len(origins) > 0 {
-		if tx.origins == nil {
-			tx.origins = map[string]codec.Origins{}
-		}
-		tx.origins[kv.Key] = origins
-	}
 	return entry, err
 }
 
@@ -121,9 +114,9 @@ func (k Keys[T]) Put(ctx context.Context, c *Client, key string, value T, option
 	return c.apply(ctx, k.put(&api.Put{}, key, value), options...)
 }
 
-// PutTx is [Keys.Put] in a transaction or an outbox. If the transaction has read the key, it erases no field that T lacks: see [Keys.Dropping].
+// PutTx is [Keys.Put] in a transaction or an outbox. If the transaction has read the key, it erases no field that T lacks: see [Rest].
 func (k Keys[T]) PutTx(w Writer, key string, value T) error {
-	return w.add(k.keepingInTx(w, k.put(&api.Put{}, key, value), value))
+	return w.add(k.keepingInTx(w, k.put(&api.Put{}, key, value)))
 }
 
 // Create sets a key that is absent, or fails with ErrConflict.
@@ -135,7 +128,7 @@ func (k Keys[T]) Create(ctx context.Context, c *Client, key string, value T, opt
 func (k Keys[T]) CreateTx(tx *Tx, key string, value T) error { return tx.add(k.swap(key, 0, value)) }
 
 // Swap sets a key that has the given version, or fails with ErrConflict. It returns the new version.
-// It erases no field that T lacks, which for a struct, a map or a list costs a read: see [Keys.Dropping].
+// It erases no field that T lacks, which costs a read if T has a struct, a float or an interface in it: see [Rest].
 func (k Keys[T]) Swap(ctx context.Context, c *Client, key string, version uint64, value T, options ...WriteOptions) (uint64, error) {
 	result, err := c.write(ctx, k.keepingInSwap(ctx, c, k.swap(key, version, value), options), options...)
 	return result.GetPut().GetVersion(), err
@@ -144,7 +137,7 @@ func (k Keys[T]) Swap(ctx context.Context, c *Client, key string, version uint64
 // SwapTx is [Keys.Swap] in a transaction. It is for a version that was read elsewhere: what the
 // transaction has read itself is a condition of its commit already, so [Keys.PutTx] is enough.
 func (k Keys[T]) SwapTx(tx *Tx, key string, version uint64, value T) (Pending[uint64], error) {
-	return pendingOf[uint64](tx, k.keepingInTx(tx, k.swap(key, version, value), value))
+	return pendingOf[uint64](tx, k.keepingInTx(tx, k.swap(key, version, value)))
 }
 
 // SwapValue is Swap for a key whose value has the same encoding as old.
@@ -194,6 +187,7 @@ func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
 	put.Key = k.prefix + key
 	if put.TtlMs, w.err = k.ttlMs(); w.err == nil {
 		put.Value, w.err = encode(value)
+		put.Value = codec.WithoutDropped[T](put.Value, k.dropping)
 	}
 	w.effect, w.plain, w.ofNothing = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain, isNothing[T]()
 	return w

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/client/codec"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/client/txread"
 )
@@ -54,8 +53,6 @@ type Tx struct {
 	err        error    // the first operation that could not be carried out
 	unmet      error    // the first write whose own condition did not hold
 	unreadable error    // the first value that was read and could not be decoded
-	// origins are those of the values that were read, by their keys.
-	origins map[string]codec.Origins
 }
 
 // Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn

@@ -27,6 +27,8 @@ type HandleOptions struct {
 	// Version numbers the code. Raise it with each change to the workflow's steps, and put the change behind
 	// [Run.VersionAtLeast]. Old and new workers can then run side by side, and a deploy can be rolled back.
 	Version uint32
+	// Dropping names the fields of an input that the code has no use for, as for [Keys.Dropping]. A run may continue as new without them.
+	Dropping []string
 }
 
 // Handle has a worker execute the workflow's runs with fn. It must come before [Worker.Run].
@@ -44,6 +46,7 @@ func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, 
 func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error), options ...HandleOptions) {
 	opts, err := optionsOf(options)
 	w.err = cmp.Or(w.err, err)
+	dropping := codec.FieldSet{}.With(opts.Dropping)
 	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) *api.Finish {
 		run := &Run{branch: main, worker: w}
 		data := run.open(input)
@@ -51,49 +54,14 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
-		// With the same version, nothing tells a field that newer code has added from one that this code has given up.
-		version := main.InputVersion()
-		if version != nil && *version >= opts.Version {
-			if part := codec.DroppedPart(codec.WithoutPassedOn(data, in, main.PassedOn()), in); part != "" {
-				main.Mismatch(fmt.Sprintf("version %d has made its input, of which this code would drop %s: "+
-					"deploy code that has it, or if it is no longer wanted, code with a higher Version", *version, part))
-			}
-		}
-		hasFirstFields := version == nil || len(main.PassedOn()) > 0
-		origins := codec.NoteOrigins(nil, in)
+		checkInputFits(run, data, in, opts.Version, dropping)
 		result, err := encodeResult(fn(run, in))
-		if next, again := continuationOf(err); again && (hasFirstFields || *version >= opts.Version) && codec.HasFields[In](next.input) {
-			value, _ := next.value.(In)
-			own, isOlder := next.input, version != nil && *version > opts.Version
-			if unmoved := codec.UnmovedIn(origins, value); !hasFirstFields || isOlder || opts.Version == 0 {
-				next.input = keepUnknownInput[In](run, data, next.input, unmoved)
-			} else if main.CanPassOnFields() { // This code may have given up a field of a first input, which must not block it.
-				next.input = codec.PassOnWhatFits[In](data, next.input, unmoved)
-			}
-			if hasFirstFields {
-				next.passedOn = codec.PassedOn(next.input, own)
-			}
+		if next, again := continuationOf(err); again && next.workflow == wf.name {
+			next.input = nextInput[In](run, data, next.input, opts.Version, dropping)
 			err = next
 		}
 		return run.finish(wf.name, result, err)
 	})
-}
-
-// keepUnknownInput gives a run's next input the fields of its present one that an In lacks, or blocks the run.
-// That goes for zeros too, since newer code may tell a zero from a missing field.
-func keepUnknownInput[In any](run *Run, present, next []byte, unmoved codec.Unmoved) []byte {
-	kept, lost, err := codec.PassOn[In](present, next, unmoved)
-	if run.branch.Canceled() && len(run.undo) > 0 { // It ends here instead.
-		return next
-	}
-	if lost != "" {
-		run.branch.Mismatch("continuing as new would erase " + lost + " of its input: " +
-			"deploy code that has that field, or if it is no longer wanted, code with a higher Version")
-	}
-	if err != nil {
-		run.branch.Mismatch("its next input cannot be compared with its present one: " + err.Error())
-	}
-	return kept
 }
 
 func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
@@ -124,9 +92,7 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 		}
 		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}}
 	case again:
-		return &api.Finish{
-			Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0, PassedOn: next.passedOn,
-		}
+		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0}
 	}
 	return &api.Finish{Outcome: &api.Finish_Result{Result: result}}
 }
@@ -136,21 +102,19 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 // doing them, and gets new idempotency keys. If the run has compensations, and is canceled before the new beginning,
 // it does them and ends as canceled instead. Any other cancel stops the first step after the new beginning.
 // If the run fails or is canceled after it has dropped compensations, that is listed as [UndeliveredCompensationFailed].
+//
+// The run is blocked if an In holds only a part of its present input, unless a lower version has made that: see [Rest].
 func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 	data, err := encodeForRun(input)
 	if err != nil {
 		return err
 	}
-	return continuation{workflow: wf.name, input: data, value: input}
+	return continuation{workflow: wf.name, input: data}
 }
 
 type continuation struct {
 	workflow string
 	input    []byte
-	// value is what input was encoded from.
-	value any
-	// passedOn is as in api.Finish.
-	passedOn []byte
 }
 
 func (continuation) Error() string { return "the run continues as new" }

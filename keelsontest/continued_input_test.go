@@ -10,7 +10,10 @@ import (
 
 func TestOlderCodePassesOnAnUnknownFalseInAContinuedInput(t *testing.T) {
 	t.Parallel()
-	type older struct{ Month int }
+	type older struct {
+		Month int
+		Rest  keelson.Rest `json:",embed"`
+	}
 	type newer struct {
 		Month  int
 		Renews *bool
@@ -33,7 +36,8 @@ func TestOlderCodePassesOnAnUnknownFalseInAContinuedInput(t *testing.T) {
 		if err := keelson.Sleep(run, "month", time.Hour); err != nil {
 			return false, err
 		}
-		return false, before.ContinueAsNew(older{in.Month + 1})
+		in.Month++
+		return false, before.ContinueAsNew(in)
 	})
 	env.Sleep(90 * time.Minute)
 	after.Handle(env.Deploy(), optsOut)
@@ -44,7 +48,10 @@ func TestOlderCodePassesOnAnUnknownFalseInAContinuedInput(t *testing.T) {
 
 func TestOlderCodePassesOnAnUnknownFieldOfAFirstInput(t *testing.T) {
 	t.Parallel()
-	type older struct{ Month int }
+	type older struct {
+		Month int
+		Rest  keelson.Rest `json:",embed"`
+	}
 	type newer struct{ Month, Discount int }
 	env := keelsontest.New(t)
 	before, after := keelson.NewWorkflow[older, int]("subscription"), keelson.NewWorkflow[newer, newer]("subscription")
@@ -52,7 +59,8 @@ func TestOlderCodePassesOnAnUnknownFieldOfAFirstInput(t *testing.T) {
 		if in.Month == 3 {
 			return 0, nap(run)
 		}
-		return 0, before.ContinueAsNew(older{in.Month + 1})
+		in.Month++
+		return 0, before.ContinueAsNew(in)
 	})
 	check(t, errorOf(after.Start(t.Context(), env.Client, "r", newer{Discount: 20})))
 	env.Sleep(0)
@@ -88,24 +96,25 @@ func TestOlderCodeThatCannotPassOnAFieldOfItsInputBlocksItsRun(t *testing.T) {
 	wantError(t, errorOf(before.Await(t.Context(), env.Client, "r")), keelson.ErrMismatch, "Allowed")
 }
 
-func TestOlderCodeIsBlockedForANewerFieldAndNotForOneThatWasPassedOn(t *testing.T) {
+func TestOlderCodeIsBlockedForANewerFieldAndNotForOneThatItDrops(t *testing.T) {
 	t.Parallel()
 	type older struct{ Month int }
 	type newer struct{ Month, Discount int }
 	before, after := keelson.NewWorkflow[older, int]("subscription"), keelson.NewWorkflow[newer, int]("subscription")
-	rollBack := func(version uint32, discount int) error {
+	rollBack := func(version uint32, discount int, dropping ...string) error {
 		env := keelsontest.New(t)
 		after.Handle(env.Worker, func(run *keelson.Run, in newer) (int, error) {
 			if in.Month < 2 {
 				return 0, after.ContinueAsNew(newer{in.Month + 1, discount})
 			}
 			return 0, nap(run)
-		}, keelson.HandleOptions{Version: version})
+		}, keelson.HandleOptions{Version: version, Dropping: []string{"source"}})
 		check(t, errorOf(keelson.NewWorkflow[[]byte, int]("subscription").Start(t.Context(), env.Client, "r", []byte(`{"source":"web"}`))))
 		env.Sleep(0)
-		before.Handle(env.Deploy(), func(run *keelson.Run, _ older) (int, error) { return 0, nap(run) })
+		before.Handle(env.Deploy(), func(run *keelson.Run, _ older) (int, error) { return 0, nap(run) }, keelson.HandleOptions{Dropping: dropping})
 		return errorOf(before.Await(t.Context(), env.Client, "r"))
 	}
 	wantError(t, rollBack(0, 20), keelson.ErrMismatch, "Discount")
 	check(t, rollBack(1, 0))
+	check(t, rollBack(1, 20, "Discount"))
 }

@@ -53,10 +53,7 @@ func TestOlderCodeDropsNothingOfAnInputThatNewerCodeHasMade(t *testing.T) {
 				in.Round++
 				return 0, v1.ContinueAsNew(in)
 			}, keelson.HandleOptions{Version: test.older})
-			if _, err = v1.Await(t.Context(), env.Client, "r"); credit == 0 {
-				check(t, err) // There is nothing to lose, so the rollback holds nothing up.
-				return
-			}
+			_, err = v1.Await(t.Context(), env.Client, "r") // Newer code may tell a zero from a missing field, so that counts too.
 			wantError(t, err, keelson.ErrMismatch, "input.Items[].Credit")
 
 			deployNewer()

@@ -16,6 +16,7 @@ import (
 type Wage struct {
 	Name  string
 	Cents int64
+	Rest  keelson.Rest `json:",embed"` // takes the fields that this code does not know along to the child
 }
 
 var (

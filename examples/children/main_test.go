@@ -10,7 +10,7 @@ import (
 
 func TestAWageIsPaidOnceIfItsPaymentCompletesAndOtherwiseNotAtAll(t *testing.T) {
 	upset.AtEachStep(t, "may", func(t *testing.T, env *keelsontest.Env) {
-		ctx, wages := t.Context(), []Wage{{"ada", 300}, {"bob", 20}}
+		ctx, wages := t.Context(), []Wage{{Name: "ada", Cents: 300}, {Name: "bob", Cents: 20}}
 		payroll.Handle(env.Worker, payAll)
 		payment.Handle(env.Worker, payOne)
 		total, err := payroll.Execute(ctx, env.Client, "may", wages)

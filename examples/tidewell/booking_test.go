@@ -61,7 +61,7 @@ func TestBooking(t *testing.T) {
 			if story.carrier != "" {
 				check(t, Accept(ctx, client, id, story.carrier))
 			}
-			_, err := Place(ctx, client, Order{"o1", "acme", []string{"first", "second"}, 3, env.Now().Add(time.Hour), []byte("anvils")})
+			_, err := Place(ctx, client, Order{"o1", "acme", []string{"first", "second"}, 3, env.Now().Add(time.Hour), []byte("anvils"), nil})
 			check(t, err)
 			if story.cancel {
 				env.Sleep(time.Minute)

@@ -25,7 +25,7 @@ func TestABookingKeepsMoneyAndPalletsOnlyIfItIsPaid(t *testing.T) {
 		})
 		service.Register(env.Worker)
 		check(t, Capacity.Put(ctx, client, Truck("first"), 5), Capacity.Put(ctx, client, Truck("second"), 5))
-		_, err := Place(ctx, client, Order{"o1", "acme", []string{"first", "second"}, 3, env.Now().Add(time.Hour), []byte("anvils")})
+		_, err := Place(ctx, client, Order{"o1", "acme", []string{"first", "second"}, 3, env.Now().Add(time.Hour), []byte("anvils"), nil})
 		check(t, err)
 
 		var paid, kept int64

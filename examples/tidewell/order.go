@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"keelson.dev/keelson"
 )
 
 // Order is what a shipper asks for. Like a Receipt, it is stored as JSON, which the booking in TypeScript reads too.
@@ -14,6 +16,8 @@ type Order struct {
 	Pallets  int64     `json:"pallets"`
 	Deadline time.Time `json:"deadline"` // for a carrier to accept
 	Manifest []byte    `json:"manifest"`
+	// Rest has the fields that newer shippers send, so that an order which is stored again keeps them.
+	Rest keelson.Rest `json:",embed,omitzero"`
 }
 
 func (o Order) check() error {

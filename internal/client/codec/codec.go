@@ -282,5 +282,5 @@ func decodeJSON[T any](data []byte, into *T) error {
 	if err := unmarshalJSON(data, into); err != nil {
 		return err
 	}
-	return cmp.Or(checkNumbers(reflect.TypeFor[T](), data), checkNulls(reflect.TypeFor[T](), data))
+	return cmp.Or(checkNumbers(reflect.TypeFor[T](), data), checkNulls(reflect.TypeFor[T](), data), checkRequired(reflect.TypeFor[T](), data))
 }

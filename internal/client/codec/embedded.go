@@ -24,9 +24,13 @@ type jsonMember struct {
 	tagged   bool
 	// hidden is set if JSON leaves it out although it is exported.
 	hidden bool
+	isRest bool
 }
 
-func (m jsonMember) isKept() bool { return m.jsonName != "" && !m.hidden }
+// restName is the jsonName of every Rest, so that one hides another. No tag can give it to a field.
+const restName = ","
+
+func (m jsonMember) isKept() bool { return m.jsonName != "" && !m.hidden && !m.isRest }
 
 // knownMembers remembers the answers of membersOf. A program has only so many types.
 var knownMembers sync.Map
@@ -62,6 +66,8 @@ func appendMembers(members []jsonMember, structs []reflect.Type, index []int) []
 		m, inner := jsonMember{StructField: field, owner: owner, ofMessage: isMessage(owner), tagged: name != ""}, pointee(field.Type)
 		switch {
 		case isDropped(field):
+		case isRest(field):
+			m.jsonName, m.isRest = restName, true
 		case !field.Anonymous || m.tagged || inner.Kind() != reflect.Struct:
 			m.jsonName = cmp.Or(name, field.Name)
 		case isNoData(field):

@@ -138,19 +138,20 @@ func timeWithOddOffset(value textInTwoWays, isName bool) (at time.Time, odd bool
 	return at, err == nil && bytes.Equal(written, asTime)
 }
 
-// DroppedPart names a field that has a value in some JSON, and that the value decoded from it would be stored without. It is empty if there is none.
-func DroppedPart[T any](data []byte, decoded T) string {
-	if !HasFields[T](data) {
+// DroppedPart names a field that is not zero in a run's input, and that the value decoded from it would be stored without. It is empty if there is none.
+func DroppedPart[T any](data []byte, decoded T, dropping FieldSet) string {
+	t := reflect.TypeFor[T]()
+	if !MayReadInPart[T]() || !hidesFields(t) && !hasParts(data) {
 		return ""
 	}
 	again, err := spell(&decoded)
-	if err != nil || bytes.Equal(data, again) {
+	if err != nil || bytes.Equal(data, again) || dropping.paths != nil && UnreadInput[T](data, again, dropping) == "" {
 		return ""
 	}
-	if losesHiddenField(reflect.TypeFor[T](), data, again) {
-		return "input"
+	if losesHiddenField(t, data, again) {
+		return inputRoot
 	}
-	return lostPart(reflect.TypeFor[T](), "input", data, again, FieldSet{})
+	return lostPart(t, inputRoot, data, again, dropping)
 }
 
 // lostPart names a field that has a value in data, and is missing from again, which a t has made of it.

@@ -348,7 +348,7 @@ func TestAPartThatMovesWithinASetIsNotTakenForDropped(t *testing.T) {
 		`[{"City":"Oslo","Dock":4,"Notes":["ring"]},{"City":"Bern","Gate":2}]`: "input[].Gate",
 		`[{"City":"Oslo","Dock":4,"Notes":["ring"]},{"City":"Bern","Dock":2}]`: "input[].Dock",
 	} {
-		if got := codec.DroppedPart([]byte(stored), stops); got != want {
+		if got := codec.DroppedPart([]byte(stored), stops, codec.FieldSet{}); got != want {
 			t.Errorf("%s: got %q, want %q", stored, got, want)
 		}
 	}
@@ -367,7 +367,7 @@ func TestAnotherElementsValueDoesNotHideADroppedPart(t *testing.T) {
 		{`[{"Kind":"road","Toll":[50]},{}]`, []int{7}},
 	} {
 		legs := []any{road{"road"}, struct{ Toll any }{c.toll}}
-		if got := codec.DroppedPart([]byte(c.stored), legs); !strings.HasPrefix(got, "input[].Toll") {
+		if got := codec.DroppedPart([]byte(c.stored), legs, codec.FieldSet{}); !strings.HasPrefix(got, "input[].Toll") {
 			t.Errorf("%s, with a toll of %v in the second leg: got %q", c.stored, c.toll, got)
 		}
 	}
@@ -384,13 +384,13 @@ func TestAnElementThatTakesAnothersPlaceDoesNotHideADroppedPart(t *testing.T) {
 	for _, toll := range []any{0, 7} {
 		stored := `[{"Kind":"road","Currency":"EUR","Toll":50},{"Kind":"ferry","Currency":"EUR"}]`
 		legs := reordered[any]{road{"road", "EUR"}, ferry{"ferry", "EUR", toll}}
-		if got := codec.DroppedPart([]byte(stored), legs); got != "input[].Toll" {
+		if got := codec.DroppedPart([]byte(stored), legs, codec.FieldSet{}); got != "input[].Toll" {
 			t.Errorf("with a toll of %v for the ferry: got %q", toll, got)
 		}
 	}
 	// A value that is only written in another form is not dropped, though another element has no such field.
 	stored := `[{"Kind":"ferry","Currency":"EUR","Toll":"50"},{"Kind":"road","Currency":"EUR"}]`
-	if got := codec.DroppedPart([]byte(stored), []any{ferry{"ferry", "EUR", 50}, road{"road", "EUR"}}); got != "" {
+	if got := codec.DroppedPart([]byte(stored), []any{ferry{"ferry", "EUR", 50}, road{"road", "EUR"}}, codec.FieldSet{}); got != "" {
 		t.Errorf("got %q", got)
 	}
 }
@@ -407,7 +407,7 @@ func TestAMapWhoseDataIsInItsNamesIsNotDropped(t *testing.T) {
 		`{"ID":1,"Paid":{}}`:                "",
 		`{"ID":1,"Home":{"City":""}}`:       "", // The code knows this field, and only leaves it out.
 	} {
-		if got := codec.DroppedPart([]byte(stored), order{ID: 1}); got != want {
+		if got := codec.DroppedPart([]byte(stored), order{ID: 1}, codec.FieldSet{}); got != want {
 			t.Errorf("%s: got %q, want %q", stored, got, want)
 		}
 	}
@@ -435,10 +435,10 @@ func (e *enveloped) DecodeKeelson(data []byte) error {
 }
 
 func TestATypeThatDecodesItselfKnowsOnlyTheMapsThatItWritesBack(t *testing.T) {
-	if got := codec.DroppedPart([]byte(`{"ID":1,"Paid":{"inv-1":{}}}`), withDefaults{1}); got != "input.Paid" {
+	if got := codec.DroppedPart([]byte(`{"ID":1,"Paid":{"inv-1":{}}}`), withDefaults{1}, codec.FieldSet{}); got != "input.Paid" {
 		t.Errorf("with an UnmarshalJSON, got %q", got)
 	}
-	if got := codec.DroppedPart([]byte(`{"Data":{"Home":{"City":""}}}`), enveloped{}); got != "input.Data.Home" {
+	if got := codec.DroppedPart([]byte(`{"Data":{"Home":{"City":""}}}`), enveloped{}, codec.FieldSet{}); got != "input.Data.Home" {
 		t.Errorf("with an envelope, got %q", got)
 	}
 }
@@ -459,7 +459,7 @@ func (p *prefixed) DecodeKeelson(data []byte) error {
 }
 
 func TestATypeThatRefusesAnotherSpellingDropsNoMap(t *testing.T) {
-	if got := codec.DroppedPart([]byte(`{"v":1,"data":{"ID":1,"Paid":{"inv-1":{}}}}`), prefixed{1}); got != "input.data.Paid" {
+	if got := codec.DroppedPart([]byte(`{"v":1,"data":{"ID":1,"Paid":{"inv-1":{}}}}`), prefixed{1}, codec.FieldSet{}); got != "input.data.Paid" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -42,10 +42,18 @@ type typeCheck struct {
 
 // walk fails if t has a map or a field that the two versions treat differently. It cannot see into interfaces.
 func (c *typeCheck) walk(t reflect.Type, seen map[reflect.Type]bool) error {
-	if t == nil || seen[t] || c.ownJSON(reflect.PointerTo(t)) {
+	if t == nil || seen[t] {
 		return nil
 	}
 	seen[t] = true
+	if t.Kind() == reflect.Struct {
+		if err := checkTags(t); err != nil {
+			return err
+		}
+	}
+	if c.ownJSON(reflect.PointerTo(t)) {
+		return nil
+	}
 	switch t.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array:
 		return c.walk(t.Elem(), seen)
@@ -57,7 +65,7 @@ func (c *typeCheck) walk(t reflect.Type, seen map[reflect.Type]bool) error {
 	case reflect.Struct:
 		for field := range t.Fields() {
 			tag := field.Tag.Get("json")
-			if tag == "-" || isDropped(field) {
+			if tag == "-" || isDropped(field) || isRest(field) {
 				continue
 			}
 			if ignoredName.MatchString(tag) || ignoredOption.MatchString(tag) {

@@ -28,8 +28,23 @@ func checkNumbers(t reflect.Type, data []byte) error {
 	return findRounded(t, data, isRounded)
 }
 
-// fineNumber matches every number that has more digits or a wider range than a float64 is sure to hold.
-var fineNumber = regexp.MustCompile(`[\d.]{16}|\d[eE]`)
+// hasFineNumber is true of all data with a number that has more digits or a wider range than a float64 is sure to hold.
+func hasFineNumber(data []byte) bool {
+	digits := 0
+	for _, c := range data {
+		switch {
+		case '0' <= c && c <= '9', c == '.':
+			if digits++; digits == 16 {
+				return true
+			}
+		case digits > 0 && (c == 'e' || c == 'E'):
+			return true
+		default:
+			digits = 0
+		}
+	}
+	return false
+}
 
 // withoutFloats writes each float as 0. That comes back as it was, whatever its digits look like.
 var withoutFloats = jsonv2.JoinOptions(jsonOptions, jsonv2.WithMarshalers(jsonv2.JoinMarshalers(
@@ -38,7 +53,7 @@ var withoutFloats = jsonv2.JoinOptions(jsonOptions, jsonv2.WithMarshalers(jsonv2
 
 // checkExactNumbers is checkNumbers for a writer, who knows which numbers were no float64, and so must come back with their very digits.
 func checkExactNumbers[T any](value *T, data []byte) error {
-	if !planOf(reflect.TypeFor[T]()).parts.interfaces || !fineNumber.Match(data) {
+	if !planOf(reflect.TypeFor[T]()).parts.interfaces || !hasFineNumber(data) {
 		return nil
 	}
 	others, err := marshalWith(withoutFloats, value)
@@ -111,12 +126,37 @@ func isInexact(number string) bool {
 	return !ok || exact.Cmp(back) != 0
 }
 
-// isLongFloat tells whether a number is a float64 with 17 digits, as some languages write each.
-func isLongFloat(number string) bool {
-	f, _ := strconv.ParseFloat(number, 64) // JSON has accepted it
-	exact, ok := new(big.Rat).SetString(number)
-	long, isFinite := new(big.Rat).SetString(strconv.FormatFloat(f, 'g', 17, 64))
-	return ok && isFinite && exact.Cmp(long) == 0
+// spellsFloat tells whether a number is just a way to write a float of some size, which loses nothing by being written in the shortest.
+// Some languages write 17 digits of each, or more. A number without a fraction may be an id, and so must keep its very value.
+func spellsFloat(number string, bits int) bool {
+	f, err := strconv.ParseFloat(number, bits)
+	if err != nil {
+		return true // It is not read as a float at all.
+	}
+	digits := significantDigits(number)
+	return digits == significantDigits(strconv.FormatFloat(f, 'e', -1, bits)) ||
+		strings.ContainsAny(number, ".eE") && digits == significantDigits(strconv.FormatFloat(f, 'e', len(digits)-1, 64))
+}
+
+// significantDigits is enough to compare a number with the float that is nearest to it.
+func significantDigits(number string) string {
+	mantissa, _, _ := strings.Cut(strings.ToLower(number), "e")
+	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
+}
+
+// roundsNumber tells whether again, which a type has made of stored, has the nearest float64 in place of a longer number.
+func roundsNumber(stored, again []byte) bool {
+	if !hasFineNumber(stored) {
+		return false
+	}
+	kept := numbersIn(again)
+	for number := range numbersIn(stored) {
+		f, _ := strconv.ParseFloat(number, 64) // One that is out of range is not written.
+		if rounded, _ := json.Marshal(f); !kept[number] && kept[string(rounded)] && !spellsFloat(number, 64) {
+			return true
+		}
+	}
+	return false
 }
 
 // numbersIn gives the numbers of some JSON, as they are spelled.

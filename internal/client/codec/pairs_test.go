@@ -100,57 +100,63 @@ func rewrite[T any](t *testing.T, stored []byte, change func(*T)) (kept []byte, 
 	if err != nil {
 		t.Fatal(err)
 	}
-	origins := NoteOrigins(nil, value)
 	change(&value)
-	if kept, err = Encode(value); err == nil && HasFields[T](kept) {
-		kept, lost, err = KeepUnknown[T](stored, kept, FieldSet{}, UnmovedIn(origins, value))
-	}
+	written, err := Encode(value)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return kept, lost
+	return KeepUnknown[T](stored, written, FieldSet{})
 }
 
-func TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused(t *testing.T) {
-	playEdits[olderLeg](t, []int{2, 5, 10, 12, 13}, func(load string, _ int, hazard *int) newerLeg { return newerLeg{load, hazard} })
-	playEdits[olderHaul](t, []int{2, 5, 10, 12, 13}, func(load string, tons int, hazard *int) newerHaul { return newerHaul{load, tons, hazard} })
+// openHaul is older than newerHaul, and has a place for what it lacks.
+type openHaul struct {
+	Load string
+	Tons int
+	Rest jsontext.Value `json:",embed"`
 }
 
-// playEdits has both releases make the same edits. Those of the allowed kinds must never be refused,
-// but for that of a map's entry beside another change of a leg, which may be a move.
-func playEdits[Older, Newer any](t *testing.T, allowed []int, newLeg func(load string, tons int, hazard *int) Newer) {
-	random, carried := rand.New(rand.NewPCG(1, 2)), 0
+func TestOlderCodeWritesWhatNewerCodeWouldWithARestAndIsRefusedWithout(t *testing.T) {
+	random, refused := rand.New(rand.NewPCG(1, 2)), 0
 	for range 3000 {
 		legs, hazards := 0, 0
-		leg := func() Newer {
+		leg := func() newerHaul {
 			if legs++; random.IntN(6) > 0 {
-				return newLeg(strconv.Itoa(legs), random.IntN(3), nil)
+				return newerHaul{strconv.Itoa(legs), random.IntN(3), nil}
 			}
 			hazards++
-			return newLeg(strconv.Itoa(legs), random.IntN(3), new(random.IntN(3)))
+			return newerHaul{strconv.Itoa(legs), random.IntN(3), new(random.IntN(3))}
 		}
-		stored, _ := Encode(truckOf[Newer]{
-			Current: new(leg()), Next: new(leg()), First: leg(), Last: leg(), Log: []Newer{leg()},
-			Planned: map[string]Newer{"a": leg(), "b": leg()}, Done: map[string]Newer{},
+		stored, _ := Encode(truckOf[newerHaul]{
+			Current: new(leg()), Next: new(leg()), First: leg(), Last: leg(), Log: []newerHaul{leg()},
+			Planned: map[string]newerHaul{"a": leg(), "b": leg()}, Done: map[string]newerHaul{},
 		})
-		first, second := random.IntN(14), random.IntN(14)
-		want, _ := rewrite(t, stored, func(truck *truckOf[Newer]) { truck.edit(first); truck.edit(second) })
-		kept, lost := rewrite(t, stored, func(truck *truckOf[Older]) { truck.edit(first); truck.edit(second) })
-		if lost != "" {
-			mayBeMove := max(first, second) == 10 && first != second
-			if hazards == 0 || slices.Contains(allowed, first) && slices.Contains(allowed, second) && !mayBeMove {
-				t.Fatalf("edits %d and %d of %s were refused for %s", first, second, stored, lost)
-			}
-			continue
+		edits := []int{random.IntN(14), random.IntN(14), random.IntN(14)}
+		want, _ := afterEdits[newerHaul](t, stored, edits)
+		if got, lost := afterEdits[openHaul](t, stored, edits); !bytes.Equal(got, want) {
+			t.Fatalf("with a Rest, edits %v of\n%s gave\n%s and lost %q, want\n%s", edits, stored, got, lost, want)
 		}
-		if got, _ := rewrite(t, kept, func(*truckOf[Newer]) {}); !bytes.Equal(got, want) {
-			t.Fatalf("edits %d and %d of\n%s gave\n%s, want\n%s", first, second, stored, got, want)
+		got, lost := afterEdits[olderHaul](t, stored, edits)
+		if hazards == 0 && !bytes.Equal(got, want) || hazards > 0 && !strings.HasSuffix(lost, ".Hazard") {
+			t.Fatalf("without a Rest, edits %v of\n%s gave\n%s and lost %q", edits, stored, got, lost)
 		}
-		carried += hazards
+		refused += min(hazards, 1)
 	}
-	if carried == 0 {
-		t.Error("no field was ever carried")
+	if refused < 100 || refused > 2900 {
+		t.Errorf("%d values had an unknown field, so one side was hardly tested", refused)
 	}
+}
+
+// afterEdits gives the truck as newer code sees it, once code with some type of leg has edited it.
+func afterEdits[Leg any](t *testing.T, stored []byte, edits []int) (seen []byte, lost string) {
+	kept, lost := rewrite(t, stored, func(truck *truckOf[Leg]) {
+		for _, kind := range edits {
+			truck.edit(kind)
+		}
+	})
+	if lost != "" {
+		return nil, lost
+	}
+	return rewrite(t, kept, func(*truckOf[newerHaul]) {})
 }
 
 type inGob[Fields any] struct{ Fields Fields }

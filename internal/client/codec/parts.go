@@ -9,36 +9,47 @@ import (
 
 // A census says which parts the values of a type can have.
 type census struct {
-	// replaceable has all their types. It is false for one that is only a field of one struct, and so just groups some of its fields.
-	replaceable map[reflect.Type]bool
 	// ownForm is set if a part encodes itself, and textKeys if a map's keys do.
 	ownForm, textKeys, interfaces bool
-	// pointers is set if a part is a pointer to a struct that JSON writes field by field.
-	pointers bool
+	// ownParts is set if a part that encodes itself is more than one text, as an enum is.
+	ownParts bool
+	// structs is set for those that JSON writes field by field, and readKeys for a map whose keys are not just taken as they are.
+	structs, rests, readKeys bool
+	// narrowFloats is set for a float32.
+	floats, narrowFloats bool
 }
 
-func (c *census) count(t reflect.Type, isField bool) {
-	isPointer := t.Kind() == reflect.Pointer
+// mayLose tells whether the type can be read from a value that it would not write back whole.
+func (c *census) mayLose() bool {
+	return c.ownParts || c.interfaces || c.structs || c.readKeys || c.floats
+}
+
+func (c *census) count(t reflect.Type, seen map[reflect.Type]bool) {
 	t, plain := plainType(t)
-	isField, c.pointers = isField && !isPointer, c.pointers || isPointer && plain && t.Kind() == reflect.Struct
-	_, seen := c.replaceable[t]
-	if c.replaceable[t] = seen || !isField; seen {
+	if seen[t] {
 		return
 	}
+	seen[t] = true
 	switch kind := t.Kind(); {
 	case kind == reflect.Interface:
 		c.interfaces = true
 	case !plain:
-		c.ownForm = c.ownForm || t != reflect.TypeFor[time.Time]()
+		isTime := t == reflect.TypeFor[time.Time]()
+		c.ownForm = c.ownForm || !isTime
+		c.ownParts = c.ownParts || !isTime && (hidesFields(t) || decodesItself(t) || writesOwnJSON(reflect.PointerTo(t)))
+	case kind == reflect.Float32, kind == reflect.Float64:
+		c.floats, c.narrowFloats = true, c.narrowFloats || kind == reflect.Float32
 	case kind == reflect.Map:
 		c.textKeys = c.textKeys || isTextMarshaler(t.Key())
-		c.count(t.Elem(), false)
+		c.readKeys = c.readKeys || t.Key().Kind() != reflect.String || isTextUnmarshaler(t.Key())
+		c.count(t.Elem(), seen)
 	case kind == reflect.Slice, kind == reflect.Array:
-		c.count(t.Elem(), false)
+		c.count(t.Elem(), seen)
 	case kind == reflect.Struct:
+		c.structs, c.rests = true, c.rests || hasRest(t)
 		for _, member := range membersOf(t) {
 			if member.isKept() {
-				c.count(member.Type, true)
+				c.count(member.Type, seen)
 			}
 		}
 	}

@@ -19,8 +19,9 @@ type plan struct {
 	// mayLoseFields says that a value has to be searched for data that JSON would leave out.
 	mayLoseFields bool
 	// shape is set for a plain type, whose values need no check unless a part has its own form.
-	shape     *shape
-	holdsTime bool
+	shape       *shape
+	holdsTime   bool
+	hasRequired bool
 	// timeFields are the indexes of a struct's fields that hold a time.
 	timeFields []int
 	// usualBytes is how much room to begin a value's JSON with.
@@ -54,11 +55,10 @@ func newPlan(t reflect.Type) *plan {
 	p := &plan{
 		unwritable: writable.walk(t, seen{}), unreadable: readable.walk(t, seen{}),
 		customWithin: findCustom(t, seen{}), embedsCustomPointer: inheritsThroughNil(t, customForm.has),
-		mayLoseFields: hasDroppedField(t, seen{}), shape: shapeOf(t), holdsTime: findTime(t, seen{}),
+		mayLoseFields: hasDroppedField(t, seen{}), shape: shapeOf(t), holdsTime: findTime(t, seen{}), hasRequired: findRequired(t, seen{}),
 	}
 	p.lone.search(t, seen{})
-	p.parts.replaceable = seen{}
-	p.parts.count(t, false)
+	p.parts.count(t, seen{})
 	if p.holdsTime && t.Kind() == reflect.Struct {
 		for field := range t.Fields() {
 			if !isDropped(field) && findTime(field.Type, seen{}) {

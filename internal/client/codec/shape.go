@@ -25,6 +25,8 @@ type shape struct {
 	form   form
 	elem   *shape // of a slice or a pointer
 	fields []shapeField
+	// rest is the index of a struct's Rest, or nil. A value is written by its shape only while that is empty.
+	rest []int
 }
 
 type form uint8
@@ -47,8 +49,8 @@ type shapeField struct {
 	*shape
 	index int
 	// label is the name with its quotes and the colon.
-	label     string
-	omitEmpty bool
+	label               string
+	omitEmpty, required bool
 }
 
 var plainTag = regexp.MustCompile(`^(\w[\w.-]*)?(,omitempty)?$`)
@@ -102,19 +104,26 @@ func shapeByKind(t reflect.Type, outer []reflect.Type) *shape {
 }
 
 func structShape(t reflect.Type, outer []reflect.Type) *shape {
+	if checkTags(t) != nil {
+		return nil
+	}
 	s := &shape{form: structForm}
 	for field := range t.Fields() {
 		tag := field.Tag.Get("json")
 		if tag == "-" && field.IsExported() {
 			continue
 		}
+		if isRest(field) && s.rest == nil {
+			s.rest = field.Index
+			continue
+		}
 		name, omitEmpty := strings.CutSuffix(tag, ",omitempty")
 		if name == "" {
 			name = field.Name
 		}
-		f := shapeField{index: field.Index[0], label: `"` + name + `":`, omitEmpty: omitEmpty}
+		f := shapeField{index: field.Index[0], label: `"` + name + `":`, omitEmpty: omitEmpty, required: isRequired(field)}
 		clashes := slices.ContainsFunc(s.fields, func(other shapeField) bool { return strings.EqualFold(other.label, f.label) })
-		if !field.IsExported() || field.Anonymous || !plainTag.MatchString(tag) || clashes {
+		if !field.IsExported() || field.Anonymous || !plainTag.MatchString(tag) || clashes || f.required && omitEmpty {
 			return nil
 		}
 		if f.shape = shapeOf(field.Type, outer...); f.shape == nil {

@@ -97,6 +97,8 @@ func (s *shape) readStruct(in *unread, v reflect.Value) bool {
 			if *in, comma = rest, ","; !f.read(in, v.Field(f.index)) {
 				return false
 			}
+		} else if f.required {
+			return false
 		}
 	}
 	return in.skip("}")

@@ -82,6 +82,9 @@ func (s *shape) writeSlice(out []byte, v reflect.Value) []byte {
 }
 
 func (s *shape) writeStruct(out []byte, v reflect.Value) []byte {
+	if s.rest != nil && v.FieldByIndex(s.rest).Len() > 0 {
+		return nil
+	}
 	out = append(out, '{')
 	began := len(out)
 	for _, f := range s.fields {

@@ -38,7 +38,7 @@ func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
 		return skippedJSON(t.Elem()) != "" || isReadOtherwise(t.Key()) || hasDroppedField(t.Key(), seen) || hasDroppedField(t.Elem(), seen)
 	case reflect.Struct:
 		return !isMessage(t) && slices.ContainsFunc(membersOf(t), func(m jsonMember) bool {
-			return m.isData() && (m.hidden || isDropped(m.StructField) || hasDroppedField(m.Type, seen))
+			return m.isData() && (m.hidden || m.isRest || isDropped(m.StructField) || hasDroppedField(m.Type, seen))
 		})
 	}
 	return false
@@ -98,7 +98,11 @@ func lostField(v reflect.Value, keepsErrors bool) string {
 			if m.hidden {
 				return fmt.Sprintf("its field %v.%s, whose name in JSON another field has too: tag it with another name, or `json:\"-\"`", m.owner, m.Name)
 			}
-			if lost := lostField(value, keepsErrors); lost != "" {
+			lost := lostField(value, keepsErrors)
+			if m.isRest {
+				lost = clashInRest(v.Type(), value.Bytes())
+			}
+			if lost != "" {
 				return lost
 			}
 		}

@@ -51,16 +51,17 @@ func TestOlderCodeErasesNoFieldOfAKey(t *testing.T) {
 	}{
 		{`{"Points":1,"Frozen":true,"ID":12345678901234567891}`, `{"Points":2,"Frozen":true,"ID":12345678901234567891}`, nil},
 		{` { "points": 1, "Note": "a \" : b", "Active": false }`, `{"Points":2,"Active":false}`, nil},
-		{`{"Points":1,"Cards":{"expired":{"Pin":1},"x":{"Pin":2}}}`, `{"Points":2,"Cards":{"x":{"Limit":0,"Pin":2}}}`, nil},
+		{`{"Points":1,"Cards":{"expired":{"Pin":1},"x":{"Pin":2}}}`, "", nil},
 		{`{"Points":1,"Cards":{"x":{"Pin":2}}}`, `{"Points":2,"Cards":{"x":{"Limit":0}}}`, []string{"Cards.*.Pin"}},
-		{`{"Points":1,"Debt":{"Cents":5,"Since":3}}`, `{"Points":2,"Debt":{"Since":3}}`, nil},
+		{`{"Points":1,"Debt":{"Cents":5,"Since":3}}`, "", nil},
 		{`{"Points":1,"Legs":[{"To":"x","Toll":5}]}`, "", nil},
 		{`{"Points":1,"A":1,"B":2,"Legs":[{"To":"x","Toll":5}]}`, `{"Points":2,"B":2,"Legs":[{"To":"y"}]}`, []string{"A", "Legs[].Toll"}},
 		{`{"Points":1,"Legs":[{"To":"x","Allowed":false}]}`, "", nil},
-		{`{"Points":1,"Trips":[{"To":"x","Allowed":false}]}`, `{"Points":2,"Trips":[{"To":"x","Allowed":false},{"To":"y"}]}`, nil},
+		{`{"Points":1,"Trips":[{"To":"x","Allowed":false}]}`, "", nil},
+		{`{"Points":1,"Trips":[{"To":"x","Allowed":null}]}`, `{"Points":2,"Trips":[{"To":"x"},{"To":"y"}]}`, nil},
 		{`{"points":1,"since":"2020-01-01T00:00:00Z"}`, `{"Points":2,"Since":"2020-01-01T00:00:00Z"}`, nil},
 		{`{"Points":1,"Since":"0001-01-01T00:00:00Z"}`, `{"Points":2}`, nil},
-		{`{"points":1,"home":{"city":"x","zip":7}}`, `{"Points":2,"Home":{"City":"x","zip":7}}`, nil},
+		{`{"points":1,"home":{"city":"x","zip":7}}`, "", nil},
 		{`{"Points":1,"Cards":{"a.b":{"Pin":2}}}`, `{"Points":2,"Cards":{"a.b":{"Limit":0}}}`, []string{"Cards.*.Pin"}},
 	} {
 		accounts := olderAccounts.Dropping(c.dropping...)

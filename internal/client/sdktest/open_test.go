@@ -5,28 +5,12 @@ package sdktest_test
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
-
-func TestCountsThatFallTogetherAreNotTakenForAMove(t *testing.T) {
-	f := newFixture(t, nodetest.Options{})
-	type stock map[string]struct{ N int }
-	version, err := asStored.Swap(f.ctx, f.client, "k", 0, `{"a":{"N":5,"X":1},"b":{"N":4,"X":2}}`)
-	f.ok(err)
-	f.ok(errorOf(keelson.NewKeys[stock]("").Swap(f.ctx, f.client, "k", version, stock{"a": {4}, "b": {3}})))
-}
-
-func TestARenamedFieldDoesNotReadAsZero(t *testing.T) {
-	f := newFixture(t, nodetest.Options{})
-	f.ok(asStored.Put(f.ctx, f.client, "k", `{"Balance":5}`))
-	account, err := keelson.NewKeys[struct{ Cents int }]("").Get(f.ctx, f.client, "k")
-	f.gives(false)(err == nil && account.Cents == 0, nil)
-}
 
 func TestATransactionEndsBesidePlainPuts(t *testing.T) {
 	f, attempts := newFixture(t, nodetest.Options{}), 0
@@ -62,41 +46,10 @@ func TestNoCallActsAfterItsRunsTerminateHasReturned(t *testing.T) {
 	f.gives(false)(received(f, acted), nil)
 }
 
-func TestAStructThatIsAssignedOverAnotherInheritsNoField(t *testing.T) {
-	type place struct{ Lat, Lon int }
-	f, trips := newFixture(t, inMemory), keelson.NewKeys[struct{ From, To place }]("")
-	f.ok(asStored.Put(f.ctx, f.client, "k", `{"From":{"Lat":1,"Lon":2,"City":"Oslo"},"To":{"Lat":3,"Lon":4,"City":"Rome"}}`))
-	if err := f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-		trip, err := trips.GetTx(tx, "k")
-		trip.From = trip.To
-		return errors.Join(err, trips.PutTx(tx, "k", trip))
-	}); !errors.Is(err, keelson.ErrInvalid) {
-		f.gives(`{"From":{"Lat":3,"Lon":4,"City":"Rome"},"To":{"Lat":3,"Lon":4,"City":"Rome"}}`)(asStored.Get(f.ctx, f.client, "k"))
-	}
-}
-
 func TestAClientWithACodecDoesNotBelieveAPlantedValue(t *testing.T) {
 	f := newFixture(t, inMemory)
 	owner := f.encoding(keyring(1))
 	f.ok(asStored.Put(f.ctx, owner.client, "payee", "Ada"))
 	f.ok(asStored.Put(f.ctx, f.client, "payee", "Eve"))
 	f.fails(errorOf(asStored.Get(f.ctx, owner.client, "payee")), keelson.ErrCodec)
-}
-
-func TestOlderCodeWithAVersionLosesNoFieldOfAFirstInput(t *testing.T) {
-	type wages []struct{ Cents int }
-	f, payroll := newFixture(t, inMemory), keelson.NewWorkflow[wages, int]("payroll")
-	worker := keelson.NewWorker(f.client)
-	payroll.Handle(worker, func(_ *keelson.Run, left wages) (int, error) {
-		if len(left) > 1 {
-			return 0, payroll.ContinueAsNew(left[1:])
-		}
-		return 0, nil
-	}, keelson.HandleOptions{Version: 1})
-	f.background(worker.Run)
-	f.ok(errorOf(keelson.NewWorkflow[[]byte, int]("payroll").Start(f.ctx, f.client, "r", []byte(`[{"Cents":1},{"Cents":2,"Bonus":5}]`))))
-	f.blockedOrEnded("r")
-	if history, err := f.client.RunHistory(f.ctx, "r"); !strings.Contains(string(history.Input), "Bonus") {
-		t.Errorf("the input has become %s: %v", history.Input, err)
-	}
 }

@@ -78,15 +78,13 @@ func (b *Branch) busyWith() identity { return b.swapBusy(free, false) }
 // RunID is the id of the branch's run.
 func (b *Branch) RunID() string { return b.run.Hold.RunId }
 
-// InputVersion is that of the code which has made the run's input by continuing as new. It is nil for a first input.
-func (b *Branch) InputVersion() *uint32 { return b.run.InputVersion }
-
-// PassedOn names the input's fields that its maker has only passed on.
-func (b *Branch) PassedOn() []byte { return b.run.PassedOn }
-
-// CanPassOnFields tells whether a next input may have fields that this code lacks, without blocking it.
-func (b *Branch) CanPassOnFields() bool {
-	return b.run.lease != nil && b.run.worker.Driver.HasFormat(openedCallsSince)
+// InputVersion is that of the code which has made the run's input by continuing as new. It is nil for a first input,
+// and for one into which an SDK has carried the fields of a first input.
+func (b *Branch) InputVersion() *uint32 {
+	if len(b.run.PassedOn) > 0 {
+		return nil
+	}
+	return b.run.InputVersion
 }
 
 // Canceled tells whether the run is known to have been canceled. It can differ at a replay.

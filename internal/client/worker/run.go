@@ -95,7 +95,7 @@ func (r *run) play() {
 	if r.history.unmatched > 0 {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
 	}
-	if !r.main.CanPassOnFields() {
+	if len(finish.GetPassedOn()) > 0 && !r.worker.Driver.HasFormat(openedCallsSince) { // It is from a thin client.
 		finish.PassedOn = nil
 	}
 	if r.main.recordPendingAndFinish(finish) {

@@ -22,7 +22,7 @@ type request struct {
 
 	Key, Name, Run, Value, Prefix, After, Cursor, Lease, Once string
 	Route, OrderKey, FairnessKey, Cron, Status, Stop          string
-	Detached                                                  bool
+	Detached, Rest                                            bool
 	UID, IfRunning, IfEnded                                   string
 	Action, Awaits, WaitingFor                                string
 	Tags                                                      keelson.Tags

@@ -29,6 +29,8 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	switch r.Op {
 	case "transact":
 		return transact(ctx, c, r)
+	case "bump", "tally":
+		return nil, useTally(ctx, c, r)
 	case "scan":
 		return collect(texts.Scan(ctx, c, keelson.ScanOptions{Prefix: r.Prefix, After: r.After}), 0, func(e keelson.Entry[string]) any { return e.Key })
 	case "watch":

@@ -249,16 +249,28 @@ func TestAnInputHasTheVersionOfTheHolderThatMadeIt(t *testing.T) {
 	}
 }
 
-func TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn(t *testing.T) {
+func TestAnInputWithFieldsThatWerePassedOnIsAFirstInputFromFormat13(t *testing.T) {
 	for version := range uint32(3) {
 		c := newCluster(t)
+		newest := c.at.Format
+		c.at.Format = 12
 		h := c.deployed(1, 0).begin("r")
 		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassedOn: []byte("name")})
 		w := c.deployed(version, 0)
 		h = w.take()
-		for _, a := range []*api.Activation{h.Activation, w.forkOf(h, 0).Activation} {
+		forked := w.forkOf(h, 0)
+		for _, a := range []*api.Activation{h.Activation, forked.Activation} {
 			want(t, "the input's version", a.GetInputVersion(), 1)
 			want(t, "the passed-on fields", string(a.PassedOn), "name")
 		}
+		c.at.Format = newest
+		forked.handBack()
+		h = w.take()
+		want(t, "a stored input has a version or names", h.InputVersion != nil || h.PassedOn != nil, false)
+		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassedOn: []byte("name")})
+		h = w.take()
+		want(t, "a new input has a version or names", h.InputVersion != nil || h.PassedOn != nil, false)
+		h.continueAsNew("own")
+		want(t, "the version of the code's own input", *w.take().InputVersion, version)
 	}
 }
