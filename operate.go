@@ -50,6 +50,8 @@ type RunInfo struct {
 	UnreadSignals []string
 	// UndeliveredSignals counts those of its signals that have gone to [Undelivered].
 	UndeliveredSignals int
+	// OwedCompensation is set if the run may have left standing what it should have undone.
+	OwedCompensation OwedCompensation
 	// UnansweredUpdates counts the updates that it has taken and not answered.
 	UnansweredUpdates int
 	// RepeatedStarts counts the jobs, schedules and starts from an outbox that asked for this same run after it had started.
@@ -107,7 +109,7 @@ func (s sealer) runInfoOf(r *api.RunInfo) RunInfo {
 		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
 		UID: r.Uid, PreviousUID: r.PreviousUid, UndeliveredSignals: int(r.UndeliveredSignals), RepeatedStarts: int(r.RepeatedStarts),
-		LostLeases: int(r.LostLeases), UnansweredUpdates: int(r.UnansweredUpdates),
+		LostLeases: int(r.LostLeases), UnansweredUpdates: int(r.UnansweredUpdates), OwedCompensation: OwedCompensation(r.OwedCompensation.Name()),
 		Version: r.Version, NeedsVersion: r.NeedsVersion, Tags: tagsOf(r.Tags),
 		UnfinishedChildren: int(r.UnfinishedChildren), UnfinishedChildIDs: r.UnfinishedChildIds, AwaitsChildren: r.AwaitsChildren,
 	}

@@ -56,6 +56,8 @@ type RunFilter struct {
 	CreatedAfter, CreatedBefore time.Time
 	// Failing keeps only runs that are retrying a step, are blocked, or are suspected of crashing their workers.
 	Failing bool
+	// OwesCompensation keeps only runs that have an [OwedCompensation].
+	OwesCompensation bool
 	// Unfinished keeps only runs that have not ended.
 	Unfinished bool
 	Tags       Tags
@@ -82,6 +84,7 @@ func filterOf(filters []RunFilter) (*api.ListRuns, error) {
 		Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Unfinished: filter.Unfinished,
 		CreatedAfterMs: api.TimeMillis(filter.CreatedAfter), CreatedBeforeMs: api.TimeMillis(filter.CreatedBefore),
 		Tags: api.TagsOf(filter.Tags), IdPrefix: filter.IDPrefix, WaitingFor: api.WaitKind(kind), AwaitedSignal: filter.AwaitedSignal,
+		OwesCompensation: filter.OwesCompensation,
 	}
 	if !filter.CreatedBefore.IsZero() {
 		list.CreatedBeforeMs = max(list.CreatedBeforeMs, 1) // 0 would mean no bound.
@@ -92,7 +95,7 @@ func filterOf(filters []RunFilter) (*api.ListRuns, error) {
 // Runs yields runs from all partitions. An error is the last thing yielded.
 //
 // The newest come first. But with an IDPrefix they are in the order of their ids, unless the filter has Tags, or asks
-// for runs that are failing, paused, failed, canceled or terminated.
+// for runs that are failing, paused, failed, canceled or terminated, or owe a compensation.
 func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunInfo, error] {
 	list, err := filterOf(filters)
 	if err != nil {

@@ -19,7 +19,7 @@ const (
 	// UndeliveredUnread is for a signal whose run ended without reading it.
 	UndeliveredUnread UndeliveredReason = "unread"
 	// UndeliveredInDoubt is for a signal whose run was terminated before it had recorded another step, while a worker
-	// may have been making a call for it. Its key still counts as used.
+	// may have been making a call for it. Its key still counts as used. With the kind "compensation", it is for [OwedInDoubt].
 	UndeliveredInDoubt UndeliveredReason = "in_doubt"
 	// UndeliveredRunEnded is for a signal from an outbox that arrived after its run had ended.
 	UndeliveredRunEnded UndeliveredReason = "run_ended"
@@ -31,15 +31,32 @@ const (
 	UndeliveredIDTaken UndeliveredReason = "id_taken"
 	// UndeliveredFailed is for any other write from an outbox that failed, such as an add to a key that holds no number.
 	UndeliveredFailed UndeliveredReason = "failed"
-	// UndeliveredCompensationFailed is for a compensation that has failed for good. Its target is the run, and its payload that run's input.
+	// UndeliveredCompensationFailed is for [OwedFailed]. Its target is the run, and its payload that run's input.
 	UndeliveredCompensationFailed UndeliveredReason = "compensation_failed"
+)
+
+// OwedCompensation says why a run may have left standing what it should have undone. It is "" for a run that has not.
+// Such a run is listed in [Undelivered] too, with the kind "compensation".
+type OwedCompensation string
+
+// A run keeps the graver, also after its dead letter is discarded.
+const (
+	// OwedFailed means that a compensation has failed for good, or that a terminate has left one undone.
+	OwedFailed OwedCompensation = "failed"
+	// OwedInDoubt means that nothing shows whether all was undone. Read the run's history before you act.
+	OwedInDoubt OwedCompensation = "in_doubt"
 )
 
 // UndeliveredInfo describes a job of [Undelivered].
 type UndeliveredInfo struct {
 	Reason UndeliveredReason
-	// Kind is such as "signal", "start" or "add", and Target is the run id, or the key, that it was for.
+	// Kind is such as "signal", "start", "compensation" or "add", and Target is the run id, or the key, that it was for.
 	Kind, Target string
+	// UID is that of the run which it was for, or which had taken a start's id, if there was one. With it, [RunOptions] find
+	// that run even after another has replaced it.
+	UID string
+	// Step names a compensation's step, if one is known.
+	Step string
 	// Signal and SignalKey are a signal's name and key.
 	Signal, SignalKey string
 	// Workflow is that of a start, and Queue is set if the start was a job.
@@ -51,7 +68,7 @@ func undeliveredInfoOf(u *api.Undelivered) *UndeliveredInfo {
 		return nil
 	}
 	return &UndeliveredInfo{
-		Reason: UndeliveredReason(u.Reason.Name()), Kind: u.Kind, Target: u.Target,
+		Reason: UndeliveredReason(u.Reason.Name()), Kind: u.Kind, Target: u.Target, UID: u.Uid, Step: u.Step,
 		Signal: u.Signal, SignalKey: u.SignalKey, Workflow: u.Workflow, Queue: u.Queue,
 	}
 }

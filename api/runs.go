@@ -10,6 +10,14 @@ func (r Undelivered_Reason) Name() string {
 	return strings.ToLower(strings.TrimPrefix(r.String(), "REASON_"))
 }
 
+// Name is the mark as people see it, such as "in_doubt", or "" for none.
+func (o OwedCompensation) Name() string {
+	if o == OwedCompensation_OWED_COMPENSATION_UNSPECIFIED {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(o.String(), "OWED_COMPENSATION_"))
+}
+
 // Ended tells whether a run with this status will never change again.
 func (s RunStatus) Ended() bool {
 	return s >= RunStatus_RUN_STATUS_COMPLETED

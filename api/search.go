@@ -8,6 +8,12 @@ import (
 // SearchSince is the first format with tags, bulk actions, and the filters for which ListRuns.NeedsSearch is true.
 const SearchSince = 9
 
+// OwedSince is the first format that marks the runs which owe a compensation, and so can find them.
+const OwedSince = 13
+
+// MaxBulkUIDs is how many runs a bulk action may name.
+const MaxBulkUIDs = 1000
+
 // TagsOf puts tags in the order of their names, so that equal requests have equal bytes.
 func TagsOf(values map[string]string) (tags []*Tag) {
 	if len(values) == 0 {
@@ -29,17 +35,23 @@ func (l *ListRuns) NeedsSearch() bool {
 
 // CheckFormat refuses a query that the views of this format would answer wrongly.
 func (q *Query) CheckFormat(format uint32) *Error {
-	if format >= SearchSince || q.GetListBulks() == nil && !q.GetListRuns().NeedsSearch() {
+	var needed uint32
+	if q.GetListRuns().GetOwesCompensation() {
+		needed = OwedSince
+	} else if q.GetListBulks() != nil || q.GetListRuns().NeedsSearch() {
+		needed = SearchSince
+	}
+	if format >= needed {
 		return nil
 	}
-	refusal := Errorf(Code_CODE_INVALID, "the query uses something of format %d, and the cluster has format %d: see `keelson cluster upgrade`", SearchSince, format)
-	refusal.NeedsFormat = SearchSince
+	refusal := Errorf(Code_CODE_INVALID, "the query uses something of format %d, and the cluster has format %d: see `keelson cluster upgrade`", needed, format)
+	refusal.NeedsFormat = needed
 	return refusal
 }
 
-// OfTroubled tells whether the list has only runs that are failing or paused, or have ended badly.
+// OfTroubled tells whether the list has only runs that are failing or paused, owe a compensation, or have ended badly.
 func (l *ListRuns) OfTroubled() bool {
-	return l.Failing || l.Stuck || l.Status == RunStatus_RUN_STATUS_PAUSED || l.Status > RunStatus_RUN_STATUS_COMPLETED
+	return l.Failing || l.Stuck || l.OwesCompensation || l.Status == RunStatus_RUN_STATUS_PAUSED || l.Status > RunStatus_RUN_STATUS_COMPLETED
 }
 
 // OfUnfinished tells whether the list has only runs that have not ended.
@@ -105,6 +117,11 @@ func (k *checker) bulk(b *Bulk) {
 		k.listRuns(f)
 		k.require(len(f.Page) == 0 && f.Limit == 0 && !f.CountOnly, "a bulk action's filter has no page, limit or count_only")
 		k.require(!f.Status.Ended(), "a bulk action is only for runs that have not ended")
+	}
+	k.atMost("uids of a bulk action", len(b.Uids), MaxBulkUIDs)
+	for _, uid := range b.Uids[:min(len(b.Uids), MaxBulkUIDs)] {
+		k.require(uid != "", "one of the bulk action's uids is empty")
+		k.uid(uid)
 	}
 	k.text("reason", b.Reason)
 	k.optionalName("signal's name", b.Signal)

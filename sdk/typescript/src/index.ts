@@ -47,6 +47,7 @@ export type {
   ControlOptions,
   History,
   OpenStep,
+  OwedCompensation,
   RunInfo,
   RunOptions,
   Runs,

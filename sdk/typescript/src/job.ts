@@ -28,10 +28,14 @@ export interface Job<T> {
 export interface Undelivered {
   /** Why not. docs/guides/signals.md explains each reason. */
   reason: Exclude<Lowercase<keyof typeof Undelivered_Reason>, "unspecified">;
-  /** Such as "signal", "start" or "add". */
+  /** Such as "signal", "start", "compensation" or "add". */
   kind: string;
   /** The run id, or the key, that it was for. */
   target: string;
+  /** That of the run which it was for, or which had taken a start's id. It finds that run even after another has replaced it. */
+  uid?: string;
+  /** A compensation's step, if one is known. */
+  step?: string;
   /** A signal's name. */
   signal?: string;
   /** A signal's key. */
@@ -42,8 +46,8 @@ export interface Undelivered {
   queue?: string;
 }
 
-function undeliveredOf({ reason, kind, target, signal, signalKey, workflow, queue }: UndeliveredMessage): Undelivered {
-  const names = Object.entries({ signal, signalKey, workflow, queue }).filter(([, name]) => name);
+function undeliveredOf({ reason, kind, target, uid, step, signal, signalKey, workflow, queue }: UndeliveredMessage): Undelivered {
+  const names = Object.entries({ uid, step, signal, signalKey, workflow, queue }).filter(([, name]) => name);
   return { reason: Undelivered_Reason[reason].toLowerCase() as Undelivered["reason"], kind, target, ...Object.fromEntries(names) };
 }
 

@@ -5,7 +5,7 @@ import { partOf } from "./driver/driver.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { kindName, placeName, type StepKind } from "./engine/history.js";
 import { Failure } from "./failure.js";
-import { Control_Action, RunStatus as Status } from "./gen/api/runs_pb.js";
+import { Control_Action, OwedCompensation as Owed, RunStatus as Status } from "./gen/api/runs_pb.js";
 import type { ListSchedulesResult_Entry, OpenStep as OpenStepMessage, RunInfo as RunMessage } from "./gen/api/runs_pb.js";
 import { HistoryResultSchema, type Event } from "./gen/api/workers_pb.js";
 import { limitOf, type Limit } from "./limits.js";
@@ -16,6 +16,12 @@ import { countRuns, listRuns, type RunFilter, type Tags } from "./search.js";
 
 /** Where a run stands. A ready one needs a worker. One waits for a signal, a timer, a retry, a child, another partition or a limit. */
 export type RunStatus = Exclude<Lowercase<keyof typeof Status>, "unspecified">;
+
+/**
+ * Why a run may have left standing what it should have undone. With "failed", a compensation has failed for good, or a terminate
+ * has left one undone. With "in_doubt", nothing shows whether all was undone. Such a run is listed in `undelivered` too.
+ */
+export type OwedCompensation = Exclude<Lowercase<keyof typeof Owed>, "unspecified">;
 
 /** What a run is doing, or why it is not. */
 export interface RunInfo {
@@ -43,6 +49,8 @@ export interface RunInfo {
   unansweredUpdates: number;
   /** How many of its signals have become dead letters of `undelivered`. */
   undeliveredSignals: number;
+  /** Set if it may have left standing what it should have undone. It stays when its dead letter is discarded. */
+  owedCompensation?: OwedCompensation;
   /** How many jobs, schedules and starts from an outbox have asked for this same run after it had started. */
   repeatedStarts: number;
   /** How many workers have died or frozen while they held it, since it last got on. */
@@ -286,6 +294,7 @@ function runInfoOf(run: RunMessage, sealer: Sealer): RunInfo {
     unreadSignals: run.unreadSignals,
     unansweredUpdates: run.unansweredUpdates,
     undeliveredSignals: run.undeliveredSignals,
+    owedCompensation: run.owedCompensation ? (Owed[run.owedCompensation].toLowerCase() as OwedCompensation) : undefined,
     repeatedStarts: run.repeatedStarts,
     lostLeases: run.lostLeases,
     wakeAt: dateOf(run.wakeAtMs),

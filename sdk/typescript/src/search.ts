@@ -14,6 +14,8 @@ import type { RequestOptions } from "./scope.js";
 
 /** The first format with tags and bulk actions. */
 const SEARCH_SINCE = 9;
+/** The first format that finds the runs which owe a compensation. */
+const OWED_SINCE = 13;
 
 /** Names and values by which runs are found. A run has up to 16. They are never encrypted. See `StartOptions.tags` and `Tx.tag`. */
 export type Tags = Record<string, string>;
@@ -33,6 +35,8 @@ export interface RunFilter extends RequestOptions {
   createdBefore?: Date;
   /** Only those that are retrying a step, or are blocked. */
   failing?: boolean;
+  /** Only those that have an `owedCompensation`. */
+  owesCompensation?: boolean;
   /** Only those that have not ended. */
   unfinished?: boolean;
   /** Only those that have all of these. */
@@ -70,6 +74,7 @@ export function filterOf(filter: RunFilter): ListRuns {
     "createdAfter",
     "createdBefore",
     "failing",
+    "owesCompensation",
     "unfinished",
     "tags",
     "idPrefix",
@@ -77,7 +82,7 @@ export function filterOf(filter: RunFilter): ListRuns {
     "awaitedSignal",
   );
   const { workflow, status: statusName, createdAfter, createdBefore, failing, unfinished, ...more } = filter;
-  const { tags, idPrefix, waitingFor: kindName, awaitedSignal } = more;
+  const { tags, idPrefix, waitingFor: kindName, awaitedSignal, owesCompensation } = more;
   const status = Status[(statusName ?? "unspecified").toUpperCase() as keyof typeof Status];
   if (status === undefined) throw invalid(`"${statusName}" is not a run's status`);
   const waitingFor = Kind[(kindName ?? "unspecified").toUpperCase() as keyof typeof Kind];
@@ -87,15 +92,15 @@ export function filterOf(filter: RunFilter): ListRuns {
   }
   const createdAfterMs = whole("createdAfter", createdAfter?.getTime());
   const createdBeforeMs = whole("createdBefore", createdBefore && Math.max(createdBefore.getTime(), 1)); // 0 would mean no bound.
-  const found = { unfinished, tags: tagsOf(tags), idPrefix, waitingFor, awaitedSignal };
+  const found = { unfinished, tags: tagsOf(tags), idPrefix, waitingFor, awaitedSignal, owesCompensation };
   return create(ListRunsSchema, { workflow, status, failing, createdAfterMs, createdBeforeMs, ...found });
 }
 
 /** @internal An older node would pass over what it does not know of a query. */
-export function requireSearch(driver: Driver): void {
-  if (driver.hasFormat(SEARCH_SINCE)) return;
-  const message = `the query uses something of format ${SEARCH_SINCE}, and the cluster has an older one: see \`keelson cluster upgrade\``;
-  throw new KeelsonError(create(ErrorSchema, { code: Code.INVALID, message, needsFormat: SEARCH_SINCE }));
+export function requireSearch(driver: Driver, format = SEARCH_SINCE): void {
+  if (driver.hasFormat(format)) return;
+  const message = `the query uses something of format ${format}, and the cluster has an older one: see \`keelson cluster upgrade\``;
+  throw new KeelsonError(create(ErrorSchema, { code: Code.INVALID, message, needsFormat: format }));
 }
 
 /** Merges what `itemsOf` takes from each partition's pages. */
@@ -107,6 +112,7 @@ function search<T>(
   compare: List<T, Uint8Array>["compare"],
 ): AsyncGenerator<T, void> {
   const { idPrefix, tags, waitingFor, awaitedSignal, unfinished, countOnly } = filter;
+  if (filter.owesCompensation) requireSearch(driver, OWED_SINCE);
   if (idPrefix || tags.length > 0 || waitingFor || awaitedSignal || unfinished || countOnly) requireSearch(driver);
   return merge<T, Uint8Array>(driver, spanOf(driver.namespace, idPrefix), {
     compare,
@@ -120,7 +126,7 @@ function search<T>(
 /** @internal */
 export function listRuns(driver: Driver, filter: RunFilter): AsyncGenerator<RunInfo, void> {
   const list = filterOf(filter);
-  const troubled = list.failing || list.status === Status.PAUSED || list.status > Status.COMPLETED;
+  const troubled = list.failing || list.owesCompensation || list.status === Status.PAUSED || list.status > Status.COMPLETED;
   const byId = list.idPrefix && list.tags.length === 0 && !troubled;
   const compare = (a: RunInfo, b: RunInfo) => (byId ? 0 : Number(b.createdAtMs - a.createdAtMs)) || compareNames(a.runId, b.runId);
   return search(driver, list, filter.signal, (page) => page.runs, compare);

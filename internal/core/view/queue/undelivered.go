@@ -13,6 +13,9 @@ import (
 
 // PushUndelivered keeps a message that cannot be delivered. Its target must be in this partition, on this route.
 func PushUndelivered(tx *state.Tx, route string, what *api.Undelivered, payload []byte, why string) {
+	if !tx.HasFormat(13) {
+		what.Uid = ""
+	}
 	j := newJob(tx, &api.Push{Queue: api.UndeliveredQueue, Route: route, Payload: payload})
 	j.Undelivered, j.LastError = what, api.CleanText(why)
 	j.enter(tx, stateDead)

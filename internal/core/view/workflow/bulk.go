@@ -3,6 +3,7 @@ package workflow
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -225,7 +226,7 @@ func (b *bulk) takeTurn() (rows int) {
 	for ; len(b.Found) > 0 && b.NextUs/1000 <= tx.Now && !tx.ShouldYield(); b.Found = b.Found[1:] {
 		id := b.Found[0]
 		if rows++; tx.Owns(api.NameSlot(tx.Namespace, id)) && s.matches(r.reload(tx, id).listed()) && !r.listed().endDecided() {
-			b.treat(id)
+			b.treatIfNamed(id, r.listed().uid())
 		}
 	}
 	if slot, one := b.onlySlot(); one && !tx.Owns(slot) { // After a split, a search would step over all of its runs at once.
@@ -252,8 +253,12 @@ func (b *bulk) takeTurn() (rows int) {
 	return rows
 }
 
-func (b *bulk) treat(id string) {
+// treatIfNamed spares a run that the action's uids leave out, if it has any.
+func (b *bulk) treatIfNamed(id, uid string) {
 	what := b.Order.Bulk
+	if len(what.Uids) > 0 && !slices.Contains(what.Uids, uid) {
+		return
+	}
 	err := b.tx.Atomically(func() (err *api.Error) {
 		if what.Action == api.Bulk_ACTION_RESUME && b.tx.HasFormat(12) && what.Reason != api.KeyInDoubtCode {
 			if err := load(b.tx, id).checkBulkResume(); err != nil {
@@ -269,7 +274,7 @@ func (b *bulk) treat(id string) {
 	if err != nil {
 		b.Refused, b.Refusal = b.Refused+1, err.Message
 		if what.Action == api.Bulk_ACTION_SIGNAL && b.tx.HasFormat(12) {
-			undeliveredSignal(b.tx, &api.Signal{RunId: id, Name: what.Signal, Payload: what.Payload}, api.Undelivered_REASON_FAILED, err.Message)
+			undeliveredSignal(b.tx, uid, &api.Signal{RunId: id, Name: what.Signal, Payload: what.Payload}, api.Undelivered_REASON_FAILED, err.Message)
 		}
 	} else {
 		b.Treated++
@@ -322,7 +327,8 @@ func ListBulks(tx *state.Tx, slots state.Slots, q *api.ListBulks) *api.ListBulks
 
 func (b *bulk) info(slots state.Slots) *api.BulkInfo {
 	info := &api.BulkInfo{Bulk: b.Order.Bulk, Status: api.BulkInfo_STATUS_RUNNING, CreatedAtMs: b.Order.CreatedAtMs}
-	if info.Bulk.Payload, info.Bulk.PayloadDigest = nil, nil; slots.From != 0 {
+	info.NamedRuns = uint32(len(info.Bulk.Uids))
+	if info.Bulk.Payload, info.Bulk.PayloadDigest, info.Bulk.Uids = nil, nil, nil; slots.From != 0 {
 		info.Bulk = &api.Bulk{Id: info.Bulk.Id}
 	}
 	if slots.Has(b.Slot) {

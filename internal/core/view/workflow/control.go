@@ -46,10 +46,13 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 
 // terminate ends a run from outside. If a fork takes it over, copied counts the events that the fork has.
 func (r *run) terminate(why string, copied int) {
-	r.setAsideUnusedSignals(copied)
+	events := r.events()
+	r.tx.Spend(len(events) * eventWork)
+	r.setAsideUnusedSignals(events[copied:])
 	if r.tx.HasFormat(12) {
 		r.listLosersSignals()
 	}
+	r.listOwedAtTerminate(events[copied:])
 	r.noteStrayCalls()
 	if r.Heir == "" { // Its parent's compensations wait for these. An heir has them already.
 		r.enlistStrayCall("", false)

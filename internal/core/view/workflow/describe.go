@@ -53,7 +53,7 @@ func (r *run) info(w workers) *api.RunInfo {
 		Trace: r.Trace, FairnessKey: r.FairnessKey, Tags: r.tagList(), HeldBy: limit.HeldBy(r.tx, r.Permits),
 		Version: r.Version, NeedsVersion: r.NeedsVersion, Unsettled: r.Unsettled || r.Paused && r.mayHaveUnrecordedCall(), LostLeases: r.Losses.GetLeases(),
 		Uid: r.uid(), PreviousUid: r.PreviousUid, UndeliveredSignals: r.UndeliveredSignals, RepeatedStarts: r.RepeatedStarts,
-		UnansweredUpdates: r.TakenUpdates.GetUpdates(),
+		UnansweredUpdates: r.TakenUpdates.GetUpdates(), OwedCompensation: r.owedCompensation(),
 	}
 	if s := r.scope(); s != nil {
 		info.UnfinishedChildren, info.AwaitsChildren = s.Members-s.Remnants, r.atBarrier()

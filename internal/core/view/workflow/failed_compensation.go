@@ -12,6 +12,8 @@ import (
 // A compensation that fails for good leaves something standing, such as a charge. Its run goes when its retention is over,
 // so the failure is also listed among the undelivered messages, which only an operator removes.
 
+const owedFailed, owedInDoubt = api.OwedCompensation_OWED_COMPENSATION_FAILED, api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT
+
 // isFailedCompensation leaves out a wait, which undoes nothing and may be for a canceled child, and
 // a step that a race within the compensation has stopped.
 func isFailedCompensation(e *api.Event) bool {
@@ -23,23 +25,33 @@ func isFailedCompensation(e *api.Event) bool {
 
 // noteIfCompensationFails looks at an event that is about to be recorded. The code may yet handle the error, as with a fallback.
 func (r *run) noteIfCompensationFails(e *api.Event) {
+	if r.isListedByTerminate() {
+		return
+	}
 	r.HasFailedCompensation = r.HasFailedCompensation || r.tx.HasFormat(12) && isFailedCompensation(e)
+}
+
+func saysCompensationFailed(why *api.Failure) bool {
+	return strings.Contains(why.GetMessage(), api.CompensationFailedWords) || why.HasCause(api.CompensationFailedCode)
 }
 
 // listUndoneWork is for the end of a run or of a generation.
 func (r *run) listUndoneWork() {
 	why := r.Ending.Failure
-	if strings.Contains(why.GetMessage(), api.CompensationFailedWords) || why.HasCause(api.CompensationFailedCode) {
-		r.listFailedCompensation("a compensation of the run, or of a child whose error it has passed on,", why)
+	if saysCompensationFailed(why) {
+		r.listCompensation(owedFailed, "", explain("a compensation of the run, or of a child whose error it has passed on, has failed for good", why.Message))
 	} else if r.HasFailedCompensation {
 		r.listFailedStep()
+	}
+	if r.isListedByTerminate() {
+		r.recordOpenCompensations()
 	}
 	r.HasFailedCompensation = false
 	switch status := r.Ending.Status; {
 	case r.Ending.HasCompensations:
 		r.DroppedCompensations++
 	case r.DroppedCompensations > 0 && (status == api.RunStatus_RUN_STATUS_FAILED || status == api.RunStatus_RUN_STATUS_CANCELED):
-		r.listCompensation(fmt.Sprintf("run %q ended as %s, and has not done the compensations that %d of its earlier generations "+
+		r.listCompensation(owedFailed, "", fmt.Sprintf("run %q ended as %s, and has not done the compensations that %d of its earlier generations "+
 			"dropped when they continued as new", r.id, statusName(status), r.DroppedCompensations))
 		r.DroppedCompensations = 0
 	}
@@ -56,10 +68,16 @@ func (r *run) listFailedStep() {
 		told = firstOwnCompensation(events)
 	}
 	for i, e := range events {
-		if isFailedCompensation(e) && (hidden || i < told) {
-			r.listFailedCompensation(fmt.Sprintf("the compensating step %q", e.Name), e.Failure)
-			return
+		if !isFailedCompensation(e) || !hidden && i >= told {
+			continue
 		}
+		if r.tx.HasFormat(13) {
+			r.listCompensation(owedInDoubt, e.Name, explain(fmt.Sprintf("the compensating step %q has failed, "+
+				"and nothing shows whether the code has made up for that", e.Name), e.Failure.Message))
+		} else {
+			r.listCompensation(owedFailed, "", explain(fmt.Sprintf("the compensating step %q has failed for good", e.Name), e.Failure.Message))
+		}
+		return
 	}
 }
 
@@ -77,15 +95,24 @@ func (r *run) mayHideCompensation(why *api.Failure) bool {
 	return len(text) > api.MaxTextBytes-utf8.UTFMax
 }
 
-func (r *run) listFailedCompensation(which string, why *api.Failure) {
-	text := why.Message
-	if !strings.HasPrefix(text, sealedTextPrefix) { // A client can open only a whole text.
-		text = which + " has failed for good: " + text
+// explain puts words before an error's message, unless a codec has hidden that: a client can open only a whole text.
+func explain(words, message string) string {
+	if strings.HasPrefix(message, sealedTextPrefix) {
+		return message
 	}
-	r.listCompensation(text)
+	return words + ": " + message
 }
 
-func (r *run) listCompensation(text string) {
-	what := &api.Undelivered{Reason: api.Undelivered_REASON_COMPENSATION_FAILED, Kind: "compensation", Target: r.id, Workflow: r.Workflow}
+// listCompensation makes the dead letter, and marks the run. It uses only reasons that every SDK has a name for.
+func (r *run) listCompensation(owed api.OwedCompensation, step, text string) {
+	what := &api.Undelivered{
+		Reason: api.Undelivered_REASON_COMPENSATION_FAILED, Kind: "compensation", Target: r.id, Uid: r.uid(), Workflow: r.Workflow, Step: step,
+	}
+	if owed == owedInDoubt {
+		what.Reason = api.Undelivered_REASON_IN_DOUBT
+	}
+	if r.tx.HasFormat(13) {
+		r.OwedCompensation = max(r.OwedCompensation, owed)
+	}
 	queue.PushUndelivered(r.tx, api.Route(r.id), what, r.readTape(r.Input), text)
 }

@@ -115,7 +115,7 @@ func (r *run) listReadSignals(waits []*api.Event, reason api.Undelivered_Reason,
 			r.forgetKey(signalOf(wait), wait.SignalKey)
 		}
 		r.UndeliveredSignals++
-		undeliveredSignal(r.tx, r.signalIn(wait), reason,
+		undeliveredSignal(r.tx, r.uid(), r.signalIn(wait), reason,
 			fmt.Sprintf("run %q read the signal %q, and %s before a call, a commit or a start had succeeded", r.id, signalOf(wait), then))
 	}
 }

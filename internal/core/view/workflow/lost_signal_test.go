@@ -245,7 +245,7 @@ func TestAFailedCompensationIsListedIfTheRunsEndCannotTellOfIt(t *testing.T) {
 	} {
 		c, _, h := anotherStory(t)
 		tell(h)
-		want(t, name, c.letters(), "compensation_failed:order")
+		want(t, name, c.letters(), "in_doubt:order")
 	}
 }
 
@@ -442,7 +442,7 @@ func TestAFailedCompensationIsListedIfACodecsFailureHasNoRoomForItsCause(t *test
 }
 
 func TestAHandledFailureIsListedOnlyIfTheRunsErrorMayHaveBeenCut(t *testing.T) {
-	for length, letters := range map[int]string{api.MaxTextBytes - 4: "", api.MaxTextBytes - 3: "compensation_failed:order"} {
+	for length, letters := range map[int]string{api.MaxTextBytes - 4: "", api.MaxTextBytes - 3: "in_doubt:order"} {
 		c, _, h := anotherStory(t)
 		h.step("0", declinedRefund())
 		h.step("1", compensating(call("transfer", "")))

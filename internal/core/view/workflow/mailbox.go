@@ -180,7 +180,7 @@ func (r *run) giveUpOnFirstSignal() {
 	if s.UpdateId == "" {
 		r.UndeliveredSignals++
 	}
-	giveUp(r.tx, &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.Status}, s.name, s.Arrival)
+	giveUp(r.tx, r.closedMailbox(), s.name, s.Arrival)
 }
 
 // closeMailbox takes a mailbox from the run. Its signals become dead letters as deadlines are handled, which is
@@ -194,8 +194,16 @@ func (r *run) closeMailbox(field **pb.Mailbox) {
 	r.UndeliveredSignals += m.Unread - m.Updates
 	r.eraseTape(m.Keys)
 	key := r.tx.Key(ClosedMailboxes).Uint(m.Number).In(r.slot)
-	r.tx.Create(key, &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.GetStatus()})
+	r.tx.Create(key, r.closedMailbox())
 	r.tx.Reschedule(state.Deadlines, key, 0, r.tx.Now)
+}
+
+func (r *run) closedMailbox() *pb.ClosedMailbox {
+	closed := &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.GetStatus()}
+	if r.tx.HasFormat(13) {
+		closed.Uid = r.uid()
+	}
+	return closed
 }
 
 // drainMailbox makes dead letters of a closed mailbox's next signals, and comes again if there are more.
@@ -234,7 +242,7 @@ func giveUp(tx *state.Tx, closed *pb.ClosedMailbox, name string, signal *pb.Arri
 		reason = api.Undelivered_REASON_UNREAD
 		why = fmt.Sprintf("run %q ended as %s without reading the signal %q", closed.RunId, statusName(closed.Status), name)
 	}
-	undeliveredSignal(tx, &api.Signal{RunId: closed.RunId, Name: name, Key: signal.Key, Payload: signal.Result}, reason, why)
+	undeliveredSignal(tx, closed.Uid, &api.Signal{RunId: closed.RunId, Name: name, Key: signal.Key, Payload: signal.Result}, reason, why)
 }
 
 func statusName(status api.RunStatus) string {

@@ -95,14 +95,6 @@ func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
 	c.wantFate(kid, "cancel")
 }
 
-func TestAHandledFailureOfACompensationIsNotListedAfterATerminate(t *testing.T) {
-	c, _, h := story(t)
-	h.step("0", declinedRefund())
-	h.step("1", compensating(call("transfer", "")))
-	c.control(h.id(), terminate)
-	want(t, "letters", c.letters(), "")
-}
-
 func TestTheRaiseReachesTheChildOfAForkThatHasContinuedAsNew(t *testing.T) {
 	cancelOlderFork(t, func(_ *cluster, w *worker) { w.take().continueAsNew("") })
 }

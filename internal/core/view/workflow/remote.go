@@ -260,13 +260,16 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 			r, signal := readerOf(tx, kind.Signal)
 			_, err = r.signal(signal)
 		}
-		if err.GetCode() == api.Code_CODE_RUN_ENDED {
-			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_RUN_ENDED, err.Message)
-		} else if err.GetCode() == api.Code_CODE_IDEMPOTENCY_MISMATCH {
-			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_FAILED, err.Message)
-		} else if err != nil {
-			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_ID_TAKEN, err.Message)
+		if err == nil {
+			return
 		}
+		reason := api.Undelivered_REASON_ID_TAKEN
+		if err.Code == api.Code_CODE_RUN_ENDED {
+			reason = api.Undelivered_REASON_RUN_ENDED
+		} else if err.Code == api.Code_CODE_IDEMPOTENCY_MISMATCH {
+			reason = api.Undelivered_REASON_FAILED
+		}
+		undeliveredSignal(tx, addresseeOf(tx, kind.Signal), kind.Signal, reason, err.Message)
 	case *api.Effect_Start:
 		takeNotice(tx, &pb.Notice{RunId: kind.Start.RunId, Kind: &pb.Notice_Start{Start: kind.Start}, Repetition: tx.Repetition}, tx.Origin)
 	default:
@@ -343,7 +346,7 @@ func undeliveredEffect(tx *state.Tx, effect *api.Effect, why *api.Error) {
 	what.Kind, what.Target = effect.Describe()
 	switch kind := effect.Kind.(type) {
 	case *api.Effect_Signal:
-		what.Signal, what.SignalKey, payload = kind.Signal.Name, kind.Signal.Key, kind.Signal.Payload
+		what.Uid, what.Signal, what.SignalKey, payload = kind.Signal.Uid, kind.Signal.Name, kind.Signal.Key, kind.Signal.Payload
 	case *api.Effect_Start:
 		what.Workflow, payload = kind.Start.Workflow, kind.Start.Input
 	default:

@@ -313,7 +313,7 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 	switch {
 	case err != nil:
 		what := &api.Undelivered{
-			Reason: api.Undelivered_REASON_ID_TAKEN, Kind: "start", Target: r.id, Workflow: start.Workflow, Queue: notice.Queue,
+			Reason: api.Undelivered_REASON_ID_TAKEN, Kind: "start", Target: r.id, Uid: latest.uid(), Workflow: start.Workflow, Queue: notice.Queue,
 		}
 		queue.PushUndelivered(r.tx, api.Route(r.id), what, start.Input, err.Message)
 		if parent != nil {

@@ -178,7 +178,7 @@ func (r *run) readIndexState(s *indexState) {
 		s.terms = listed.terms()
 	}
 	failing := s.columns&(1<<failingColumn) != 0
-	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
+	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED || r.OwedCompensation != 0
 	// A run with a step out must be in HeldRuns or here, so that a recheck finds it.
 	s.troubled = r.Paused || failing || endsBadly || r.Lease == 0 && r.hasRemoteStep()
 	if r.ExpiresAtMs != 0 {

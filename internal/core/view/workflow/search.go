@@ -85,6 +85,7 @@ func traitsOf(q *api.ListRuns) (traits []trait) {
 	add(q.Workflow != "", workflowTrait(q.Workflow))
 	add(q.Status >= api.RunStatus_RUN_STATUS_PAUSED, statusTrait(q.Status))
 	add(q.Failing || q.Stuck, failingTrait)
+	add(q.OwesCompensation, owingTrait)
 	add(q.WaitingFor != api.WaitKind_WAIT_KIND_UNSPECIFIED, waitTrait(q.WaitingFor))
 	add(q.AwaitedSignal != "", signalTrait(q.AwaitedSignal))
 	return traits
@@ -198,7 +199,7 @@ func (s *search) isInOtherLists(walked int, place []byte) bool {
 func (s *search) isExact() bool {
 	q := s.q
 	hasAwaitedTerm := q.AwaitedSignal != "" && len(q.Tags) > 0
-	return !q.ByID() && q.Status == 0 && !q.Failing && !q.Stuck && q.WaitingFor == 0 && (hasAwaitedTerm || !q.OfUnfinished())
+	return !q.ByID() && q.Status == 0 && !q.Failing && !q.Stuck && !q.OwesCompensation && q.WaitingFor == 0 && (hasAwaitedTerm || !q.OfUnfinished())
 }
 
 func (s *search) matchesID(id string) bool {
@@ -212,7 +213,7 @@ func (s *search) matches(r *run) bool {
 	case !r.started(), !s.matchesID(r.id), q.Workflow != "" && q.Workflow != r.Workflow,
 		r.CreatedAtMs <= q.CreatedAfterMs, q.CreatedBeforeMs != 0 && r.CreatedAtMs >= q.CreatedBeforeMs,
 		q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED && q.Status != r.status() && (!s.alsoPausing || !r.Paused),
-		q.OfUnfinished() && r.ended(), q.Failing && !r.failing(), q.Stuck && !r.stuck():
+		q.OfUnfinished() && r.ended(), q.Failing && !r.failing(), q.Stuck && !r.stuck(), q.OwesCompensation && r.OwedCompensation == 0:
 		return false
 	}
 	return r.waitsFor(q.WaitingFor, q.AwaitedSignal) && r.hasTags(s.tags)

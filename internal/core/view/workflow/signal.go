@@ -201,25 +201,23 @@ func (r *run) recordSetAside(wait *api.Event, step *api.Step, reason api.Undeliv
 	}
 	r.UndeliveredSignals++
 	signal := &api.Signal{RunId: r.id, Name: signalOf(wait), Key: wait.SignalKey, Payload: wait.Result}
-	undeliveredSignal(r.tx, signal, reason, step.Failure.Message) // as it is, since a codec may have encoded it
+	undeliveredSignal(r.tx, r.uid(), signal, reason, step.Failure.Message) // as it is, since a codec may have encoded it
 	r.record(event)
 	return event
 }
 
 // setAsideUnusedSignals is for a run that is about to be terminated. A signal ends an open wait at once, even while the run is
 // paused, is blocked or has no worker. If no step has begun since, the signal has had no effect, and would now be lost while its
-// sender is told that it was read. The first events are left alone if a fork has copied them, since that goes on from them.
+// sender is told that it was read. The events are those that no fork has copied, since that goes on from the others.
 //
 // A worker that holds the run, or was lost with it, may have begun a call without a record. The signal is then in doubt. It
 // is listed all the same, but keeps its key: a repeat could otherwise reach the next run, which would make the call again.
-func (r *run) setAsideUnusedSignals(copied int) {
+func (r *run) setAsideUnusedSignals(events []*api.Event) {
 	reason, when := api.Undelivered_REASON_UNREAD, "before its code had acted on"
 	if r.Lease != 0 || r.Unsettled {
 		reason, when = api.Undelivered_REASON_IN_DOUBT, "with no step recorded, but perhaps a call begun, after"
 	}
-	events := r.events()
-	r.tx.Spend(len(events) * eventWork)
-	for _, wait := range events[copied:] {
+	for _, wait := range events {
 		if !r.isUnusedSignal(wait) {
 			continue
 		}
@@ -250,8 +248,17 @@ func (r *run) isUnusedSignal(e *api.Event) bool {
 	return r.isNext(next.Branch, next.Number) && r.openAt(next) == nil && !r.hasBranchesAt(next)
 }
 
-func undeliveredSignal(tx *state.Tx, s *api.Signal, reason api.Undelivered_Reason, why string) {
-	what := &api.Undelivered{Reason: reason, Kind: "signal", Target: s.RunId, Signal: s.Name, SignalKey: s.Key}
+// addresseeOf is the uid of the run that a signal names, even if a fork reads in its place.
+func addresseeOf(tx *state.Tx, s *api.Signal) string {
+	if s.Uid != "" || !tx.HasFormat(13) {
+		return s.Uid
+	}
+	return load(tx, s.RunId).latest().uid()
+}
+
+// undeliveredSignal takes the uid of the run that the signal was for, if there has been one.
+func undeliveredSignal(tx *state.Tx, uid string, s *api.Signal, reason api.Undelivered_Reason, why string) {
+	what := &api.Undelivered{Reason: reason, Kind: "signal", Target: s.RunId, Uid: uid, Signal: s.Name, SignalKey: s.Key}
 	queue.PushUndelivered(tx, api.Route(s.RunId), what, s.Payload, why)
 }
 

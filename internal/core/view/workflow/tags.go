@@ -78,7 +78,7 @@ func (r *run) setTags(sent []*api.Effect) {
 	}
 	for _, effect := range sent {
 		if effect.GetTag() != nil {
-			what := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED, Kind: "tag", Target: r.id}
+			what := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED, Kind: "tag", Target: r.id, Uid: r.uid()}
 			queue.PushUndelivered(r.tx, api.Route(r.id), what, api.Encode(effect), err.Message)
 		}
 	}

@@ -38,6 +38,7 @@ const (
 	workflowTraits
 
 	failingTrait = statusTraits
+	owingTrait   = statusTraits | 1<<8
 )
 
 func statusTrait(status api.RunStatus) trait { return statusTraits | trait(status&0xFF) }
@@ -89,6 +90,9 @@ func (r *run) markTimelines(now *indexState) {
 	}
 	if !r.was.started || r.ended() {
 		r.mark(workflowTrait(r.Workflow))
+	}
+	if r.OwedCompensation != 0 {
+		r.mark(owingTrait)
 	}
 	if r.ended() {
 		r.mark(statusTrait(r.Ending.Status))

@@ -12,7 +12,7 @@ from .queues import Job, Queue, QueueInfo, Undelivered, undelivered
 from .run import Child, Run, Selected, StepOptions
 from .runs import History, OpenStep, RunInfo, Runs, Schedule, StepRecord
 from .scope import Pending, Scope, Started
-from .search import RunFilter, RunStatus, Tags, WaitKind
+from .search import OwedCompensation, RunFilter, RunStatus, Tags, WaitKind
 from .streams import GroupStream, Record, StreamInfo, Streams
 from .tx import Outbox, Tx
 from .updates import Request, Update
@@ -22,8 +22,8 @@ from .workflows import ContinueAsNew, IdPolicy, NewRun, Signal, Workflow
 __all__ = [
     "ApplicationError", "BulkInfo", "Bulks", "Change", "Child", "Client", "CodecError", "ContinueAsNew", "Counters", "DecodeError",
     "Duration", "Entry", "ErrorCode", "Failure", "FailureKind", "GroupStream", "History", "IdPolicy", "Job", "KeelsonError", "Keys",
-    "Limit", "Limits", "NewRun", "OpenStep", "Outbox", "PayloadCodec", "Pending", "PermanentError", "Queue", "QueueInfo", "Record",
-    "Request", "Run", "RunFilter", "RunInfo", "RunStatus", "Runs", "Schedule", "Scope", "Selected", "Signal", "Started", "StepEvent",
-    "StepOptions", "StepRecord", "StreamInfo", "Streams", "Tags", "Timeout", "Tx", "Undelivered", "Update", "Usage", "WaitKind", "Watch",
-    "Worker", "Workflow", "check_canceled", "connect", "undelivered",
+    "Limit", "Limits", "NewRun", "OpenStep", "Outbox", "OwedCompensation", "PayloadCodec", "Pending", "PermanentError", "Queue",
+    "QueueInfo", "Record", "Request", "Run", "RunFilter", "RunInfo", "RunStatus", "Runs", "Schedule", "Scope", "Selected", "Signal",
+    "Started", "StepEvent", "StepOptions", "StepRecord", "StreamInfo", "Streams", "Tags", "Timeout", "Tx", "Undelivered", "Update", "Usage",
+    "WaitKind", "Watch", "Worker", "Workflow", "check_canceled", "connect", "undelivered",
 ]  # fmt: skip

@@ -29,7 +29,10 @@ _MAX_LATE_POPS = 2
 
 @dataclass(frozen=True, slots=True)
 class Undelivered:
-    """Says what a dead letter of the queue `undelivered` was, and why it did not arrive."""
+    """Says what a dead letter of the queue `undelivered` was, and why it did not arrive.
+
+    `uid` is that of the run which it was for, or which had taken a start's id. `step` names a compensation's step. Both may be empty.
+    """
 
     reason: str
     kind: str
@@ -38,6 +41,8 @@ class Undelivered:
     signal_key: str
     workflow: str
     queue: str
+    uid: str = ""
+    step: str = ""
 
 
 @dataclass(slots=True)
@@ -77,7 +82,8 @@ def _job(client: Client, job: Message, payload: T) -> Job[T]:
     made, u = Job(job.id, payload, job.lease, job.fencing_token, job.attempt, time_of(job.pushed_at_ms), last_error), job.undelivered
     made.idempotency_key = _job_key(client.namespace, job.id, job.pushed_at_ms)
     if job.HasField("undelivered"):
-        made.undelivered = Undelivered(word(u, "reason", "REASON_"), u.kind, u.target, u.signal, u.signal_key, u.workflow, u.queue)
+        reason = word(u, "reason", "REASON_")
+        made.undelivered = Undelivered(reason, u.kind, u.target, u.signal, u.signal_key, u.workflow, u.queue, u.uid, u.step)
     return made
 
 

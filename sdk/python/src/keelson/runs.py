@@ -11,7 +11,7 @@ from ._wire import Message, Refusal, named_if_given, time_of, time_or_none, word
 from .errors import CodecError, Failure, Timeout
 from .limits import Limit, limit_of
 from .payload import Sealer
-from .search import RunFilter, RunStatus, filter_of
+from .search import OwedCompensation, RunFilter, RunStatus, filter_of
 
 if TYPE_CHECKING:
     from .client import Client
@@ -68,6 +68,7 @@ class RunInfo:
     held_by: Limit | None
     unanswered_updates: int
     tags: dict[str, str]
+    owed_compensation: OwedCompensation | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -169,6 +170,7 @@ class Runs:
             failure=self._failure(run),
             open_steps=[self._open_step(step) for step in run.open_steps],
             unread_signals=list(run.unread_signals),
+            owed_compensation=word(run, "owed_compensation", "OWED_COMPENSATION_") if run.owed_compensation else None,
             parent_id=run.parent_run_id,
             tags={tag.name: tag.value for tag in run.tags},
             unfinished_child_ids=list(run.unfinished_child_ids),

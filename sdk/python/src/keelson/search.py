@@ -10,6 +10,8 @@ from .errors import invalid
 RunStatus: TypeAlias = Literal["ready", "running", "waiting", "paused", "completed", "failed", "canceled", "terminated"]
 WaitKind: TypeAlias = Literal["signal", "timer", "child", "retry", "limit"]
 """Something that a run can wait for. A timer is a sleep or a delayed start, and not the time-out of another wait."""
+OwedCompensation: TypeAlias = Literal["failed", "in_doubt"]
+"""Why a run may have left standing what it should have undone. Such a run is listed in `undelivered` too."""
 Tags: TypeAlias = Mapping[str, str]
 """Names and values by which runs are found. A run has up to 16. They are never encrypted."""
 
@@ -22,6 +24,7 @@ class RunFilter(TypedDict, total=False):
     created_after: datetime | None
     created_before: datetime | None
     failing: bool
+    owes_compensation: bool
     unfinished: bool
     tags: Tags | None
     id_prefix: str | None
@@ -46,6 +49,7 @@ def filter_of(which: RunFilter) -> dict[str, Any]:
         "created_after_ms": time_ms(which.get("created_after")),
         "created_before_ms": time_ms(which.get("created_before")),
         "failing": which.get("failing"),
+        "owes_compensation": which.get("owes_compensation"),
         "unfinished": which.get("unfinished"),
         "tags": tags_of(which.get("tags")),
         "id_prefix": named_if_given("prefix of the id", which.get("id_prefix")),

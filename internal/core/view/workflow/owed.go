@@ -1,0 +1,109 @@
+package workflow
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+)
+
+// A terminate runs no code, so whatever a run was undoing stays as it is. Home knows of a compensation only once its step has
+// been sent. So it lists as failed what it has seen begin and knows to have stopped, and as in doubt whatever else a
+// failure, a cancel or a lost race may have left to undo. A run that was going forward owes nothing: its operator has said so.
+
+// listOwedAtTerminate is for a run that is about to be terminated, and still has its holder and its open steps.
+// The events are those that no fork has copied.
+func (r *run) listOwedAtTerminate(events []*api.Event) {
+	if !r.tx.HasFormat(13) {
+		return
+	}
+	open := r.openCompensations()
+	switch stopped := slices.IndexFunc(open, func(o *pb.Open) bool { return !r.mayStillSucceed(o) }); {
+	case stopped >= 0:
+		r.listOpenCompensation(owedFailed, open[stopped], "before", "was done")
+	case len(open) > 0:
+		r.listOpenCompensation(owedInDoubt, open[0], "while", "was under way")
+	case r.AwaitsChildren && r.Undoing:
+		r.listCompensation(owedFailed, "", fmt.Sprintf("run %q was terminated while its compensations waited for its children", r.id))
+	case !r.HasFailedCompensation && r.mayHaveMoreToUndo(events): // With a failed step, its end lists it.
+		r.listCompensation(owedInDoubt, "", fmt.Sprintf("run %q was terminated after a failure, a cancel or a lost race, "+
+			"and may not have done all of its compensations", r.id))
+	}
+	r.recordOpenCompensations()
+}
+
+// isListedByTerminate tells whether listOwedAtTerminate has answered for the steps that are still out.
+func (r *run) isListedByTerminate() bool {
+	return r.OwedCompensation != 0 && r.Ending.GetStatus() == api.RunStatus_RUN_STATUS_TERMINATED
+}
+
+// openCompensations leaves out joins, which only wait for other steps.
+func (r *run) openCompensations() (open []*pb.Open) {
+	for _, o := range r.Open {
+		if o.Compensating && o.Step.Kind != api.StepKind_STEP_KIND_JOIN {
+			open = append(open, o)
+		}
+	}
+	return open
+}
+
+// mayStillSucceed tells whether an open step's work is in other hands: another partition's, a child's or a worker's.
+func (r *run) mayStillSucceed(o *pb.Open) bool {
+	step := o.Step
+	return step.Remote || step.ChildRunId != "" || slices.ContainsFunc(step.Sources, func(s *api.Source) bool { return s.ChildRunId != "" }) ||
+		step.Kind == api.StepKind_STEP_KIND_CALL && !pending(o) && (r.Lease != 0 || r.Unsettled || step.Attempts == 0)
+}
+
+// mayHaveMoreToUndo tells whether the run has begun its compensations, or a cancel or a race has stopped work that may have some.
+func (r *run) mayHaveMoreToUndo(events []*api.Event) bool {
+	isStopped := func(place *api.Place) bool { return r.cancelOf(place.Branch, false) != nil }
+	isStoppedWork := func(o *pb.Open) bool {
+		return isStopped(o.Step.Place) && (o.Compensating || o.Step.Remote || o.Step.Kind == api.StepKind_STEP_KIND_CALL)
+	}
+	if r.Undoing || slices.ContainsFunc(r.Open, isStoppedWork) || r.Cancel != nil && r.DroppedCompensations > 0 && r.Heir == "" {
+		return true
+	}
+	return undoesRun(events) || slices.ContainsFunc(events, func(e *api.Event) bool {
+		return isStopped(e.Place) && (e.Compensating || couldBeUndone(e))
+	})
+}
+
+func (r *run) listOpenCompensation(owed api.OwedCompensation, o *pb.Open, when, what string) {
+	text := fmt.Sprintf("run %q was terminated %s its compensating step %q %s", r.id, when, o.Step.Name, what)
+	r.listCompensation(owed, o.Step.Name, withAttempts(text, o.Step))
+}
+
+func withAttempts(text string, step *api.OpenStep) string {
+	if step.Attempts == 0 {
+		return text
+	}
+	return explain(fmt.Sprintf("%s; attempt %d had failed", text, step.Attempts), step.LastError)
+}
+
+// recordOpenCompensations keeps them in the history, since the end forgets open steps. One that is out in another partition
+// has its own outcome, and comes here at the end if that is a refusal. They stay open, for whatever else the terminate asks of them.
+func (r *run) recordOpenCompensations() {
+	for _, o := range r.openCompensations() {
+		step := o.Step
+		if step.Remote {
+			continue
+		}
+		r.extendHistory(&api.Event{
+			Place: step.Place, Name: step.Name, Kind: step.Kind, TimeMs: r.tx.Now, Version: step.Version, Compensating: true,
+			NoSource: len(step.Sources) > 0,
+			Failure:  failure(api.Failure_KIND_TERMINATED, api.CleanText(withAttempts("the run was terminated before this step had an outcome", step))),
+		})
+		r.Steps++
+		r.setNext(step.Place.Branch, step.Place.Number+1)
+	}
+}
+
+// owedCompensation is the mark in a description. A run that has ended before format 13 has only its failure to tell of one.
+func (r *run) owedCompensation() api.OwedCompensation {
+	if r.ended() && saysCompensationFailed(r.Ending.Failure) {
+		return cmp.Or(r.OwedCompensation, owedFailed)
+	}
+	return r.OwedCompensation
+}

@@ -1,0 +1,201 @@
+package workflow_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+// wantOwed checks a run's mark, and the reasons and steps of the letters that have its uid.
+func (c *cluster) wantOwed(id, uid, mark, letters string) {
+	c.t.Helper()
+	var listed []string
+	for _, job := range c.lettersAtHome() {
+		if u := job.Undelivered; u.Kind == "compensation" && u.Target == id && u.Uid == uid {
+			listed = append(listed, u.Reason.Name()+":"+u.Step)
+		}
+	}
+	want(c.t, "the letters", strings.Join(listed, " "), letters)
+	want(c.t, "the mark", c.ok(c.ask(&api.DescribeRun{RunId: id, Uid: uid})).GetRun().OwedCompensation.Name(), mark)
+}
+
+func TestEachWayToTerminateKeepsARefundThatIsOwed(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(c *cluster, parent, id string){
+		"a terminate":          func(c *cluster, _, id string) { c.control(id, terminate) },
+		"a parent's terminate": func(c *cluster, parent, _ string) { c.control(parent, terminate) },
+		"a bulk terminate": func(c *cluster, _, _ string) {
+			c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Failing: true}, Action: api.Bulk_ACTION_TERMINATE})
+			c.turns(4)
+		},
+		"a start that replaces": func(c *cluster, _, id string) {
+			c.do(&api.Start{RunId: id, Workflow: flow, IfRunning: api.IdPolicy_ID_POLICY_REPLACE})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, parent := anotherStory(t)
+			h := c.startAndTake(parent, "0", in(home, "child"))
+			uid := c.describe(h.id()).Uid
+			h.step("0", call("charge", ""))
+			h.step("1", yielding(compensating(retry("refund", minute))))
+			end(c, parent.id(), h.id())
+			c.settle()
+			c.wantOwed(h.id(), uid, "failed", "compensation_failed:refund")
+			want(t, "letters", len(c.lettersAtHome()), 1)
+			history := c.ok(c.ask(&api.History{RunId: h.id(), Uid: uid})).GetHistory()
+			want(t, "the history", show(history.Events...), "0:charge 1:refund!terminated")
+			want(t, "the steps", history.Run.Steps, 2)
+			want(t, "the error", history.Events[1].Failure.Message, "the run was terminated before this step had an outcome; attempt 1 had failed: 503")
+		})
+	}
+}
+
+func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
+	t.Parallel()
+	lose := func(h *held) {
+		h.step("0.1/0", call("charge", ""))
+		h.step("0.0/0", win())
+		h.step("0.1/1", win())
+	}
+	for name, tc := range map[string]struct {
+		tell                   func(*cluster, *held)
+		mark, letters, history string
+	}{
+		"going forward": {func(_ *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			h.step("1", retry("ship", minute))
+		}, "", "", "0:charge"},
+		"canceled with nothing to undo": {func(c *cluster, h *held) {
+			h.step("0", sleep(minute))
+			c.control(h.id(), api.Control_ACTION_CANCEL)
+		}, "", "", "0:sleep!canceled"},
+		"canceled before its code has seen that": {func(c *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			c.control(h.id(), api.Control_ACTION_CANCEL)
+		}, "in_doubt", "in_doubt:", "0:charge"},
+		"canceled within a call": {func(c *cluster, h *held) {
+			h.step("0", opening("charge"))
+			c.control(h.id(), api.Control_ACTION_CANCEL)
+		}, "in_doubt", "in_doubt:", ""},
+		"between two compensations": {func(_ *cluster, h *held) { h.step("0", refund()) }, "in_doubt", "in_doubt:", "0:refund"},
+		"within an attempt": {func(_ *cluster, h *held) {
+			h.step("0", compensating(opening("refund")))
+		}, "in_doubt", "in_doubt:refund", "0:refund!terminated"},
+		"after a failure that its code may have handled": {func(_ *cluster, h *held) {
+			h.step("0", declinedRefund())
+			h.step("1", compensating(call("transfer", "")))
+		}, "in_doubt", "in_doubt:refund", "0:refund!application 1:transfer"},
+		"after a failure, and within the next compensation": {func(_ *cluster, h *held) {
+			h.step("0", declinedRefund())
+			h.step("1", compensating(retry("release", minute)))
+		}, "failed", "compensation_failed:release in_doubt:refund", "0:refund!application 1:release!terminated"},
+		"in parallel branches": {func(_ *cluster, h *held) {
+			h.step("0.0/0", compensating(opening("release")))
+			h.step("0.1/0", compensating(retry("refund", minute)))
+		}, "failed", "compensation_failed:refund", "0.0/0:release!terminated 0.1/0:refund!terminated"},
+		"waiting for its children": {func(c *cluster, h *held) {
+			c.startAndTake(h, "0", in(home, "child"))
+			h.step("1", refund())
+		}, "failed", "compensation_failed:", ""},
+		"out in another partition": {func(_ *cluster, h *held) {
+			h.step("0", compensating(commit("refund", add(in(third, "refunds")))))
+		}, "in_doubt", "in_doubt:refund", ""},
+		"a loser that has yet to compensate": {func(_ *cluster, h *held) { lose(h) }, "in_doubt", "in_doubt:", ""},
+		"a loser that is compensating": {func(_ *cluster, h *held) {
+			lose(h)
+			h.step("0.1/2", compensating(retry("refund", minute)))
+		}, "failed", "compensation_failed:refund", ""},
+		"a loser that has compensated": {func(_ *cluster, h *held) {
+			lose(h)
+			h.step("0.1/2", refund())
+			h.step("0", join())
+		}, "", "", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, h := anotherStory(t)
+			tc.tell(c, h)
+			c.control(h.id(), terminate)
+			c.settle()
+			c.wantOwed(h.id(), c.describe(h.id()).Uid, tc.mark, tc.letters)
+			if tc.history != "" {
+				c.wantHistory(h.id(), tc.history)
+			}
+		})
+	}
+}
+
+func TestAForkAnswersOnlyForTheWorkThatItCopies(t *testing.T) {
+	t.Parallel()
+	for from, letters := range map[uint32]string{1: "in_doubt:", 2: ""} {
+		c, _, h := anotherStory(t)
+		h.step("0", call("reserve", ""))
+		h.step("1", call("charge", ""))
+		c.control(h.id(), api.Control_ACTION_CANCEL)
+		c.control(h.id(), api.Control_ACTION_PAUSE)
+		c.do(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: from})
+		c.wantOwed(h.id(), c.describe(h.id()).Uid, strings.TrimSuffix(letters, ":"), letters)
+	}
+}
+
+func TestRunsThatOweACompensationAreFoundWhateverTheirStatus(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	w := c.worker(home, longLease)
+	for name, why := range map[string]string{"clean": "no longer wanted", "owing": "no longer wanted\ncompensation: declined"} {
+		c.do(&api.Finish{Hold: w.begin(name).Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Kind: api.Failure_KIND_CANCELED, Message: why}}})
+	}
+	c.pass(second)
+	h := w.begin("raced")
+	h.step("0.0/0", win())
+	h.step("0.1/0", win())
+	h.step("0.1/1", declinedRefund())
+	h.step("0", join())
+	h.continueAsNew("")
+	c.wantFound(&api.ListRuns{OwesCompensation: true}, "raced owing")
+	c.wantFound(&api.ListRuns{OwesCompensation: true, Unfinished: true}, "raced")
+	w.take().finish("")
+	c.wantFound(&api.ListRuns{OwesCompensation: true, IdPrefix: in(home, "")}, "raced owing")
+	c.wantFound(&api.ListRuns{OwesCompensation: true, Status: completed}, "raced")
+	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:refund")
+
+	old := c.describe(in(home, "owing"))
+	c.do(&api.Start{RunId: old.RunId, Workflow: flow, IfEnded: api.IdPolicy_ID_POLICY_REPLACE_IF_FAILED})
+	c.wantOwed(old.RunId, old.Uid, "failed", "compensation_failed:")
+	c.wantOwed(old.RunId, c.describe(old.RunId).Uid, "", "")
+	c.wantFound(&api.ListRuns{OwesCompensation: true}, "raced")
+}
+
+func TestAnUndeliveredMessageHasTheUIDOfItsRun(t *testing.T) {
+	c, w, h := story(t)
+	id, names := h.id(), map[string]string{c.describe(h.id()).Uid: "first"}
+	c.signal(id, "read", "")
+	c.signal(id, "unread", "")
+	h.step("0", signalOr("read", minute))
+	c.do(&api.Start{RunId: id, Workflow: flow, Input: []byte("other"), IfRunning: api.IdPolicy_ID_POLICY_REPLACE})
+	names[c.describe(id).Uid] = "second"
+	c.pass(second)
+	w.take().finish("")
+	w.begin("sender").step("0", sending(commit("send"), &api.Signal{RunId: id, Name: "late"}, &api.Start{RunId: id, Workflow: flow, Input: []byte("third")}))
+	c.settle()
+	var listed []string
+	for _, job := range c.lettersAtHome() {
+		listed = append(listed, fmt.Sprint(job.Undelivered.Reason.Name(), ":", names[job.Undelivered.Uid]))
+	}
+	want(t, "the letters", strings.Join(listed, " "), "in_doubt:first unread:first run_ended:second id_taken:second")
+}
+
+func TestABulkActionThatNamesRunsTakesNoOther(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	var uids []string
+	for _, name := range []string{"named", "replaced", "other"} {
+		uids = append(uids, c.do(&api.Start{RunId: in(home, name), Workflow: flow}).GetStart().Uid)
+	}
+	c.do(&api.Start{RunId: in(home, "replaced"), Workflow: flow, IfRunning: api.IdPolicy_ID_POLICY_REPLACE})
+	c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Workflow: flow}, Action: api.Bulk_ACTION_PAUSE, Uids: uids[:2]})
+	c.turns(5)
+	want(t, "the action", c.bulk("b"), "completed 1+0")
+	c.wantFound(&api.ListRuns{Status: api.RunStatus_RUN_STATUS_PAUSED}, "named")
+}
