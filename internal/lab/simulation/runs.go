@@ -265,7 +265,7 @@ func (t *task) sawEvent(r *run, event *api.Event) {
 	}
 	s.event, s.seenAt = event, c.Now()
 	c.counts["steps"]++
-	if s == r.undo {
+	if s == r.undo && event.Failure.GetKind() != api.Failure_KIND_TERMINATED { // One that a terminate records has done nothing.
 		c.checkChildrenEnded(r)
 	}
 	switch {

@@ -58,7 +58,7 @@ func (t *task) auditRuns() {
 			c.require(last.Kind == api.StepKind_STEP_KIND_SET_ASIDE, signalsOnce, "%s set aside its signal, and then recorded %v", r.id, last)
 		}
 		c.require(kept == len(history.Events), durability, "%s has recorded %d steps, and its history has %d", r.id, kept, len(history.Events))
-		c.auditSignal(r, undelivered[r.id])
+		c.auditSignal(r, c.auditOwed(r, history.Run, undelivered[r.id]))
 		delete(undelivered, r.id)
 		c.auditEnd(r, history.Run, recorded)
 	}
@@ -106,6 +106,18 @@ func (t *task) undeliveredIn(p *api.Partition) (letters []*api.Job) {
 		list.After, more = page.After, page.More
 	}
 	return letters
+}
+
+func isOfCompensation(letter *api.Job) bool { return letter.Undelivered.Kind == "compensation" }
+
+// auditOwed gives the run's other letters. No planned compensation fails, so only a terminate after a cancel leaves one owed.
+func (c *cluster) auditOwed(r *run, info *api.RunInfo, letters []*api.Job) (others []*api.Job) {
+	others = slices.DeleteFunc(slices.Clone(letters), isOfCompensation)
+	listed, mayOwe := len(letters)-len(others), info.Status == api.RunStatus_RUN_STATUS_TERMINATED && info.CancelRequested
+	c.require(listed == int(min(info.OwedCompensation, 1)) && (mayOwe || listed == 0), stepsOnce, "%v is listed as %v", info, letters)
+	c.require(r.undo.event.GetFailure().GetKind() != api.Failure_KIND_TERMINATED || listed == 1, durability, "%s owes its compensation unlisted", r.id)
+	c.counts["compensations that a terminate left owed"] += listed
+	return others
 }
 
 func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {

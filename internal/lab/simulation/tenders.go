@@ -163,7 +163,8 @@ func (r *tenderRun) race(number uint32) {
 func (c *cluster) auditTenders(undelivered map[string][]*api.Job) {
 	for _, id := range c.tenders.ids {
 		for _, letter := range undelivered[id] {
-			c.require(letter.Undelivered.Signal == "hurry", updatesOnce, "an update is a dead letter: %v", letter)
+			isOfTerminate := isOfCompensation(letter) && letter.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT
+			c.require(letter.Undelivered.Signal == "hurry" || isOfTerminate, updatesOnce, "an update is a dead letter: %v", letter)
 		}
 		delete(undelivered, id)
 	}
