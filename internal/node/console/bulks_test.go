@@ -29,7 +29,7 @@ func TestRunsAreFoundByTagsAndPausedInBulk(t *testing.T) {
 	s.press("Count")
 	s.see("2 runs")
 	s.press("Act on all…")
-	s.see("The search finds 2 unfinished runs now.")
+	s.see("It takes these 2 unfinished runs, and no other.")
 	s.reach("Action")
 	s.do(chromedp.KeyEvent("P"))
 	s.see("None of their code runs until they are resumed.")

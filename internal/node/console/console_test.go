@@ -144,7 +144,7 @@ func TestAStuckBookingIsFoundExplainedAndMoved(t *testing.T) {
 	s.press("{truck-1}/order-1")
 	s.press("1 signal undelivered")
 	s.see("Undelivered messages", "signal acepted", "ended as completed without reading")
-	s.press("Discard all")
+	s.press("Discard the 1 shown")
 	s.press("Discard")
 	s.see("1 job discarded.", "Nothing is undelivered.")
 }
@@ -220,7 +220,7 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 	s.see("emails 0 – 0 0 0 1")
 	s.press("emails")
 	s.see("mailbox full", `{"to":"ada"}`)
-	s.press("Redrive all")
+	s.press("Redrive the 1 shown")
 	s.press("Redrive")
 	s.see("1 job redriven.")
 	s.see("Ready 1", "No job has used up its attempts.")

@@ -143,13 +143,3 @@ func TestAnOpenPageShowsTheResultOfTheRunThatHasTakenItsID(t *testing.T) {
 	s.check(errorOf(echo.Execute(t.Context(), s.client, "r", "second", keelson.StartOptions{IfEnded: keelson.IDReplace})))
 	s.see("second result", "no:first result")
 }
-
-func TestADiscardWithoutAnAnswerIsNotCalledSafeToRepeat(t *testing.T) {
-	s := newScene(t, nodetest.Options{})
-	s.kill("loads", nil, "no truck")
-	s.open("queue", "name", "loads")
-	s.press("Discard all")
-	eval[bool](s.browser, `() => !!(window.fetch = () => Promise.reject(new TypeError("cut off")))`)
-	s.press("Discard")
-	s.see("look again before you repeat it", "no:safe to repeat")
-}

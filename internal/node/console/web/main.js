@@ -1,7 +1,7 @@
 // The shell: it signs in, draws the bar, and shows the page that the address names.
 //
-// A page is a function from {params, call, signal} to elements. Its signal is aborted when the user
-// leaves, which ends its calls and its loops.
+// A page is a function from {params, call, send, signal} to elements. Its signal is aborted when the user
+// leaves, which ends its calls and its loops. send is call for an action, whose outcome is awaited all the same.
 
 import { call, session, signIn, signOut, whoAmI } from "./kit/api.js";
 import { go, here, href } from "./kit/address.js";
@@ -43,7 +43,8 @@ async function show() {
   }
   const { path, params, namespace } = here();
   const section = sections.find((s) => Object.hasOwn(s.pages, path));
-  const page = { params, signal, call: (method, request) => call(method, request, namespace, signal) };
+  const caller = (until) => (method, request) => call(method, request, namespace, until);
+  const page = { params, signal, call: caller(signal), send: caller(new AbortController().signal) };
   draw(
     [tabs(section), namespacePicker(section, namespace), identity()],
     section ? section.pages[path](page) : [heading("No such page"), empty("The address names nothing that the console has.")],

@@ -14,6 +14,8 @@ export const session = {
   rights: null,
   // The id of the cluster that answered last.
   cluster: null,
+  // The node's time at its last answer, in whole seconds.
+  clockMs: 0,
   // Called when the token has been revoked or has expired, and when another cluster answers, as after a restore.
   onlapse() {},
 };
@@ -68,6 +70,7 @@ export async function call(method, request, namespace, leaving) {
     throw Object.assign(new Error(`No answer from ${location.host}. Any other node serves the same console.`), { unknown: true });
   }
   noteCluster(response);
+  session.clockMs = Date.parse(response.headers.get("Date")) || Date.now();
   if (response.ok) return body;
   const code = response.headers.get("Keelson-Code");
   if (code === "unauthenticated" && session.rights) {

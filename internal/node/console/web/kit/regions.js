@@ -36,9 +36,10 @@ export function live(page, draw, everyMs = () => 1000) {
 
 // paged is a table that grows on request. load takes a cursor, or nothing at first, and gives
 // {items, next, progress, enough}. It may give no items and still have a next, and is then called again unless that is enough.
-export function paged(page, { columns, load, nothing }) {
+// onrows is given all items that are shown so far, and whether the table stands at the end or at what was enough.
+export function paged(page, { columns, load, nothing, onrows }) {
   const [rows, foot] = [table(columns, []), h("div.foot")];
-  const body = rows.tBodies[0];
+  const [body, shown] = [rows.tBodies[0], []];
   let cursor, progress, enough;
   const more = async () => {
     const [before, began, asked] = [body.rows.length, Date.now(), foot.contains(document.activeElement)];
@@ -50,6 +51,8 @@ export function paged(page, { columns, load, nothing }) {
         const got = await load(cursor);
         ({ next: cursor, progress, enough } = got);
         body.append(...(got.items ?? []).map((item) => row(columns, item)));
+        shown.push(...(got.items ?? []));
+        onrows?.([...shown], !cursor || enough);
       } while (cursor && !enough && body.rows.length - before < pageSize && Date.now() - began < patienceMs);
     } catch (error) {
       failure = problem(error);

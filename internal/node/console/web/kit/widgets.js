@@ -69,26 +69,45 @@ export function toast(text) {
   toastTimer = setTimeout(() => patch(box), 8000);
 }
 
-// confirmed asks before it acts. act gives the words for its success. After a failure the dialog stays, to try again.
-export function confirmed({ title, text, fields, verb, danger, act, repeat = "and is safe to repeat" }) {
-  const failure = h("div");
-  let busy = false;
+// confirmed asks before it acts, and not before ready has given true. act gives the words for its success, and may report
+// its progress. A request cannot be called back, so the dialog stays while one is on its way, and after a failure, to try again.
+// after is for when the dialog has closed, if anything was sent, and is told whether that has succeeded.
+export function confirmed({ title, text, fields, verb, danger, act, after, ready = true, repeat = "and is safe to repeat" }) {
+  const outcome = h("div#outcome");
+  const leave = h("button", { type: "button", onclick: () => state !== "sending" && dialog.close() }, "Go back");
+  const send = h(danger ? "button.danger" : "button.primary", verb);
+  let state, mayBeDone;
+  const enter = (next, ...said) => {
+    state = next;
+    send.setAttribute("aria-disabled", state === "preparing" || state === "sending");
+    leave.setAttribute("aria-disabled", state === "sending");
+    patch(outcome, said);
+  };
+  const report = (progress) => enter("sending", h("p.pending", { role: "status" }, "The request is on its way, and cannot be called back. ", progress));
   const submit = async () => {
-    if (busy) return;
-    busy = true;
+    if (state !== "asking" && state !== "failed") return;
+    patch(leave, "Close");
+    report();
     try {
-      toast(await act());
+      toast(await act(report));
+      enter("done");
       dialog.close();
     } catch (error) {
-      patch(failure, problem(error, error.unknown && ` It may have been done all the same, ${repeat}.`));
+      mayBeDone ||= error.unknown; // A repeat that is refused says nothing of the first.
+      enter("failed", h("p", h("b", mayBeDone ? "The outcome is unknown." : "It has failed.")),
+        problem(error, mayBeDone && ` It may have been done all the same, ${repeat}.`));
     }
-    busy = false;
   };
-  const dialog = h("dialog", { "aria-labelledby": "question", onclose: () => dialog.remove() },
-    h("form", { onsubmit: submit }, h("h2#question", title), h("p.quiet", text), fields, failure,
-      h("div.actions",
-        h("button", { type: "button", onclick: () => dialog.close() }, "Go back"),
-        h(danger ? "button.danger" : "button.primary", verb))));
+  // A second Escape, or a change of the page, closes a dialog without asking.
+  const onclose = () => {
+    if (state === "sending") return dialog.showModal();
+    dialog.remove();
+    if (state === "done" || state === "failed") after?.(state === "done");
+  };
+  const dialog = h("dialog", { "aria-labelledby": "question", onclose, oncancel: () => state !== "sending" },
+    h("form", { onsubmit: submit }, h("h2#question", title), h("p.quiet", text), fields, outcome, h("div.actions", leave, send)));
+  enter("preparing");
+  Promise.resolve(ready).then((is) => is && enter("asking"));
   document.body.append(dialog);
   dialog.showModal();
 }

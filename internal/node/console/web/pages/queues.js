@@ -1,7 +1,8 @@
 // Queues: how deep they are, and their dead letters.
 
-import { go, link } from "../kit/address.js";
-import { h } from "../kit/dom.js";
+import { go, href, link } from "../kit/address.js";
+import { unlessAbsent } from "../kit/api.js";
+import { h, patch } from "../kit/dom.js";
 import { ago, clip, count, duration, num, plural } from "../kit/format.js";
 import { plot, Samples } from "../kit/plot.js";
 import { byName, live, paged, pageSize } from "../kit/regions.js";
@@ -12,7 +13,9 @@ import { bounds } from "./verdict.js";
 const listed = 200;
 
 // It has a dead letter for each signal, start or write that was accepted and could not be delivered.
-export const undeliveredQueue = "keelson.undelivered";
+const undeliveredQueue = "keelson.undelivered";
+
+export const undeliveredLink = (text = "undelivered messages") => h("a", { href: href("queue", { name: undeliveredQueue }) }, text);
 
 const oldest = (queue) => (queue.oldestPushedAtMs ? duration(Date.now() - num(queue.oldestPushedAtMs)) : "–");
 
@@ -86,37 +89,69 @@ const jobColumns = [
   ["Last error", (job) => clip(job.lastError ?? "None was given, or its lease ran out.", 400), "wide"],
 ];
 
+// Without a uid, a link leads to whichever run has the id, and says so.
+function addressee({ target, uid, signal, workflow }) {
+  if (uid) return link("run", target, { uid });
+  return signal || workflow ? [h("span.name", target), " ", h("a", { href: href("run", { name: target }) }, "(its latest run)")] : target;
+}
+
 const undeliveredColumns = [
   ["When", (job) => ago(job.pushedAtMs)],
-  ["What", ({ undelivered: u = {} }) => [u.queue ? "job" : u.kind, " ", h("b", u.signal ?? u.workflow)]],
-  ["For", ({ undelivered: u = {} }) => (u.signal || u.workflow ? link("run", u.target) : u.target)],
+  ["What", ({ undelivered: u = {} }) => [u.queue ? "job" : u.kind, " ", h("b", u.signal ?? u.step ?? u.workflow), u.reason === "REASON_IN_DOUBT" && [" ", badge("warn", "in doubt")]]],
+  ["For", ({ undelivered = {} }) => addressee(undelivered)],
   ["Why", (job) => [job.undelivered?.reason === "REASON_UNDECODABLE" && "It did not decode: ", clip(job.lastError ?? "", 400)], "wide"],
 ];
 
+// How many dead letters are sent for at once.
+const atOnce = 10;
+
+// takeLetters names each job, so that it spares those which the page has not shown. A repeat goes on with those that are left.
+function takeLetters(page, queue, verb, ids) {
+  const [[text, done], left] = [deadLetterActions[verb], new Set(ids)];
+  let taken = 0;
+  const take = async (jobId) => {
+    const answer = await unlessAbsent(page.send("Queues/Redrive", { queue, jobId, discard: verb === "Discard" }));
+    taken += num(answer?.jobs);
+    left.delete(jobId);
+  };
+  const sum = () => {
+    const gone = ids.length - left.size - taken;
+    return `${plural(taken, "job")} ${done}${gone > 0 ? `, and ${count(gone)} gone already` : ""}.`;
+  };
+  const act = async (report) => {
+    while (left.size > 0) {
+      const errors = (await Promise.allSettled([...left].slice(0, atOnce).map(take))).map(({ reason }) => reason).filter(Boolean);
+      if (errors.length > 0) {
+        const error = errors.find(({ unknown }) => unknown) ?? errors[0];
+        throw left.size === ids.length ? error : Object.assign(error, { message: `${sum()} For the other ${count(left.size)}: ${error.message}` });
+      }
+      report(sum());
+    }
+    return sum();
+  };
+  confirmed({
+    title: `${verb} ${ids.length === 1 ? ids[0] : `these ${plural(ids.length, "dead letter")}`}?`, verb, text, danger: verb === "Discard", act,
+    repeat: "and a repeat takes no other job", after: () => page.signal.aborted || go("queue", page.params),
+  });
+}
+
 function deadLetters(page, queue) {
-  const discardOrRedrive = (verb, jobId) => action(jobId ? verb : `${verb} all`, "admin", () => confirmed({
-    title: `${verb} ${jobId ?? "every dead letter"}?`, verb, text: deadLetterActions[verb][0], danger: verb === "Discard",
-    repeat: "so look again before you repeat it, which would take new dead letters too",
-    act: async () => {
-      const limit = jobId ? 0 : 2 ** 32 - 1; // A discard of all must say so, by the highest limit.
-      const { jobs } = await page.call("Queues/Redrive", { queue, jobId, limit, discard: verb === "Discard" });
-      go("queue", page.params);
-      return `${plural(jobs, "job")} ${deadLetterActions[verb][1]}.`;
-    },
-  }), jobId && "plain");
   const undelivered = queue === undeliveredQueue;
   // Redriving an undelivered message would not deliver it, so that is left to the programs which consume the queue.
-  const actions = (jobId) => [!undelivered && discardOrRedrive("Redrive", jobId), " ", discardOrRedrive("Discard", jobId)];
-  return h("section.card",
-    h("div.heading", h("h2", undelivered ? "Undelivered messages" : "Dead letters"), h("div.actions", actions())),
+  const verbs = undelivered ? ["Discard"] : ["Redrive", "Discard"];
+  const actions = (jobs, which, kind) => verbs.map((verb) => [action(verb + which, "admin", () => takeLetters(page, queue, verb, jobs.map((job) => job.id)), kind), " "]);
+  const forAll = h("div.actions");
+  return h("section.card.letters",
+    h("div.heading", h("h2", undelivered ? "Undelivered messages" : "Dead letters"), forAll),
     paged(page, {
       load: byName(page, "Queues/ListDead", { queue }, "jobs"),
+      onrows: (jobs) => patch(forAll, jobs.length > 0 && actions(jobs, ` the ${count(jobs.length)} shown`)),
       nothing: undelivered ? "Nothing is undelivered." : "No job has used up its attempts.",
       columns: [
         ["Job", (job) => h("code", job.id)],
         ...(undelivered ? undeliveredColumns : jobColumns),
         ["Payload", (job) => expandable(job.payload), "wide"],
-        ["Action", (job) => actions(job.id), "number"],
+        ["Action", (job) => actions([job], "", "plain"), "number"],
       ],
     }));
 }

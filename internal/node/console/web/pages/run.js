@@ -7,10 +7,10 @@ import { num, plural, time, word } from "../kit/format.js";
 import { live } from "../kit/regions.js";
 import { value } from "../kit/value.js";
 import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
-import { undeliveredQueue } from "./queues.js";
+import { undeliveredLink } from "./queues.js";
 import { tagLinks } from "./runs.js";
 import { timeline } from "./timeline.js";
-import { gist, hasEnded, isBlocked, statusBadge, unfinishedChildren, unread, verdict } from "./verdict.js";
+import { debt, gist, hasEnded, isBlocked, statusBadge, unfinishedChildren, unread, verdict } from "./verdict.js";
 
 export function run(page) {
   const { name: runId, uid } = page.params;
@@ -23,7 +23,7 @@ export function run(page) {
       history = null; // The outage may end in a recovery, which loses steps.
       throw error;
     });
-    if (!run) return absent(runId);
+    if (!run) return absent(runId, uid);
     if (!history || progress(history.run) !== progress(run)) {
       // One that is too large to send must not keep the run's state from its reader.
       history = await page.call("Workflows/History", { runId, uid: run.uid }).catch((error) => (error.code === "too_large" ? { run, error } : Promise.reject(error)));
@@ -34,7 +34,8 @@ export function run(page) {
   return [heading(runId ?? "", ["Runs", "runs"]), live(page, draw, () => 1000 + fetchedSteps)];
 }
 
-function absent(id) {
+function absent(id, uid) {
+  if (uid) return card(null, empty("This run’s retention is over. ", h("a", { href: href("run", { name: id }) }, "A later run"), " may have its id."));
   return card(null, empty(
     "There is no run with this id: it has not started, or its retention is over. It may still be a job in ",
     h("a", { href: href("queues") }, "a queue"), ". Or ", h("a", { href: href("runs", { id }) }, "search for it as part of an id"), "."));
@@ -44,10 +45,11 @@ function banner(page, run, { events }) {
   const { tone, sentence, advice } = verdict(run, events?.at(-1));
   return h(`section.verdict.${tone}`,
     h("div", statusBadge(run), h("p#verdict", sentence),
+      debt(run) && h("p", h("b", debt(run)), " It is among the ", undeliveredLink(), " until somebody has dealt with it."),
       advice && h("p.quiet", advice),
       run.unreadSignals && h("p.quiet", unread(run)),
       run.unansweredUpdates && h("p.quiet", `It has taken ${plural(run.unansweredUpdates, "update")} that it has yet to answer.`),
-      run.undeliveredSignals && h("p.quiet", h("a", { href: href("queue", { name: undeliveredQueue }) }, `${plural(run.undeliveredSignals, "signal")} undelivered`), "."),
+      run.undeliveredSignals && h("p.quiet", undeliveredLink(`${plural(run.undeliveredSignals, "signal")} undelivered`), "."),
       run.cancelRequested && !hasEnded(run) && h("p.quiet", "It has been canceled, and ends when its compensations are done.")),
     !hasEnded(run) && h("div.actions", actions(page, run)));
 }
@@ -88,7 +90,7 @@ const controls = {
   Resume: ["admin", "It goes on from where it stands.", "Resumed."],
   StopWaiting: ["admin", "Its compensations go ahead, though a child may then still do work that they have undone.", "It no longer waits."],
   Cancel: ["write", "What it waits for fails as canceled, its children are canceled, and its compensations run. This cannot be undone.", "Canceled."],
-  Terminate: ["admin", "It ends at once with its children, and their compensations do not run. This cannot be undone.", "Terminated."],
+  Terminate: ["admin", "It ends at once with its children, and their compensations do not run. What they are undoing is listed as undelivered. This cannot be undone.", "Terminated."],
 };
 
 function actions(page, run) {
@@ -98,7 +100,7 @@ function actions(page, run) {
     const label = verb === "StopWaiting" ? "Compensate" : verb;
     return action(verb === "StopWaiting" ? "Stop waiting" : verb, right, () => {
       const reason = h("input#reason");
-      const act = () => page.call(`Workflows/${verb}`, { runId: run.runId, uid: run.uid, reason: reason.value }).then(() => done);
+      const act = () => page.send(`Workflows/${verb}`, { runId: run.runId, uid: run.uid, reason: reason.value }).then(() => done);
       confirmed({ title: `${label} this run?`, text, verb: `${label} run`, danger: final, fields: !["Resume", "StopWaiting"].includes(verb) && field("Reason (optional)", reason), act });
     });
   };
@@ -114,7 +116,7 @@ function signal(page, run) {
   // With a key, trying again after an unknown outcome cannot deliver it twice.
   const key = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
   const act = async () => {
-    const { accepted } = await page.call("Workflows/Signal", { runId: run.runId, uid: run.uid, name: name.value, payload: btoa(latin1(payload.value)), key });
+    const { accepted } = await page.send("Workflows/Signal", { runId: run.runId, uid: run.uid, name: name.value, payload: btoa(latin1(payload.value)), key });
     return accepted ? "Signal sent." : "The run has this signal already.";
   };
   confirmed({

@@ -6,15 +6,17 @@ import { h } from "../kit/dom.js";
 import { absolute, ago, count, plural } from "../kit/format.js";
 import { live, paged, pageSize } from "../kit/regions.js";
 import { action, badge, card, choices, field, heading, overcounted, table } from "../kit/widgets.js";
-import { beginBulk, tally } from "./bulks.js";
+import { beginBulk, countRuns, tally } from "./bulks.js";
+import { undeliveredLink } from "./queues.js";
 import { statusBadge, verdict } from "./verdict.js";
 
-const states = ["", "stuck", "failing", "paused", "ready", "running", "waiting", "completed", "failed", "canceled", "terminated"];
+const states = ["", "owing", "stuck", "failing", "paused", "ready", "running", "waiting", "completed", "failed", "canceled", "terminated"];
 
-// These two are not statuses, and a busy workflow always has some of the second.
+// These are not statuses, and a busy workflow always has some of the last.
 const meanings = new Map([
-  ["stuck", "These have failed five times or more in a row. For those that wait too long without failing, choose Waiting and an age."],
-  ["failing", "These are repeating a step that has failed, or backing off after a crash. Most get over it."],
+  ["owing", () => ["These may have left standing what they should have undone. Those that nobody has dealt with are among the ", undeliveredLink(), "."]],
+  ["stuck", () => "These have failed five times or more in a row. For those that wait too long without failing, choose Waiting and an age."],
+  ["failing", () => "These are repeating a step that has failed, or backing off after a crash. Most get over it."],
 ]);
 
 // In minutes. Negative ones ask for what is newer.
@@ -47,25 +49,33 @@ export function runs(page) {
   const { state = "" } = page.params;
   const filter = filterOf(page.params);
   const filtered = Object.keys(filter).length > 0;
-  const total = h("span", h("button", { onclick: () => total.replaceChildren(tally(page, filter, (n) => plural(n, "run"))) }, "Count"));
+  const total = h("span", h("button", { onclick: () => total.replaceChildren(tally(page, filter)) }, "Count"));
+  let listed;
   return [
     heading("Runs", null, h("div.heading",
-      filtered && [total, action("Act on all…", "admin", () => beginBulk(page, filter))], h("a", { href: href("bulks") }, "Bulk actions"))),
+      filtered && [total, action("Act on all…", "admin", () => beginBulk(page, filter, listed))], h("a", { href: href("bulks") }, "Bulk actions"))),
     form(page.params),
-    !filtered && live(page, () => census(page), () => 2000),
+    !filtered && [live(page, () => owing(page), () => 10_000), live(page, () => census(page), () => 2000)],
     h("div.heading",
       choices("State", states.map((s) => [s || "all", href("runs", { ...page.params, state: s }), s === state])),
       h("span.quiet", "Listed ", ago(Date.now()))), // Rows that moved could not be read or reached, so they stay as they were.
-    meanings.has(state) && h("p.quiet", meanings.get(state)),
+    meanings.has(state) && h("p.quiet", meanings.get(state)()),
     card(null, paged(page, {
       columns,
       load: search(page, filter),
+      onrows: (runs, whole) => (listed = whole ? runs : undefined),
       nothing: [
         filtered ? "No run matches." : "This namespace has no runs yet.",
         " One that ", h("a", { href: href("queues") }, "a queue"), " starts is only a job there until a worker takes it.",
       ],
     })),
   ];
+}
+
+// owing says nothing in a cluster whose format is too old to count these.
+async function owing(page) {
+  const sum = await countRuns(page, { owesCompensation: true }).catch((error) => (error.code === "invalid" ? 0 : Promise.reject(error)));
+  return sum > 0 && h("p.problem", h("a", { href: href("runs", { state: "owing" }) }, `${plural(sum, "run")} may owe a compensation`), ".");
 }
 
 // census counts the runs that have not ended. Each number leads to its runs.
@@ -106,6 +116,7 @@ function form(params) {
 function filterOf({ id, prefix, tags, workflow, wait, awaited, state, age }) {
   const filter = { idContains: id, idPrefix: prefix, tags: tags?.trim() && parseTags(tags), workflow, waitingFor: wait && `WAIT_KIND_${wait.toUpperCase()}`, awaitedSignal: awaited };
   if (state === "stuck" || state === "failing") filter[state] = true;
+  else if (state === "owing") filter.owesCompensation = true;
   else if (state) filter.status = `RUN_STATUS_${state.toUpperCase()}`;
   if (age) filter[age < 0 ? "createdAfterMs" : "createdBeforeMs"] = String(Date.now() - Math.abs(age) * 60_000);
   return Object.fromEntries(Object.entries(filter).filter(([, value]) => value));

@@ -21,9 +21,17 @@ const isFailing = (run) => !hasEnded(run) && (isBlocked(run) || run.failure?.kin
 
 const tones = { ready: "idle", running: "busy", waiting: "idle", paused: "warn", completed: "good", failed: "bad", canceled: "warn", terminated: "warn" };
 
+// Each is a badge, and what it means.
+const debts = {
+  OWED_COMPENSATION_FAILED: ["compensation failed", "A compensation was not done, so what it should have undone may still stand."],
+  OWED_COMPENSATION_IN_DOUBT: ["compensation in doubt", "Nothing shows whether it has undone all that it should. Read its timeline before you act."],
+};
+
+export const debt = (run) => debts[run.owedCompensation]?.[1];
+
 export function statusBadge(run) {
   const status = word(run.status);
-  return isFailing(run) && status !== "paused" ? badge("bad", "failing") : badge(tones[status], status);
+  return [isFailing(run) && status !== "paused" ? badge("bad", "failing") : badge(tones[status], status), debt(run) && [" ", badge("bad", debts[run.owedCompensation][0])]];
 }
 
 // verdict gives a tone, the sentence, and perhaps what to do. The first cause that would hold the run up by itself wins.
@@ -32,7 +40,7 @@ export function verdict(run, last) {
   const [status, steps] = [word(run.status), run.openSteps ?? []];
   const say = (tone, sentence, advice) => ({ tone, sentence, advice });
   const failing = steps.find((step) => step.attempts);
-  if (hasEnded(run)) return say(tones[status], ending(run, status));
+  if (hasEnded(run)) return say(debt(run) ? "bad" : tones[status], ending(run, status));
   if (run.failure?.kind === "KIND_CRASHED") {
     return status === "paused"
       ? say("bad", "Paused, because its code kills the workers that run it.", "Deploy a fix and resume it, or cancel it.")
