@@ -97,7 +97,7 @@ func (s *session) printBulk(b *api.BulkInfo, err error) error {
 	return s.printFields(b,
 		field{"bulk action", b.Bulk.Id}, field{"action", enumName(b.Bulk.Action, "ACTION_")}, field{"signal", b.Bulk.Signal},
 		field{"filter", string(filter)}, field{"reason", printable([]byte(b.Bulk.Reason))}, field{"rate", unlessZero(b.Bulk.Rate)},
-		field{"status", enumName(b.Status, "STATUS_")}, field{"treated", b.Treated}, field{"refused", unlessZero(b.Refused)},
+		field{"named runs", unlessZero(b.NamedRuns)}, field{"status", enumName(b.Status, "STATUS_")}, field{"treated", b.Treated}, field{"refused", unlessZero(b.Refused)},
 		field{"one refusal", b.Refusal}, field{"created", stamp(b.CreatedAtMs)})
 }
 

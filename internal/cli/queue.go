@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -160,21 +161,45 @@ func (g *globals) queueDiscard() *cobra.Command {
 
 func (g *globals) deadLetterVerb(name, short string, discard bool) *cobra.Command {
 	var all bool
-	cmd := g.verb(name+" QUEUE [JOB]", cobra.RangeArgs(1, 2), short, "  keelson queue "+name+" emails 17@k3x9\n  keelson queue "+name+" emails --all",
+	cmd := g.verb(name+" QUEUE [JOB...]", cobra.MinimumNArgs(1), short, "  keelson queue "+name+" emails 17@k3x9 23@b7\n  keelson queue "+name+" emails --all",
 		func(s *session, args []string) error {
-			if all == (optional(args, 1) != "") {
-				return errors.New("name one job, or say --all")
+			ids := args[1:]
+			if all == (len(ids) > 0) || slices.Contains(ids, "") {
+				return errors.New("name the jobs, or say --all")
 			}
-			ctx, cancel := s.bounded(0)
-			defer cancel()
-			result, err := s.Redrive(ctx, s.namespace, &api.Redrive{Queue: args[0], JobId: optional(args, 1), Discard: discard})
+			if all {
+				ids = []string{""}
+			}
+			result, err := s.redrive(args[0], ids, discard)
 			if s.wrote = result.Jobs > 0; err != nil && !s.wrote {
 				return err
 			}
 			return errors.Join(s.print(result, "%d %s", result.Jobs, choose(discard, "discarded", "redriven")), err)
 		})
-	cmd.Flags().BoolVar(&all, "all", false, "every dead letter of the queue")
+	cmd.Flags().BoolVar(&all, "all", false, "every dead letter that the queue has now, even one that has come since you listed them")
 	return cmd
+}
+
+// redrive takes "" for all jobs. It goes on past a job that is no dead letter, and stops at any other error.
+func (s *session) redrive(queue string, ids []string, discard bool) (*api.RedriveResult, error) {
+	sum := new(api.RedriveResult)
+	var absent []error
+	for i, id := range ids {
+		ctx, cancel := s.bounded(0)
+		result, err := s.Redrive(ctx, s.namespace, &api.Redrive{Queue: queue, JobId: id, Discard: discard})
+		cancel()
+		sum.Jobs, sum.More = sum.Jobs+result.Jobs, result.More
+		switch {
+		case err == nil:
+		case len(ids) == 1:
+			return sum, err
+		case driver.Refusal(err).GetCode() == api.Code_CODE_NOT_FOUND:
+			absent = append(absent, err)
+		default:
+			return sum, errors.Join(fmt.Errorf("at the job %s, with %d more left untried: %w", id, len(ids)-i-1, err), errors.Join(absent...))
+		}
+	}
+	return sum, errors.Join(absent...)
 }
 
 func (g *globals) queueLeased() *cobra.Command {

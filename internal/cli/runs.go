@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -32,6 +33,9 @@ func (g *globals) workflowDescribe() *cobra.Command {
 
 func runFields(run *api.RunInfo) []field {
 	fields := []field{{"run", run.RunId}, {"workflow", run.Workflow}, {"status", statusName(run.Status)}}
+	if owed := owedText(run); owed != "" {
+		fields = append(fields, field{"owes", owed + ": see `keelson workflow undelivered`"})
+	}
 	for _, step := range run.OpenSteps {
 		fields = append(fields, field{fmt.Sprintf("step %s %s", placeName(step.Place), step.Name), awaited(step)})
 	}
@@ -64,6 +68,10 @@ func runFields(run *api.RunInfo) []field {
 		{"ended", stamp(run.EndedAtMs)},
 		{"result", brief(run.Result)},
 	}...)
+}
+
+func owedText(run *api.RunInfo) string {
+	return choose(run.OwedCompensation == 0, "", "compensation "+strings.ReplaceAll(run.OwedCompensation.Name(), "_", " "))
 }
 
 func childrenText(run *api.RunInfo) string {
@@ -135,14 +143,17 @@ func (g *globals) workflowHistory() *cobra.Command {
 }
 
 func (g *globals) workflowUndelivered() *cobra.Command {
-	return g.listVerb("undelivered", cobra.NoArgs, "List the signals, starts and writes that were accepted and could not be delivered",
-		"  keelson workflow undelivered\n  keelson queue discard "+api.UndeliveredQueue+" --all   # once they are dealt with",
+	return g.listVerb("undelivered", cobra.NoArgs, "List the signals, starts and writes that could not be delivered, and the compensations that are owed",
+		"  keelson workflow undelivered\n  keelson queue discard "+api.UndeliveredQueue+" 17@b1 23@b2   # once these are dealt with",
 		func(s *session, _ []string, limit int) error {
 			letters := s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: api.UndeliveredQueue, Limit: pageFor(limit)})
-			return printList(s, letters, limit, []any{"JOB", "TIME", "REASON", "WHAT", "FOR", "PAYLOAD"}, func(job *api.Job) []any {
+			return printList(s, letters, limit, []any{"JOB", "TIME", "REASON", "WHAT", "FOR", "UID", "PAYLOAD"}, func(job *api.Job) []any {
 				u := job.Undelivered
-				what := u.GetKind() + " " + u.GetSignal() + u.GetWorkflow()
-				return []any{job.Id, stamp(job.PushedAtMs), u.GetReason().Name(), printable([]byte(what)), printable([]byte(u.GetTarget())), brief(job.Payload)}
+				what := u.GetKind() + " " + cmp.Or(u.GetSignal(), u.GetStep(), u.GetWorkflow())
+				return []any{
+					job.Id, stamp(job.PushedAtMs), u.GetReason().Name(), printable([]byte(what)), printable([]byte(u.GetTarget())),
+					cmp.Or(u.GetUid(), "-"), brief(job.Payload),
+				}
 			})
 		})
 }
@@ -171,6 +182,8 @@ func effectsText(effects []*api.EffectRecord) string {
 // note is the one thing most worth knowing about a run.
 func note(run *api.RunInfo) string {
 	switch {
+	case run.OwedCompensation != 0:
+		return owedText(run) + choose(run.Failure == nil, "", "; ") + failureText(run.Failure)
 	case run.Failure != nil:
 		return failureText(run.Failure)
 	case unserved(run):

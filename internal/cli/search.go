@@ -33,6 +33,7 @@ func (f *runFilter) addTo(cmd *cobra.Command) *cobra.Command {
 	flags.StringVar(&f.list.AwaitedSignal, "awaited-signal", "", "only runs that wait for the signal with this name")
 	flags.BoolVar(&f.list.Failing, "failing", false, "only runs that are repeating a failed step, are blocked by a panic or a mismatch, or crash their workers")
 	flags.BoolVar(&f.list.Stuck, "stuck", false, "only failing runs that have failed five times in a row")
+	flags.BoolVar(&f.list.OwesCompensation, "owes-compensation", false, "only runs of which a compensation has failed, or is in doubt")
 	flags.StringVar(&f.since, "since", "", "only runs created after a time (2027-01-04T16:00:00Z) or an age (10m)")
 	flags.StringVar(&f.before, "before", "", "only runs created before a time or an age")
 	for name, values := range map[string][]string{"status": statusNames(), "waiting-for": waitKinds} {

@@ -134,6 +134,7 @@ func addBulkShare(sum, share *api.BulkInfo) {
 		sum.Bulk = share.Bulk
 	}
 	sum.CreatedAtMs, sum.Status, sum.Refusal = share.CreatedAtMs, max(sum.Status, share.Status), cmp.Or(sum.Refusal, share.Refusal)
+	sum.NamedRuns = share.NamedRuns
 	sum.Treated += share.Treated
 	sum.Refused += share.Refused
 	sum.SlotsBegun += share.SlotsBegun

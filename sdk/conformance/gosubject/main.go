@@ -24,6 +24,7 @@ type request struct {
 	Route, OrderKey, FairnessKey, Cron, Status, Stop          string
 	Detached, Rest                                            bool
 	UID, IfRunning, IfEnded                                   string
+	Owes                                                      bool
 	Action, Awaits, WaitingFor                                string
 	Tags                                                      keelson.Tags
 	Values                                                    []string

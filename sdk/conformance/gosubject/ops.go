@@ -82,6 +82,11 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 			u := job.Undelivered
 			return fmt.Sprintf("%s %s %s%s for %s: %s", u.Reason, u.Kind, u.Signal, u.Workflow, u.Target, job.Payload)
 		})
+	case "letters":
+		return collect(keelson.Undelivered.DeadLetters(ctx, c), 0, func(job keelson.Job[[]byte]) any {
+			u := job.Undelivered
+			return object{"reason": u.Reason, "kind": u.Kind, "uid": u.UID, "step": u.Step}
+		})
 	case "discard":
 		return keelson.Undelivered.DiscardAll(ctx, c)
 	case "redrive":
@@ -121,7 +126,7 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 			"served":   info.Served, "uid": info.UID, "previous": info.PreviousUID, "undelivered": info.UndeliveredSignals, "repeats": info.RepeatedStarts,
 			"children": append([]string{}, info.UnfinishedChildIDs...), "awaitsChildren": info.AwaitsChildren,
 			"unanswered": info.UnansweredUpdates, "unread": len(info.UnreadSignals), "selects": strings.Join(selects, " "),
-			"is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
+			"owed": info.OwedCompensation, "is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
 	case "history":
 		history, err := c.RunHistory(ctx, r.Run, which)
 		if err != nil {

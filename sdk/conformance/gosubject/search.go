@@ -25,6 +25,7 @@ func showTagged(run keelson.RunInfo) any {
 func search(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	filter := keelson.RunFilter{
 		Status: keelson.RunStatus(r.Status), Tags: r.Tags, IDPrefix: r.Prefix, AwaitedSignal: r.Awaits, WaitingFor: keelson.WaitKind(r.WaitingFor),
+		OwesCompensation: r.Owes,
 	}
 	shown := func(b keelson.BulkInfo, err error) (any, error) { return showBulk(b), err }
 	switch r.Op {

@@ -153,6 +153,9 @@ async def perform(client, r):
         case "undelivered":
             letters = [(job.undelivered, job.payload.decode(errors="replace")) async for job in keelson.undelivered.dead(client)]
             return [f"{u.reason} {u.kind} {u.signal}{u.workflow} for {u.target}: {payload}" for u, payload in letters]
+        case "letters":
+            letters = [job.undelivered async for job in keelson.undelivered.dead(client)]
+            return [{"reason": u.reason, "kind": u.kind, "uid": u.uid, "step": u.step} for u in letters]
         case "discard":
             return await keelson.undelivered.discard(client, all=True)
         case "redrive":
@@ -174,6 +177,7 @@ def show_bulk(info):
 
 async def search(client, r):
     which = given(status=r["status"], tags=r["tags"], id_prefix=r["prefix"], awaited_signal=r["awaits"], waiting_for=r["waitingFor"])
+    which |= given(owes_compensation=r["owes"])
     match r["op"]:
         case "search":
             return await collect(client.runs.list(**which), lambda info: " ".join([info.id, *map("=".join, info.tags.items())]))
@@ -207,7 +211,7 @@ async def operate(client, r):
                 "repeats": i.repeated_starts, "children": i.unfinished_child_ids, "awaitsChildren": i.awaits_children,
                 "unanswered": i.unanswered_updates, "unread": len(i.unread_signals),
                 "selects": " ".join(name for step in i.open_steps for name in step.signals + step.child_ids),
-                "is": name_of(i.failure), "message": str(i.failure),
+                "owed": i.owed_compensation or "", "is": name_of(i.failure), "message": str(i.failure),
             }  # fmt: skip
         case "history":
             return list(map(show_step, (await runs.history(run, uid=uid)).steps))

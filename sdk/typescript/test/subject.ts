@@ -41,6 +41,7 @@ interface Request
   values: string[];
   tags?: Tags;
   awaits?: string;
+  owes?: boolean;
   waitingFor?: WaitKind;
   action: BulkInfo["action"];
   ifRunning?: "use_existing" | "fail" | "replace";
@@ -137,6 +138,10 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
       return collect(undelivered.dead(client), ({ undelivered: u, payload }) => {
         return `${u!.reason} ${u!.kind} ${u!.signal ?? u!.workflow ?? ""} for ${u!.target}: ${text.decode(payload)}`;
       });
+    case "letters":
+      return collect(undelivered.dead(client), ({ undelivered: u }) => {
+        return { reason: u!.reason, kind: u!.kind, uid: u!.uid ?? "", step: u!.step ?? "" };
+      });
     case "discard":
       return undelivered.discard(client, { all: true });
     case "redrive":
@@ -196,6 +201,7 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
         open: openSteps.map(showStep),
         retrying: openSteps.some((step) => step.attempts > 0),
         children: run.unfinishedChildIds,
+        owed: run.owedCompensation ?? "",
         awaitsChildren: run.awaitsChildren,
         unanswered: run.unansweredUpdates,
         unread: run.unreadSignals.length,
@@ -235,7 +241,7 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
 /** Does the ops that take a filter, or are about a bulk action. */
 async function search(client: Client, r: Request, signal?: AbortSignal): Promise<unknown> {
   const conditions = { status: r.status, tags: r.tags, idPrefix: r.prefix, awaitedSignal: r.awaits, waitingFor: r.waitingFor };
-  const filter = Object.fromEntries(Object.entries(conditions).filter(([, value]) => value !== undefined));
+  const filter = Object.fromEntries(Object.entries({ ...conditions, owesCompensation: r.owes }).filter(([, value]) => value !== undefined));
   const showBulk = ({ id, action, status, treated }: BulkInfo) => `${id} ${action} ${status} ${treated}`;
   const showTagged = ({ id, tags }: RunInfo) => [id, ...Object.entries(tags).map((tag) => tag.join("="))].join(" ");
   const { runs, bulks } = client;
