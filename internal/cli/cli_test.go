@@ -48,6 +48,7 @@ func TestScripts(t *testing.T) {
 			keelson.NewWorkflow[string, string]("greet").Handle(worker, greet)
 			keelson.NewWorkflow[string, string]("panic").Handle(worker, func(_ *keelson.Run, why string) (string, error) { panic(why) })
 			keelson.NewWorkflow[int, int]("halve").Handle(worker, halve)
+			keelson.NewWorkflow[string, string]("owe").Handle(worker, owe)
 			ctx, stop := context.WithCancel(t.Context())
 			var running sync.WaitGroup
 			running.Go(func() {
@@ -68,6 +69,12 @@ func greet(run *keelson.Run, name string) (string, error) {
 	})
 	greeting, waited := keelson.NewSignal[string]("greeting").Wait(run, time.Hour)
 	return greeting + ", " + name, errors.Join(err, waited)
+}
+
+// owe fails, and then waits in its compensation.
+func owe(run *keelson.Run, _ string) (string, error) {
+	run.Compensate(func(run *keelson.Run) error { return keelson.Sleep(run, "refund", time.Hour) })
+	return "", errors.New("no truck")
 }
 
 // halve answers updates until a greeting comes.
