@@ -67,6 +67,7 @@ func (r *Replica) startWrite() {
 		return
 	}
 	r.log.Share(r.mayShareLog())
+	r.log.Seal(r.isLoneVoter())
 	write := r.log.Take()
 	if write == nil {
 		r.release(&w.next)

@@ -54,16 +54,20 @@ type tidied struct {
 
 // append makes c durable. A failed sync may have dropped pages that a second
 // one would call clean, so the first failure is final.
-func (d *disk) append(c change, next sequel) error {
+func (d *disk) append(c change, next sequel) error { return d.appendIn(0, c, next) }
+
+// appendIn gives a term to a Write that has no entries.
+func (d *disk) appendIn(term uint64, c change, next sequel) error {
 	if d.failed == nil {
-		d.failed = d.write(c, next)
+		d.failed = d.write(term, c, next)
 	}
 	return d.failed
 }
 
-func (d *disk) write(c change, next sequel) error {
+func (d *disk) write(term uint64, c change, next sequel) error {
 	l := &d.layout
 	headers, size := planRecords(c, next, l.Writes+1)
+	headers[0].Term = cmp.Or(headers[0].Term, term)
 	if err := d.makeRoom(size); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@
 //
 //	what the loop sees   log.go stages changes and keeps the newest entries; read.go answers Raft
 //	the bytes            record.go for segments, layout.go for the manifest
-//	writing              disk.go appends; folder.go prepares and removes segments
+//	writing              disk.go appends; seal.go guards the last Write; folder.go prepares and removes segments
 //	opening              recover.go; survey.go reads a log for a person, past any damage
 //	the node's log       shared.go; sharing.go chooses each Write's way; note.go has the bytes
 package raftlog

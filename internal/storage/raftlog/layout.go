@@ -73,6 +73,8 @@ func (l *layout) apply(h header) {
 		} else {
 			l.spans = append(l.spans, s)
 		}
+	} else if h.isSeal() && appends && n > 0 && l.spans[n-1].continuedBy(s) {
+		l.spans[n-1].End = s.End
 	}
 	l.Writes, l.LastSum = h.Write, h.Sum
 	l.State, l.Last = h.State, h.last()

@@ -57,6 +57,7 @@ type Log struct {
 	running *Write
 	// dropped says that something has been replaced or dropped since the last Take.
 	dropped bool
+	seals   bool
 
 	sharing sharing
 }
@@ -65,6 +66,7 @@ type Log struct {
 type Write struct {
 	disk *disk
 	change
+	seals  bool
 	synced bool
 	took   time.Duration
 
@@ -155,7 +157,7 @@ func (l *Log) Take() *Write {
 		return nil
 	}
 	entries := slices.Clone(l.tail[l.untaken-l.tailStart():])
-	l.running = &Write{disk: l.disk, change: change{l.state, l.untaken, entries}}
+	l.running = &Write{disk: l.disk, change: change{l.state, l.untaken, entries}, seals: l.seals}
 	l.sharing.route(l.running, !l.dropped)
 	l.untaken, l.staged, l.dropped = l.last+1, false, false
 	return l.running

@@ -372,8 +372,14 @@ func (s *Shared) write(whole []Name, base uint64) error {
 	if err := d.append(change{sharedState(base, groups, d.layout.State), first, s.notes.entries(first)}, sequel{}); err != nil {
 		return s.fail(err)
 	}
-	s.written.Add(d.written - before)
 	s.syncs.Add(1)
+	if slices.ContainsFunc(s.batch, (*Write).needsSeal) {
+		if err := d.seal(sharedState(base, noGroups, d.layout.State), sequel{}); err != nil {
+			return s.fail(err)
+		}
+		s.syncs.Add(1)
+	}
+	s.written.Add(d.written - before)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, w := range s.batch {

@@ -27,6 +27,7 @@ type group struct {
 	log              *Log // nil while it is closed
 	name             Name
 	durable, running model
+	seals            bool
 }
 
 func (g *group) dir() string { return fmt.Sprint("group-", g.name.Group) }
@@ -85,7 +86,7 @@ func (n *node) on(fs vfs.FS) *node {
 	}
 	next := &node{fs: fs, shared: NewShared(fs, dir, tinyShared)}
 	for _, g := range n.groups {
-		next.groups = append(next.groups, &group{nil, g.name, g.durable, g.running})
+		next.groups = append(next.groups, &group{nil, g.name, g.durable, g.running, g.seals})
 	}
 	return next
 }
@@ -103,6 +104,7 @@ func (n *node) open(g *group) (err error) {
 	if g.log, err = n.shared.Open(n.fs, g.dir(), g.name, tiny); err != nil {
 		return err
 	}
+	g.log.Seal(g.seals)
 	if g.log.Share(true); g.differs(g.running) == nil {
 		g.durable = g.running
 	}
@@ -185,12 +187,16 @@ func TestSharedLogSurvivesAPowerCutAtEveryStep(t *testing.T) {
 	if shared < 50 {
 		t.Fatalf("the shared log was written only %d times", shared)
 	}
+	mem := vfs.NewCrashableMem()
+	sealed := newNode(t, mem, 3)
+	sealed.groups[0].seals, sealed.groups[2].seals = true, true
+	explore(sealed, mem, 60)
 }
 
 // The groups that meet the error are opened again while the others go on.
 func TestSharedLogSurvivesErrors(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(18) {
 		mem, rng, failing := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0)), false
 		n := newNode(t, beforeEachChange(mem, func() error {
 			if failing && rng.IntN(25) == 0 {
@@ -198,6 +204,10 @@ func TestSharedLogSurvivesErrors(t *testing.T) {
 			}
 			return nil
 		}), 3)
+		for _, g := range n.groups {
+			g.seals = seed >= 12
+			g.log.Seal(g.seals)
+		}
 		failing = true
 		for range 150 {
 			if err := n.wander(rng); err != nil {

@@ -155,7 +155,11 @@ func (w *Write) file() error {
 	if w.enters {
 		next, w.epoch = w.shared.admit(w.name)
 	}
-	if err := w.disk.append(w.change, next); err != nil {
+	err := w.disk.append(w.change, next)
+	if err == nil && w.needsSeal() {
+		err = w.disk.seal(w.state, next)
+	}
+	if err != nil {
 		return fmt.Errorf("write raft log %s: %w", w.disk.dir, err)
 	}
 	if w.after, w.enters = w.disk.layout.revision(), next.Shared; w.enters || w.leaves {
@@ -185,7 +189,7 @@ func (l *Log) leave() error {
 		return nil
 	}
 	own := &l.disk.layout
-	w := &Write{disk: l.disk, change: change{state: own.State, first: own.Last + 1}, shared: h.shared, name: h.name, leaves: true}
+	w := &Write{disk: l.disk, change: change{state: own.State, first: own.Last + 1}, shared: h.shared, name: h.name, leaves: true, seals: l.seals}
 	if h.unfiled.writes > 0 {
 		w.change = h.unfiled.change
 	}
