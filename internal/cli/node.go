@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,29 +45,39 @@ A node with an empty folder never founds a cluster by itself. It waits for "keel
 or joins the cluster of the nodes in --join. If its address is part of that already, it takes up
 that place and rebuilds its replicas from their peers. A node that is removed says so and exits.
 
-On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stopping the next one.`,
+On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stopping the next one.
+It ignores SIGHUP, and drops lines of its log rather than wait for their reader.`,
 		Example: `  keelson node --dir /var/lib/keelson --certs /etc/keelson/certs --listen 0.0.0.0:7420 --join db1:7420,db2:7420,db3:7420`,
 		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := readEnvironment(cmd.LocalFlags()); err != nil {
 				return err
 			}
-			if cfg.Logger, err = logs.New(os.Stderr, format, level); err != nil {
+			// The first comes when the log's reader has gone, and the second from tools that rotate logs. systemd restarts after neither.
+			signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+			log, err := logs.New(os.Stderr, format, level)
+			if err != nil {
 				return err
 			}
-			err = runNode(cmd.Context(), cfg, listen, certs, adjust)
-			if err != nil && format == "json" { // The line that says why must not be the one that a log collector cannot read.
-				cfg.Logger.Error("the node has failed", "error", err)
-				return errLogged
+			defer log.Close()
+			slog.SetDefault(log.Logger) // What libraries log must not wait for the reader either.
+			cfg.Logger, cfg.DroppedLogLines = log.Logger, log.Dropped
+			switch err := runNode(cmd.Context(), cfg, listen, certs, adjust); {
+			case err == nil:
+				return nil
+			case format == "json": // The line that says why must not be the one that a log collector cannot read.
+				log.Error("the node has failed", "error", err)
+			default:
+				fmt.Fprintln(escaping{log}, "keelson:", err)
 			}
-			return err
+			return errLogged
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "the data folder (required)")
 	flags.StringVar(&listen, "listen", "127.0.0.1:7420", "the one address for clients and other nodes")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default: --listen, with the certificate's name for 0.0.0.0)")
-	flags.StringSliceVar(&cfg.Join, "join", nil, "the cluster's other nodes: an empty node joins them, and a lone one waits for them after a reboot")
+	listVar(flags, &cfg.Join, "join", "the cluster's other nodes: an empty node joins them, and a lone one waits for them after a reboot")
 	// node.Config says of these two what they gain, why they are off and when to turn them on. See journal/design/trust.md.
 	flags.StringVar(&certs, "certs", "", "this node's folder from \"keelson certs\", which turns on TLS and tokens; it is read again as it changes")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond the loopback without --certs, so that whoever reaches the port may do anything")

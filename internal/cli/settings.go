@@ -65,7 +65,7 @@ func (g *globals) clusterConfigure() *cobra.Command {
 		setting.addFlag(cmd.Flags())
 	}
 	// The same flag in cluster.go says what it gains, why it is off and when to turn it on. See journal/design/zones.md.
-	cmd.Flags().StringSliceVar(&zones.Names, "leader-zones", nil, `the zones in which partitions should be led; "" makes all alike`)
+	listVar(cmd.Flags(), &zones.Names, "leader-zones", `the zones in which partitions should be led; "" makes all alike`)
 	return cmd
 }
 

@@ -120,6 +120,9 @@ func (n *Node) measure(ctx context.Context) *metrics.Node {
 	if usage, err := n.cfg.FS.GetDiskUsage(n.cfg.Dir); err == nil {
 		reading.Disk = &usage
 	}
+	if n.cfg.DroppedLogLines != nil {
+		reading.DroppedLogLines = n.cfg.DroppedLogLines()
+	}
 	if n.cfg.Certs != nil {
 		reading.CertificateExpiry = n.cfg.Certs.Expiry()
 	}

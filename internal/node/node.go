@@ -69,6 +69,8 @@ type Config struct {
 	// reaches the port may then do anything. Turn it on only in a network that nobody else can reach. See journal/design/trust.md.
 	Insecure bool
 	Logger   *slog.Logger
+	// DroppedLogLines counts those that the Logger's output has not taken. It may be nil.
+	DroppedLogLines func() uint64
 	// Memory sizes the node's caches and budgets.
 	Memory resources.Memory
 	// ClientBytes bounds what all clients' connections hold together. 0 means their share of Memory.

@@ -232,7 +232,7 @@ func ParseAddrs(list string) []string {
 // CheckAddrs refuses addresses that no amount of trying could reach.
 func CheckAddrs(addrs []string) error {
 	for _, addr := range addrs {
-		if _, _, err := net.SplitHostPort(addr); err != nil || strings.Contains(addr, "/") {
+		if _, port, err := net.SplitHostPort(addr); err != nil || port == "" || strings.ContainsAny(addr, "/# \t\r\n") {
 			return api.Errorf(api.Code_CODE_INVALID, "the address %q must be a HOST:PORT, such as %s", addr, api.DefaultAddr)
 		}
 	}

@@ -1,4 +1,4 @@
-// Package logs makes a node's logger: text or JSON, and no floods.
+// Package logs makes a node's logger: text or JSON, no floods, and no waiting for its reader.
 package logs
 
 import (
@@ -17,23 +17,43 @@ const (
 	window         = time.Minute
 )
 
+// Log is a node's. No call waits for its output.
+type Log struct {
+	*slog.Logger
+	queue *queue
+}
+
 // New takes a format and a level as an operator spells them.
-func New(w io.Writer, format, levelName string) (*slog.Logger, error) {
+func New(w io.Writer, format, levelName string) (*Log, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
 		return nil, fmt.Errorf("the log level is %q, and must be debug, info, warn or error", levelName)
 	}
-	d, options := dam{sources: &sources{byPC: map[uintptr]source{}}}, &slog.HandlerOptions{Level: level}
-	switch format {
-	case "text":
-		d.Handler = slog.NewTextHandler(w, options)
-	case "json":
-		d.Handler = slog.NewJSONHandler(w, options)
-	default:
+	if format != "text" && format != "json" {
 		return nil, fmt.Errorf("the log format is %q, and must be text or json", format)
 	}
-	return slog.New(d), nil
+	handler := func(w io.Writer) slog.Handler {
+		if format == "json" {
+			return slog.NewJSONHandler(w, &slog.HandlerOptions{Level: level})
+		}
+		return slog.NewTextHandler(w, &slog.HandlerOptions{Level: level})
+	}
+	q := newQueue(w, func(dropped uint64) error {
+		r := slog.NewRecord(time.Now(), max(level, slog.LevelWarn), "lines of this log were dropped, since nothing was reading it", 0)
+		r.AddAttrs(slog.Uint64("lines", dropped))
+		return handler(w).Handle(context.Background(), r)
+	})
+	return &Log{slog.New(dam{handler(q), &sources{byPC: map[uintptr]source{}}}), q}, nil
 }
+
+// Write takes a line as it is.
+func (l *Log) Write(line []byte) (int, error) { return l.queue.Write(line) }
+
+// Dropped counts the lines that the output has not taken.
+func (l *Log) Dropped() uint64 { return l.queue.dropped.Load() }
+
+// Close gives the output a moment to take the last lines. Later ones are not written.
+func (l *Log) Close() { l.queue.close() }
 
 // dam drops lines past the limit. The next one from the same place says how many.
 type dam struct {

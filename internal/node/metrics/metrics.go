@@ -42,6 +42,7 @@ type Node struct {
 	Disk              *vfs.DiskUsage
 	DiskFailed        bool
 	SharedSyncs       uint64
+	DroppedLogLines   uint64
 	CertificateExpiry time.Time
 }
 

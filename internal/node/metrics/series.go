@@ -24,6 +24,7 @@ func (s series) node(n *Node) {
 	}
 	s.flag("disk_failed", n.DiskFailed, "Whether a small write to the data folder fails or hangs, for another reason than lack of room.")
 	s.counter("shared_fsyncs_total", n.SharedSyncs, "Syncs of the node's log, each of which serves all replicas that have a small write waiting.")
+	s.counter("log_lines_dropped_total", n.DroppedLogLines, "Lines of log that were dropped, since nothing was reading the node's standard error.")
 	const cutHelp = "Whether the node reaches this peer only through another. While there is no such peer, the label is empty."
 	for peer := range n.Detours {
 		s.with("peer", peer).flag("link_cut", true, cutHelp)
