@@ -103,8 +103,8 @@ Stop the old cluster and its workers first, or both will carry on with the same 
 is verified before anything is sent. If the command is interrupted, run it again.
 
 ` + restoreWarning(format.Newest) + "\n\n" + clockRisk
-	cmd.Flags().StringSliceVar(&nodes, "nodes", nil, foundersUsage)
-	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1, 3 or 5 (default: as before, given enough nodes)")
+	listVar(cmd.Flags(), &nodes, "nodes", foundersUsage)
+	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1 on one node, else 3 or 5 (default: as before, if the nodes allow)")
 	return cmd
 }
 

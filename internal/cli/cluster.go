@@ -30,13 +30,13 @@ func (g *globals) clusterInit() *cobra.Command {
 			}
 			return s.print(layout, "founded %s, %s of each", summary(layout), counted(len(layout.Partitions[0].Nodes), "replica"))
 		})
-	cmd.Flags().StringSliceVar(&init.Addrs, "nodes", nil, foundersUsage)
+	listVar(cmd.Flags(), &init.Addrs, "nodes", foundersUsage)
 	cmd.Flags().Uint32Var(&init.Partitions, "partitions", 1, "partitions")
 	// With all leaders in one zone, the p99 of a step across partitions was 1 to 10 ms lower with 2 ms between zones, and 13
 	// to 36 ms lower with 10 ms. It is off so that every zone's nodes are used, and a lost zone interrupts only its share of
 	// the partitions. Turn it on if zones are far apart and most workers are in one. See journal/design/zones.md.
-	cmd.Flags().StringSliceVar(&init.LeaderZones, "leader-zones", nil, "the zones in which partitions should be led (default: all alike)")
-	cmd.Flags().Uint32Var(&init.Replicas, "replicas", 0, "replicas of each partition: 1, 3 or 5 (default 3, given three nodes)")
+	listVar(cmd.Flags(), &init.LeaderZones, "leader-zones", "the zones in which partitions should be led (default: all alike)")
+	cmd.Flags().Uint32Var(&init.Replicas, "replicas", 0, "replicas of each partition: 1 on one node, else 3 or 5 (default 3, given three nodes)")
 	return cmd
 }
 

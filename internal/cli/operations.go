@@ -104,7 +104,7 @@ func (g *globals) clusterSplit() *cobra.Command {
 
 func (g *globals) clusterReplicas() *cobra.Command {
 	var force bool
-	cmd := g.operationVerb("replicas COUNT", "Raise or lower the number of replicas", "Give every partition 1, 3 or 5 replicas.",
+	cmd := g.operationVerb("replicas COUNT", "Raise or lower the number of replicas", "Give every partition 1, 3 or 5 replicas. With 1, all of them go to one node, and the others only wait.",
 		"  keelson cluster replicas 3",
 		func(s *session, arg string) error {
 			count, err := parseNumber("number of replicas", arg)

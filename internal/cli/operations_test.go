@@ -164,7 +164,7 @@ func TestStatusCountsLeadersByZoneAndMarksThePreferred(t *testing.T) {
 		cfg.Zone = []string{"a", "b", "c"}[i]
 	}}).Addrs
 	for _, step := range []struct{ args, want string }{
-		{"init --partitions 2 --replicas 1 --leader-zones b", "founded"},
+		{"init --partitions 2 --leader-zones b", "founded"},
 		{"wait", ""},
 		{"status", "leaders by zone: a 0, b 2 (preferred), c 0\n"},
 		{"configure --run-retention 1h", " b\n"},

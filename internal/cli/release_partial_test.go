@@ -34,14 +34,14 @@ func TestAReleaseResumesTheRunsOfThePartitionsThatAnswer(t *testing.T) {
 		root.SetErr(io.Discard)
 		return root.ExecuteContext(ctx)
 	}
-	old, c := nodetest.Start(t, nodetest.Options{Partitions: 3}), nodetest.Start(t, nodetest.Options{Nodes: 3, Empty: true})
+	old, c := nodetest.Start(t, nodetest.Options{Partitions: 2}), nodetest.Start(t, nodetest.Options{Nodes: 6, Empty: true})
 	id, backup := "run", filepath.Join(t.TempDir(), "backup")
 	for old.Layout.Owner(api.NameSlot(api.DefaultNamespace, id)).Slot == 0 {
 		id += "n"
 	}
 	check(operate(old.Addrs[0], "workflow", "start", "w", id, "0"))
 	check(operate(old.Addrs[0], "backup", backup))
-	check(operate(strings.Join(c.Addrs, ","), "restore", backup, "--replicas", "1"))
+	check(operate(strings.Join(c.Addrs, ","), "restore", backup))
 
 	layout := c.Node(0).Layout()
 	down, addr := layout.Owner(0), layout.Addr(layout.Owner(api.NameSlot(api.DefaultNamespace, id)).Nodes[0])
@@ -73,7 +73,9 @@ func TestAReleaseResumesTheRunsOfThePartitionsThatAnswer(t *testing.T) {
 		return reply.GetRun() != nil && reply.GetRun().HasKeyInDoubt()
 	})
 
-	c.Stop(int(down.Nodes[0]) - 1)
+	for _, id := range down.Nodes {
+		c.Stop(int(id) - 1)
+	}
 	err = operate(addr, "workflow", "release", "--timeout", "5s")
 	if want := fmt.Sprintf("released 1 run in the partitions that answered, but partitions [%d] did not", down.Id); err == nil || !strings.Contains(err.Error(), want) {
 		t.Fatalf("got %v", err)

@@ -16,7 +16,10 @@ import (
 const maxPartitions = api.Slots / 4
 
 // Plan lays out a new cluster. Each partition gets an equal range of slots.
-func Plan(init *api.Init) (*api.Layout, *api.Error) {
+func Plan(init *api.Init) (*api.Layout, *api.Error) { return PlanIn(format.Newest, init) }
+
+// PlanIn is Plan by the rules of any format, for tests of clusters that have not been raised.
+func PlanIn(inFormat uint32, init *api.Init) (*api.Layout, *api.Error) {
 	nodes, partitions, replicas := uint32(len(init.Addrs)), cmp.Or(init.Partitions, 1), init.Replicas
 	if replicas == 0 && nodes >= 3 {
 		replicas = 3
@@ -26,9 +29,12 @@ func Plan(init *api.Init) (*api.Layout, *api.Error) {
 	if err := checkPlan(init.Addrs, partitions, replicas); err != nil {
 		return nil, err
 	}
+	if replicas == 1 && nodes > 1 && inFormat >= placement.OneNodeSince {
+		return nil, errOneNode(nodes)
+	}
 	layout := &api.Layout{
 		ClusterId: strings.ToLower(rand.Text()[:16]), Version: 1, LastNode: nodes, Replicas: replicas, Settings: api.DefaultSettings(),
-		Format: format.Newest,
+		Format: inFormat,
 	}
 	for i, addr := range init.Addrs {
 		layout.Nodes = append(layout.Nodes, &api.Node{Id: uint32(i + 1), Addr: addr})
@@ -39,6 +45,15 @@ func Plan(init *api.Init) (*api.Layout, *api.Error) {
 	layout.Partitions = append(layout.Partitions, &api.Partition{Id: ID, Slot: api.DirectorySlot, SlotEnd: api.DirectorySlot + 1})
 	placement.Spread(layout)
 	return layout, nil
+}
+
+func errOneNode(nodes uint32) *api.Error {
+	if nodes == 2 {
+		return api.Errorf(api.Code_CODE_INVALID, "a cluster cannot begin with 2 nodes, since three replicas need three nodes, and one replica "+
+			"means one node: use three nodes, or begin with one and grow it later")
+	}
+	return api.Errorf(api.Code_CODE_INVALID, "one replica means one node, and this cluster would have %d: "+
+		"leave --replicas out, which gives three, or use one node", nodes)
 }
 
 func checkPlan(addrs []string, partitions, replicas uint32) *api.Error {

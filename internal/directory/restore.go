@@ -19,7 +19,7 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "%v", err)
 	}
 	init := &api.Init{Addrs: wish.Addrs, Replicas: wish.Replicas}
-	if init.Replicas == 0 && int(old.Replicas) <= len(init.Addrs) {
+	if init.Replicas == 0 && old.Replicas > 1 && int(old.Replicas) <= len(init.Addrs) {
 		init.Replicas = old.Replicas
 	}
 	fresh, refusal := Plan(init)

@@ -40,6 +40,11 @@ func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
 	return n.admin().Init(ctx, init)
 }
 
+// InitIn is Init in an older format, for tests of clusters that have not been raised.
+func (n *Node) InitIn(ctx context.Context, format uint32, init *api.Init) (*api.Layout, error) {
+	return n.admin().InitIn(ctx, format, init)
+}
+
 // founding is the node as the Founding service.
 type founding struct{ *Node }
 

@@ -11,6 +11,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
 )
@@ -194,6 +195,12 @@ func (n *Node) takePlace(layout *api.Layout) error {
 	own := layout.NodeAt(n.Addr())
 	if own == nil || !n.freeLocked() {
 		return nil
+	}
+	if used, err := n.folder.HasReplicas(); err != nil {
+		return err
+	} else if !used && placement.OnlyHolder(layout) == own.Id { // It has nothing to rebuild from, and would shut the real one out.
+		return fmt.Errorf("this address is that of node %d, which holds the only replicas of cluster %s, so an empty node cannot take its place: "+
+			"start it on its own folder, or restore a backup into a new cluster", own.Id, layout.ClusterId)
 	}
 	if err := n.folder.Claim(layout.ClusterId); err != nil {
 		return err

@@ -82,7 +82,9 @@ func TestStoriesBesideADeadPartitionLeaveNothingHeld(t *testing.T) {
 				user.begin(`start {"run": "stuck%d", "steps": [%s]}`, i, strings.ReplaceAll(step, "DEAD", deadName(user))).value()
 			}
 		})
-		check(t, dead.Start(t.Context()))
+		for _, n := range dead {
+			check(t, n.Start(t.Context()))
+		}
 		var ends all
 		for _, story := range stories {
 			ends.run(t, filepath.Base(story)+", afterwards", func(t *testing.T) {
@@ -109,10 +111,11 @@ func deadName(user client) string {
 	}
 }
 
-// startBesideADeadPartition splits the slot off, and drains its node so that each partition gets one of its own.
-func startBesideADeadPartition(t *testing.T) (c *cluster.Cluster, dead *cluster.Node) {
+// startBesideADeadPartition splits the slot off, and drains a node so that each group gets one of its own.
+// It then kills that of the new partition, and one that all share.
+func startBesideADeadPartition(t *testing.T) (c *cluster.Cluster, dead []*cluster.Node) {
 	ctx := t.Context()
-	c = clustertest.Start(t, cluster.Options{Nodes: 4, Partitions: 1, Replicas: 1, MemoryMB: smallMemoryMB})
+	c = clustertest.Start(t, cluster.Options{Nodes: 6, Partitions: 1, MemoryMB: smallMemoryMB})
 	first := c.Hosts(1)[0]
 	_, err := first.Admin.Split(ctx, &api.Split{Partition: 1, At: deadSlot})
 	check(t, err)
@@ -125,10 +128,15 @@ func startBesideADeadPartition(t *testing.T) (c *cluster.Cluster, dead *cluster.
 		return !slices.Contains(slices.Concat(c.Hosts(0), c.Hosts(1), c.Hosts(2)), first)
 	})
 	check(t, c.AwaitAtRest(ctx))
-	if dead = c.Hosts(2)[0]; dead == c.Hosts(0)[0] || dead == c.Hosts(1)[0] {
-		t.Fatalf("the new partition shares its node: %v", c.NewestLayout(ctx))
+	hosts, others := c.Hosts(2), slices.Concat(c.Hosts(0), c.Hosts(1))
+	own := slices.IndexFunc(hosts, func(n *cluster.Node) bool { return !slices.Contains(others, n) })
+	if own < 0 {
+		t.Fatalf("the new partition shares all of its nodes: %v", c.NewestLayout(ctx))
 	}
-	check(t, dead.Kill())
+	dead = []*cluster.Node{hosts[own], hosts[(own+1)%len(hosts)]}
+	for _, n := range dead {
+		check(t, n.Kill())
+	}
 	return c, dead
 }
 

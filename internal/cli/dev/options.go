@@ -42,11 +42,13 @@ func (o *Options) complete() (founded bool, err error) {
 	if min(o.Nodes, o.Partitions, o.Port) < 1 || o.Replicas < 0 || o.Nodes > 1<<16-o.Port {
 		return false, errors.New("--nodes, --partitions and --port must be above 0, and every node's port below 65536")
 	}
-	layout, refusal := directory.Plan(o.init())
-	if refusal != nil {
-		return false, errors.New(refusal.Message)
+	if !founded { // One that is may have a shape which only an older format allows.
+		layout, refusal := directory.Plan(o.init())
+		if refusal != nil {
+			return false, errors.New(refusal.Message)
+		}
+		o.Replicas = int(layout.Replicas)
 	}
-	o.Replicas = len(layout.Partitions[0].Nodes)
 	saved.Dir = o.Dir
 	if saved.Nodes == 1 { // Nodes know each other by address, but a lone node can move.
 		saved.Port = o.Port

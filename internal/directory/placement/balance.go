@@ -24,6 +24,9 @@ func pays(weight, load float64, count int, other float64) bool {
 // balanceReplicas takes replicas out of zones that have too many, and off nodes that are too heavy.
 // Replicas that follow their group to its copyset go first. Then the heaviest groups choose first, and in each the heaviest node.
 func (r *round) balanceReplicas() {
+	if r.seat != nil {
+		return
+	}
 	type replica struct {
 		*group
 		from *node

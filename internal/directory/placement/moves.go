@@ -75,6 +75,8 @@ func (r *round) repair() {
 	for _, g := range r.groups {
 		unwanted := slices.IndexFunc(g.members, func(n *node) bool { return !n.wanted() })
 		switch want := int(r.layout.Replicas); {
+		case r.seat != nil:
+			r.gather(g)
 		case len(g.members) == want && unwanted < 0 || g.obstacle() != "": // It needs no move, or must wait.
 		case len(g.members) < want:
 			r.grow(g, want)
@@ -147,7 +149,7 @@ func (r *round) freeTarget(g *group, from *node) *node {
 // awaitedTarget is a node that is full or away, though not lost, and whose zone holds fewer of g's replicas than that of the best
 // node at hand. It is nil if g has lost a replica for good, and so cannot wait.
 func (s *survey) awaitedTarget(g *group, from, atHand *node) *node {
-	if atHand == nil || g.isLoneHeir() || g.leader == nil || from != nil && from.Lost || slices.Contains(g.stalled, from) {
+	if atHand == nil || s.seat != nil || g.isLoneHeir() || g.leader == nil || from != nil && from.Lost || slices.Contains(g.stalled, from) {
 		return nil
 	}
 	awaitsRoom := from == nil || !from.dead // Unlike a node that is away, room does not come by itself.

@@ -20,8 +20,9 @@ const (
 // Concerned are the nodes whose statuses tell how the operations are getting on.
 func Concerned(layout *api.Layout) []uint32 {
 	concerned := map[uint32]bool{}
-	for _, g := range newSurvey(layout, nil).groups {
-		if g.unsettled(layout.Replicas) {
+	s := newSurvey(layout, nil)
+	for _, g := range s.groups {
+		if g.unsettled(layout.Replicas) || s.strays(g) {
 			for _, id := range g.Hosts() {
 				concerned[id] = true
 			}
@@ -55,7 +56,9 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), waiting)
 		}
 	}
-	resized := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return len(g.Nodes) == int(layout.Replicas) && !g.Resizing })
+	resized := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool {
+		return len(g.Nodes) == int(layout.Replicas) && !g.Resizing && !s.strays(g)
+	})
 	if len(resized) > 0 {
 		list("replicas", layout.Replicas, fmt.Sprintf("%d of %d groups done", len(s.groups)-len(resized), len(s.groups)), s.waitingOf(resized, shortage))
 	}
@@ -107,6 +110,10 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 			return shortage
 		case obstacle != "" && g.broken(s.layout.Replicas) == nil:
 			return obstacle
+		}
+		if n := s.seat; n != nil && n.status != nil && !slices.Contains(g.members, n) && !(n.isOpen() && n.hasSpaceFor(g)) {
+			return fmt.Sprintf("%snode %d, which is to hold all groups: %s, or drain it so that another is chosen",
+				choose(n.isOpen(), "room on ", ""), n.Id, choose(n.isOpen(), "delete data, grow its disk", "bring it back"))
 		}
 		if n := s.awaitedBy(g); n != nil && n.isOpen() {
 			return fmt.Sprintf("room on node %d, which has the right zone: delete data, grow its disk or add a node there", n.Id)

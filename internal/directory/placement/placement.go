@@ -7,6 +7,7 @@
 //
 //	survey.go      the layout joined to the statuses, on which all the rest works
 //	moves.go       moves that the layout calls for; balance.go, those that even out the load
+//	single.go      the one node of a cluster that has one replica
 //	stalls.go      how long a replica that is not well may hold up an operation
 //	leaders.go     which replica leads: preferred zones, and even shares for nodes and zones
 //	splits.go      the stages of a split
@@ -81,6 +82,7 @@ func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Dur
 	r.markLost()
 	r.finishMoves()
 	r.advanceSplits()
+	r.findSeat() // again, since it depends on all of those
 	r.repair()
 	r.noteKeys()
 	r.retire()

@@ -205,14 +205,14 @@ func TestLoadAndSizeCountForMoreThanNumbers(t *testing.T) {
 		func(w *world) { w.rate = hotSlot(0, 20_000, 0) },
 		func(w *world) { w.size = hotSlot(0, 20<<30, 0) },
 	} {
-		w := newWorld(t, 2, 1, "")
+		w := newWorld(t, 2, 3, inZones(3, 0)...)
 		heavy(w)
-		w.join("", "")
+		w.join(inZones(6, 0)...)
 		for range 2 {
 			w.must(placement.Split(w.layout, nil, &api.Split{Partition: 2}))
 			w.settle(patient)
 		}
-		if replicas, _ := w.counts(); replicas[w.layout.Partition(1).Nodes[0]] != 1 {
+		if replicas, _ := w.counts(); slices.ContainsFunc(w.layout.Partition(1).Nodes, func(id uint32) bool { return replicas[id] != 1 }) {
 			t.Errorf("the heavy partition shares a node: %v", w.layout.Partitions)
 		}
 	}

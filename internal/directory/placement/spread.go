@@ -17,6 +17,7 @@ func Spread(layout *api.Layout) {
 		p.Nodes = nil
 	}
 	s := newSurvey(layout, statuses)
+	s.seat = nil // Only an older format lets a new cluster with one replica have several nodes.
 	// Nodes that are equally light are taken from each zone in turn, or the last ones left would all be in one.
 	ordered := inTurn(s.open)
 	for _, g := range s.groups {

@@ -28,6 +28,8 @@ type survey struct {
 	moves int
 	// leadsIn counts the data partitions that are led in each zone.
 	leadsIn map[string]int
+	// seat is the node on which all groups belong, if they have one replica.
+	seat *node
 }
 
 type node struct {
@@ -79,6 +81,7 @@ func newSurvey(layout *api.Layout, statuses Statuses) *survey {
 	slices.Sort(s.zones)
 	s.zones = slices.Compact(s.zones)
 	s.sortOpen()
+	s.findSeat()
 	return s
 }
 
@@ -158,7 +161,7 @@ func (s *survey) target(g *group, from *node, fit func(*node) bool) (best *node)
 	}
 	least := len(g.members) + 1
 	for _, n := range s.open {
-		if crowd := g.crowd(n.Zone, from); crowd < least && !slices.Contains(g.members, n) && fit(n) {
+		if crowd := g.crowd(n.Zone, from); crowd < least && !slices.Contains(g.members, n) && s.mayTake(n) && fit(n) {
 			best, least = n, crowd
 			if crowd == fewest {
 				break

@@ -118,6 +118,11 @@ func Upgrade(layout *api.Layout, statuses Statuses, to uint32) *api.Error {
 			return api.Errorf(api.Code_CODE_CONFLICT, "node %d can go on to format %d, and not to %d", n.Id, build.NewestFormat, to)
 		}
 	}
+	if layout.Format < OneNodeSince && to >= OneNodeSince {
+		if refusal := checkOneNode(layout); refusal != nil {
+			return refusal
+		}
+	}
 	layout.Format = to
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
 )
@@ -73,7 +74,11 @@ func newWorld(t tester, partitions, replicas int, zones ...string) *world {
 	for i := range zones {
 		init.Addrs = append(init.Addrs, fmt.Sprint("node:", i+1))
 	}
-	layout, err := directory.Plan(init)
+	inFormat := uint32(format.Newest)
+	if len(zones) == 2 && replicas == 0 || len(zones) > 1 && replicas == 1 {
+		inFormat = placement.OneNodeSince - 1
+	}
+	layout, err := directory.PlanIn(inFormat, init)
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
@@ -353,6 +358,9 @@ func (w *world) requireDone() {
 	w.t.Helper()
 	if operations := placement.Operations(w.layout, w.statuses); len(operations) > 0 {
 		w.t.Fatalf("left undone: %v", operations)
+	}
+	if w.layout.Replicas == 1 && w.layout.Format >= placement.OneNodeSince && placement.OnlyHolder(w.layout) == 0 {
+		w.t.Fatalf("one replica is on several nodes: %v", w.layout.Partitions)
 	}
 	for _, p := range w.layout.Partitions {
 		inZone, fullest := map[string]int{}, 0

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"hash"
 	"hash/fnv"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
@@ -113,11 +115,10 @@ func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 		init.Addrs = append(init.Addrs, fmt.Sprint("node:", id+1))
 	}
 	var err *api.Error
-	c.layout, err = directory.Plan(init)
+	// Lone replicas are spread in any format here, as they are during a move or after a recovery.
+	c.layout, err = directory.PlanIn(format.Oldest, init)
 	c.require(err == nil, protocol, "plan the cluster: %v", err)
-	if s.olderFormat != 0 {
-		c.layout.Format = s.olderFormat
-	}
+	c.layout.Format = cmp.Or(s.olderFormat, format.Newest)
 	// The audit reads every key's changes from the first on, and a backlog behind a limit can outlast the default window.
 	// This one is still shorter than a wrong clock's error, so changes that are dropped early would show.
 	c.layout.Settings.WatchWindowMs = (50 * time.Minute).Milliseconds()

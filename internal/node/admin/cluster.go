@@ -96,7 +96,11 @@ func (s clusterService) SetReplicas(ctx context.Context, wish *api.SetReplicas) 
 		before, outlasted := layout.Replicas, placement.OutlastsAZone(layout, nil)
 		refusal := placement.SetReplicas(layout, wish.Replicas)
 		if refusal == nil && wish.KeepCopies && wish.Replicas < before {
-			return api.Errorf(api.Code_CODE_INVALID, "going from %d replicas to %d deletes copies of all data: confirm with --force", before, wish.Replicas)
+			harm := "deletes copies of all data"
+			if wish.Replicas == 1 {
+				harm += ", and puts what is left on one node"
+			}
+			return api.Errorf(api.Code_CODE_INVALID, "going from %d replicas to %d %s: confirm with --force", before, wish.Replicas, harm)
 		} else if refusal == nil && wish.KeepCopies && outlasted && !placement.OutlastsAZone(layout, nil) {
 			return api.Errorf(api.Code_CODE_INVALID, "one zone would hold most of the %d replicas of each partition: "+
 				"first add nodes in the other zones, or confirm with --force", wish.Replicas)

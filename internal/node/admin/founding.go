@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
@@ -31,10 +32,15 @@ const (
 
 // Init founds a cluster on the nodes that init names, of which this need not be one.
 func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
+	return n.InitIn(ctx, format.Newest, init)
+}
+
+// InitIn is Init in any format that is served. No request leads here with an older one.
+func (n *Node) InitIn(ctx context.Context, inFormat uint32, init *api.Init) (*api.Layout, error) {
 	if len(init.Addrs) == 0 {
 		init.Addrs = []string{n.Addr}
 	}
-	layout, refusal := directory.Plan(init)
+	layout, refusal := directory.PlanIn(inFormat, init)
 	if refusal != nil {
 		return nil, refusal
 	}

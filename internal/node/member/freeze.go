@@ -11,6 +11,8 @@ import (
 const (
 	leastFreeze        = time.Second
 	lookForFreezeEvery = leastFreeze / 4
+	// longestThaw bounds that wait on a node that has all replicas, which must not depend on the others.
+	longestThaw = time.Second
 
 	whyFrozen = "this process was frozen and may have been replaced, so it waits for another node to find it at its address: " +
 		"start one, or restart this one if no other machine has taken its place"
@@ -27,6 +29,8 @@ type freezes struct {
 	wall, mono time.Time
 	// cleared is how many had ended before a call found this process at its address.
 	seen, cleared uint64
+	// thawed is when the last ended.
+	thawed time.Time
 }
 
 func (f *freezes) count() (seen uint64, allCleared bool) {
@@ -34,11 +38,17 @@ func (f *freezes) count() (seen uint64, allCleared bool) {
 	defer f.mu.Unlock()
 	wall, mono := f.now().Round(0), time.Now()
 	if f.watched && max(wall.Sub(f.wall), mono.Sub(f.mono)) >= leastFreeze {
-		f.seen++
+		f.seen, f.thawed = f.seen+1, mono
 		signal(f.noticed)
 	}
 	f.wall, f.mono = wall, mono
 	return f.seen, f.seen == f.cleared
+}
+
+func (f *freezes) sinceThaw() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.thawed)
 }
 
 func (f *freezes) clear(seen uint64) {
@@ -58,7 +68,8 @@ func (f *freezes) watch(ctx context.Context) {
 
 // pauseLoneVoter is hosting.Config.PauseLoneVoter. A cluster of one has nobody to ask.
 func (m *Member) pauseLoneVoter() string {
-	if _, cleared := m.freezes.count(); !cleared && len(m.Layout().Nodes) > 1 {
+	if _, cleared := m.freezes.count(); !cleared && len(m.Layout().Nodes) > 1 &&
+		(m.freezes.sinceThaw() < longestThaw || !isWholeCluster(m.Layout(), m.ID)) {
 		return whyFrozen
 	}
 	if m.replaced.Load() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/peers"
 )
@@ -82,6 +83,9 @@ func (m *Member) findPlace(ctx context.Context, serving bool, patience time.Dura
 		touch := m.touch.Load()
 		other, heard.answered = heard.succeeded, heard.answered || touch != nil && touch.After(began.Add(-3*checkPlaceEvery))
 	}
+	if !self && !other && !replaced && isWholeCluster(layout, m.ID) {
+		return place{inPlace: true}
+	}
 	cutOff := !self && !other && !heard.answered && !heard.refused && mayBeMinority(layout, m.ID, m.drainedAreOff.Load())
 	if !self && !other && !heard.answered && !cutOff && !serving && !replaced {
 		self, other = m.callOwnAddress(ctx, []uint32{0}, patience)
@@ -90,6 +94,11 @@ func (m *Member) findPlace(ctx context.Context, serving bool, patience time.Dura
 		m.setReplaced(other)
 	}
 	return place{inPlace: self && !other, cutOff: cutOff}
+}
+
+// isWholeCluster is true of a node that has all replicas. The others only wait, so they can stop it only by finding a successor.
+func isWholeCluster(layout *api.Layout, own uint32) bool {
+	return layout.Format >= placement.OneNodeSince && placement.OnlyHolder(layout) == own
 }
 
 // mayBeMinority is false of one of two nodes, since the death of the other must not stop it. Drained nodes count until they are seen

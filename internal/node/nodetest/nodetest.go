@@ -16,6 +16,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/storage/witness"
 	"keelson.dev/keelson/internal/wire/trust"
@@ -24,6 +26,9 @@ import (
 // Options size the cluster. The zero value is one node with one partition.
 type Options struct {
 	Nodes, Partitions, Replicas int
+	// Format is that in which it is founded. The default is the newest, unless one replica is to be spread over
+	// several nodes. It is then the last that allows this.
+	Format uint32
 	// Secure gives each node a certificate, and so turns on TLS and tokens.
 	Secure bool
 	// Empty leaves the nodes unfounded.
@@ -69,8 +74,12 @@ func Start(t testing.TB, opts Options) *Cluster {
 		return c
 	}
 	init := &api.Init{Addrs: c.Addrs, Partitions: uint32(opts.Partitions), Replicas: uint32(opts.Replicas)}
+	inFormat := uint32(format.Newest)
+	if opts.Replicas == 1 && opts.Nodes > 1 {
+		inFormat = placement.OneNodeSince - 1
+	}
 	var err error
-	if c.Layout, err = c.nodes[0].Init(t.Context(), init); err != nil {
+	if c.Layout, err = c.nodes[0].InitIn(t.Context(), cmp.Or(opts.Format, inFormat), init); err != nil {
 		t.Fatal(err)
 	}
 	return c
