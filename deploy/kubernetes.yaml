@@ -25,6 +25,7 @@ metadata:
   name: keelson
 spec:
   maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow # Otherwise no rollout could mend two pods that keep crashing.
   selector:
     matchLabels: {app: keelson}
 ---

@@ -43,7 +43,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has not joined, or has not caught up"
+          summary: "{{ $labels.instance }} has not joined, has not caught up, or has a stopped replica"
           runbook: docs/monitoring.md#keelsonnodenotready
 
       - alert: KeelsonTwoHistories

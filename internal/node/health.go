@@ -50,8 +50,9 @@ func (n *Node) status(ctx context.Context) *api.NodeStatus {
 //
 // Having caught up is never taken back. If it were, a partition that loses its majority would take
 // its last node out of a load balancer, though that still serves all the other partitions.
+// But a node is not ready while it leaves a group short, since readiness is all that a disruption budget counts.
 type readiness struct {
-	caughtUp atomic.Bool
+	caughtUp, leavesShort atomic.Bool
 	// looking has all probes share the questions to other nodes, since anybody may probe.
 	looking singleflight.Group
 }
@@ -62,7 +63,11 @@ func (n *Node) ready() bool {
 		return false
 	}
 	if r.caughtUp.Load() {
-		return true
+		r.looking.DoChan("stops", func() (any, error) { // The next probe has the answer, so that no hung replica holds one up.
+			r.leavesShort.Store(m.LeavesAGroupShort(n.ctx))
+			return nil, nil
+		})
+		return !r.leavesShort.Load()
 	}
 	looked := r.looking.DoChan("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(n.ctx, lookTime)

@@ -43,6 +43,9 @@ const (
 	// frame. net/http keeps both for each connection, and would allow a mebibyte of each.
 	windowBytes = 128 << 10
 	frameBytes  = 16 << 10
+	// maxStreams bounds the requests on one HTTP/2 connection. A gRPC channel has only one, and queues any further calls behind those
+	// that wait. The memory of each is counted, so this can be far more than net/http's 250.
+	maxStreams = 10_000
 )
 
 var (
@@ -60,6 +63,7 @@ type (
 func (l *Lobby) Watch(server *http.Server) {
 	server.HTTP2 = &http.HTTP2Config{
 		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: frameBytes,
+		MaxConcurrentStreams: maxStreams,
 	}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		s := socketOf(conn)

@@ -16,6 +16,7 @@
 //	status.go      asking nodes how they are, for operators and for the controller
 //	rebuild.go     asking a group whether it can do without a damaged replica
 //	disk.go        finding out whether the disk has failed
+//	stopped.go     finding out whether a stopped replica leaves its group short
 //	seeds.go       having the layout know all that --join names
 //	admission.go   letting new nodes in
 //	succession.go  making a group anew, after an operator's recovery
@@ -91,6 +92,7 @@ type Member struct {
 	// mustBranch is that of nodepb.Identity.
 	mustBranch atomic.Bool
 	disk       diskProbe
+	stops      stops
 
 	// process tells this one from any other that runs as the same node.
 	process   string
