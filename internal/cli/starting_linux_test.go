@@ -39,11 +39,12 @@ func startingNode(t *testing.T) (addr string, start func()) {
 func TestInitWaitsForNodesThatAreStarting(t *testing.T) {
 	first, startFirst := startingNode(t)
 	second, startSecond := startingNode(t)
+	third, startThird := startingNode(t)
 	root, ended := newRoot(), make(chan error, 1)
-	root.SetArgs([]string{"cluster", "init", "--addr", first + "," + second})
+	root.SetArgs([]string{"cluster", "init", "--addr", first + "," + second + "," + third})
 	root.SetOut(io.Discard)
 	go func() { ended <- root.ExecuteContext(t.Context()) }()
-	for _, start := range []func(){startFirst, startSecond} {
+	for _, start := range []func(){startFirst, startSecond, startThird} {
 		select {
 		case err := <-ended:
 			t.Fatalf("it has not waited: %v", err)

@@ -61,9 +61,9 @@ func TestNodesThatWereGivenUpServeNobodyWhileTheyAskAround(t *testing.T) {
 
 func TestADirectoryWhoseOnlyNodeIsGoneIsMadeAnewOnAnother(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Replicas: 1, Secure: true})
+	c := nodetest.Start(t, nodetest.Options{Nodes: 5, Partitions: 3, Replicas: 1, Secure: true})
 	admin := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0]))
-	// A drain parts the directory from the partition.
+	// A drain parts the directory from the partitions.
 	if _, err := admin.SetDuty(t.Context(), &api.SetDuty{Node: 1, Duty: api.Duty_DUTY_DRAIN}); err != nil {
 		t.Fatal(err)
 	}

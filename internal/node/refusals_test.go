@@ -77,7 +77,7 @@ func TestFoundingTouchesNoNodeUnlessAllAreEmpty(t *testing.T) {
 	if a.Layout() != nil || b.Layout() != nil {
 		t.Fatal("a node was founded all the same")
 	}
-	if _, err := a.Init(t.Context(), &api.Init{Addrs: []string{a.Addr(), b.Addr()}, Partitions: 2}); err != nil {
+	if _, err := a.Init(t.Context(), &api.Init{Addrs: []string{a.Addr(), b.Addr(), startAlone(t).Addr()}, Partitions: 2}); err != nil {
 		t.Fatal(err)
 	}
 }

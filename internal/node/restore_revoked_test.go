@@ -13,8 +13,8 @@ import (
 
 func TestARestoreRefusesANodeWhoseKeyTheBackupHasRevoked(t *testing.T) {
 	old := proto.CloneOf(nodetest.Start(t, nodetest.Options{}).Node(0).Layout())
-	empty := nodetest.Start(t, nodetest.Options{Nodes: 3, Secure: true, Empty: true})
-	status, err := apiconnect.NewClusterClient(empty.Client.At(empty.Addrs[2])).LocalStatus(t.Context(), &api.Empty{})
+	empty := nodetest.Start(t, nodetest.Options{Nodes: 4, Secure: true, Empty: true})
+	status, err := apiconnect.NewClusterClient(empty.Client.At(empty.Addrs[3])).LocalStatus(t.Context(), &api.Empty{})
 	check(t, err)
 	old.RevokedKeys = []string{status.Key}
 	restore := func(addrs []string) error {
@@ -22,8 +22,8 @@ func TestARestoreRefusesANodeWhoseKeyTheBackupHasRevoked(t *testing.T) {
 		_, err := apiconnect.NewBackupsClient(empty.Client.At(empty.Addrs[0])).Restore(t.Context(), wish)
 		return err
 	}
-	if err := restore(empty.Addrs); err == nil || !strings.Contains(err.Error(), "revoked") || !strings.Contains(err.Error(), empty.Addrs[2]) {
+	if err := restore(empty.Addrs); err == nil || !strings.Contains(err.Error(), "revoked") || !strings.Contains(err.Error(), empty.Addrs[3]) {
 		t.Errorf("the restore gave %v", err)
 	}
-	check(t, restore(empty.Addrs[:2]))
+	check(t, restore(empty.Addrs[:3]))
 }
