@@ -14,5 +14,6 @@ any failed step counts: after a terminate, for a race's loser, under an older SD
 **Long errors.** Any message of 1 KiB passed for a cut one, though no SDK cuts a plain one before 4 KiB: `TestAHandledFailureIsListedOnlyIfTheRunsErrorMayHaveBeenCut`.
 Under a codec, a real failure went unlisted if the error had all the causes that it may: `TestAFailedCompensationIsListedIfACodecsFailureHasNoRoomForItsCause`.
 
-**Left.** After a terminate, a fallback has the same history as the next compensation after a real failure. To tell them apart, every SDK would have to
-record where a compensation ends. `TestAHandledFailureOfACompensationIsNotListedAfterATerminate` is expected to fail.
+**In doubt.** After a terminate, a fallback has the same history as the next compensation after a real failure. To tell them apart, every SDK would have to
+record where a compensation ends. So from format 13 on such a step is listed as `in_doubt`, and never as failed: see
+[the rule](a-terminate-erased-a-refund.md), and `TestATerminateListsWhatTheRunWasUndoing`.

@@ -32,6 +32,9 @@ func TestNoConditionOrGuardOfABulkActionIsDropped(t *testing.T) {
 	for _, empty := range []string{`"idPrefix": ""`, `"id_prefix": ""`, `"workflow": ""`, `"tags": []`, `"createdBeforeMs": 0`, `"status": 0`} {
 		want(http.StatusBadRequest, "is empty", "Start", pause(empty))
 	}
+	for _, uids := range []string{`[]`, `[""]`} {
+		want(http.StatusBadRequest, "is empty", "Start", `{"id": "b", "action": "ACTION_PAUSE", "filter": {"unfinished": true}, "uids": `+uids+`}`)
+	}
 	want(http.StatusBadRequest, "is null", "Start", pause(`"workflow": null`))
 	sound := pause(`"idPrefix": "a", "failing": false`)
 	want(http.StatusBadRequest, "no idempotency key", "Start", sound, rpc.IdempotencyHeader, "k")

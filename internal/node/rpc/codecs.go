@@ -30,21 +30,25 @@ func (strictJSON) Unmarshal(data []byte, m any) error {
 		return err
 	}
 	if bulk, ok := m.(*api.Bulk); ok {
-		return checkConditions(data, bulk.Filter)
+		return checkConditions(data, bulk)
 	}
 	return nil
 }
 
 // checkConditions refuses a bulk action whose JSON names a condition that its decoded filter lacks. An empty
 // value is mostly a variable that was not set, and would widen the action. Only false says what it means.
-func checkConditions(data []byte, filter *api.ListRuns) error {
+func checkConditions(data []byte, bulk *api.Bulk) error {
 	var given struct {
 		Filter map[string]json.RawMessage `json:"filter"`
+		UIDs   json.RawMessage            `json:"uids"`
 	}
 	if err := json.Unmarshal(data, &given); err != nil {
 		return err
 	}
-	decoded := filter.ProtoReflect()
+	if given.UIDs != nil && len(bulk.Uids) == 0 {
+		return api.Errorf(api.Code_CODE_INVALID, "the list of uids is empty: name some runs, or leave it out")
+	}
+	decoded := bulk.Filter.ProtoReflect()
 	fields := decoded.Descriptor().Fields()
 	for i := range fields.Len() {
 		f := fields.Get(i)

@@ -199,3 +199,19 @@ func TestABulkActionThatNamesRunsTakesNoOther(t *testing.T) {
 	want(t, "the action", c.bulk("b"), "completed 1+0")
 	c.wantFound(&api.ListRuns{Status: api.RunStatus_RUN_STATUS_PAUSED}, "named")
 }
+
+func TestFormat12ListsAndMarksAsItsReleaseDid(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.at.Format = 12
+	w := c.worker(home, longLease)
+	h, failed := w.begin("run"), w.begin("failed")
+	h.step("0", declinedRefund())
+	h.step("1", compensating(retry("release", minute)))
+	c.control(h.id(), terminate)
+	c.wantHistory(h.id(), "0:refund!application")
+	c.wantOwed(h.id(), "", "", "compensation_failed:")
+
+	c.do(&api.Finish{Hold: failed.Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Message: "boom\ncompensation: declined"}}})
+	c.wantOwed(failed.id(), "", "failed", "compensation_failed:") // A query reads this mark from the error.
+}

@@ -8,7 +8,7 @@ import { live, paged, pageSize } from "../kit/regions.js";
 import { action, badge, card, choices, field, heading, overcounted, table } from "../kit/widgets.js";
 import { beginBulk, countRuns, tally } from "./bulks.js";
 import { undeliveredLink } from "./queues.js";
-import { statusBadge, verdict } from "./verdict.js";
+import { debt, statusBadge, verdict } from "./verdict.js";
 
 const states = ["", "owing", "stuck", "failing", "paused", "ready", "running", "waiting", "completed", "failed", "canceled", "terminated"];
 
@@ -38,7 +38,7 @@ export const tagLinks = (run) => (run.tags ?? []).map((tag) => [h("a.tag", { hre
 const counted = 20;
 
 const columns = [
-  ["Run", (run) => link("run", run.runId)],
+  ["Run", (run) => link("run", run.runId, { uid: debt(run) && run.uid })],
   ["Workflow", (run) => run.workflow],
   ["State", statusBadge],
   ["What it is doing", (run) => [verdict(run).sentence, run.tags && h("div", tagLinks(run))], "wide"],
