@@ -14,10 +14,12 @@ and is the only changed one of its type. Anything else is refused. An unknown fi
 
 **Limit.** An assignment under one name, or through the decoded pointer, counts as an edit, as one to a key's whole value does.
 Edits of two structs by value whose unknown fields differ are now always refused, which takes in SD3 and the rest of TY7.
-Equal content only adds refusals. One is for a copy of another struct (SX5, `TestACopyOfAnotherStructDoesNotGetTheOldOnesFields`), which still passes
+Equal content only adds refusals. One is for a copy of another struct (SX5, "a copy of another struct does not get the old ones fields"), which still passes
 if it changes no text, or one field of a map's entry. The other is for what may be an exchange through pointers (SX6).
 Two puts in one transaction get the same result.
 
-**Test.** `TestAChangedStructIsKnownByItsPointerOrItsNameAndNeverByItsContent`, `TestAReplacedStructThatSharesAValueInheritsNoField`,
-`TestAnEmbeddedStructThatMovesIsRefused`, `TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused`, `TestAStructThatMovesIntoAnotherTypeIsRefused` and
-`TestTheZerosOfAnInputArePassedOnOrReported`.
+**Test.** "a changed struct is known by its pointer or its name and never by its content", "a replaced struct that shares a value inherits no field",
+"an embedded struct that moves is refused", "older code writes what newer code would or is refused", "a struct that moves into another type is refused" and
+"the zeros of an input are passed on or reported".
+
+**Since format 13** this falls under [the rule for values that are read in part](../design/reading-in-part.md), whose tests have replaced the Go tests that are named in quotes.

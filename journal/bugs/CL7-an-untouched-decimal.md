@@ -6,4 +6,6 @@ An independent test of the clients found it, in a `map[string]any`.
 
 **Fix.** Digits that a float64 in an interface lacks are carried over like an unknown field, unless the code has changed the number.
 
-**Test.** `TestAnUntouchedNumberInAnInterfaceKeepsItsDigits`.
+**Test.** "an untouched number in an interface keeps its digits".
+
+**Since format 13** this falls under [the rule for values that are read in part](../design/reading-in-part.md), whose tests have replaced the Go tests that are named in quotes.

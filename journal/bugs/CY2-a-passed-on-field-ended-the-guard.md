@@ -10,8 +10,10 @@ unless its code has a higher version.
 
 **Wrong guess.** The first fix told the version only to older code. That left code of the same version unchecked, and blocked a rollback for a caller's extra field.
 
-**Tests.** `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn`, `TestOlderCodeIsBlockedForANewerFieldAndNotForOneThatWasPassedOn`,
+**Tests.** "all code is told who made an input and which fields were only passed on", "older code is blocked for a newer field and not for one that was passed on",
 and its twins in Python and TypeScript.
 
 **Left.** An independent test showed the older SDK's block (SY4), and that a bare name also excused its namesake at another depth.
 [The fix of SY5](SY5-a-passed-on-field-hid-its-namesake.md) hashes the path instead.
+
+**Since format 13** this falls under [the rule for values that are read in part](../design/reading-in-part.md), whose tests have replaced the Go tests that are named in quotes.

@@ -6,4 +6,6 @@ An independent test of the SDKs found it. A cart whose first input had an extra 
 
 **Fix.** The input keeps its version, so older code is blocked.
 
-**Test.** `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn`. It runs no older SDK.
+**Test.** "all code is told who made an input and which fields were only passed on". It runs no older SDK.
+
+**Since format 13** this falls under [the rule for values that are read in part](../design/reading-in-part.md), whose tests have replaced the Go tests that are named in quotes.

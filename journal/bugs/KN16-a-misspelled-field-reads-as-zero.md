@@ -9,4 +9,6 @@ A review of the defaults found it. A signal that was typed with `amuont` was acc
 No refusal is right in both stories. `{"Balance":5}`, read by a type with only `Cents`, is also what sound newer code writes that has added `Balance` and omits a zero `Cents`.
 Only a type that declares a field as required could tell them apart, and that would be a feature.
 
-**Test.** `TestARenamedFieldDoesNotReadAsZero` is expected to fail.
+**Test.** "a renamed field does not read as zero" is expected to fail.
+
+**Since format 13** this falls under [the rule for values that are read in part](../design/reading-in-part.md), whose tests have replaced the Go tests that are named in quotes.

@@ -9,4 +9,6 @@
 **Fix.** `rivals` in the codec looks an entry up by its rarest members, and answers equal questions once.
 Entries that differ only in their combination of many common values still cost more than linear time.
 
-**Test.** `TestTheEntriesOfALargeMapAreNotAllComparedWithEachOther`.
+**Test.** "the entries of a large map are not all compared with each other".
+
+**Since format 13** this falls under [the rule for values that are read in part](../design/reading-in-part.md), whose tests have replaced the Go tests that are named in quotes.

@@ -34,7 +34,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN13 | Older children outlive their parents | open | Fixed from the raise to 12, for a middle generation's children too. Before the raise [it has no fix](KN13-older-children-and-late-forks.md), and its check shows it. |
 | KN14 | Continue-as-new drops compensations | fixed | They are listed if the run fails or is canceled, and are still not done: `TestCompensationsThatAContinueDroppedAreListedIfTheRunFails`. |
 | KN15 | Later calls are made for a lost job | fixed | `TestNoLaterCallBeginsForAJobThatAnotherConsumerHasHadMeanwhile`. A step that writes a payload still ends the checks. |
-| KN16 | A misspelled field reads as zero | no fix | It has the bytes of a sound value with a new field and an omitted zero. A check of near spellings was taken back: `TestARenamedFieldDoesNotReadAsZero`. |
+| KN16 | A misspelled field reads as zero | no fix | It has the bytes of a sound value with a new field and an omitted zero. A check of near spellings was taken back: "a renamed field does not read as zero". |
 | KN17 | A change without a version goes unnoticed | fixed | `TestAParentThatHasFailedAndCanceledItsChildGoesForwardNoMore`, and its check holds. |
 | KN18 | A refused step comes back | open | Two more causes are fixed, and its check held in eight runs of eight. [Its file](KN18-a-refused-step-came-back-by-itself.md) says what is left. |
 | KN19 | A TTL of 0 makes a key permanent | fixed | `TestATTLThatComesToZeroIsRefusedAndTheKeyStillExpires`. A put without a TTL still clears the expiry, as documented. |

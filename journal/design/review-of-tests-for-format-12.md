@@ -38,7 +38,7 @@ the demand for a join. The first six seeds, which are those of CI, caught neithe
 | `test_a_put_does_not_round_a_number_that_it_has_read` | It follows an intended change. A put that was refused must now keep every digit, and one of the rounded number is still refused. |
 | `TestARunWithBranchesOrAChildIsNotHeldBesideItsFirstAbandonedCode`, `TestARunStaysBesideItsAbandonedCodeButMakesWayForBranchesAndChildren` | Both were renamed, and keep all their cases. The second has two more. |
 | The tests of a renamed field in both `pairs` files | As strict. They demand the same bytes through a new helper, and Python's has one more case. |
-| `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn` | Stricter. Its first form demanded that code of the same version be told nothing, which was a part of CY2. It now demands the exact version and names for all code, in a fork too. |
+| "all code is told who made an input and which fields were only passed on" | Stricter. Its first form demanded that code of the same version be told nothing, which was a part of CY2. It now demands the exact version and names for all code, in a fork too. |
 | `TestARunAllocatesLittle`, and the other budgets of the Go SDK | Unchanged in the end. To let the best of three counts decide was weaker, and [was taken back](flaky-tests.md#an-allocation-budget-with-no-room-left). |
 | `test_a_passed_on_field_does_not_hide_its_namesake_elsewhere` | It went from an expected failure to a test with SY5's fix. Its namesake is now in another row of a list, and no longer at another depth. The hashes that two tests demand follow that fix. |
 | The check of ZX4 | It went with its bug. `TestADeadNodeThatIsEmptiedWaitsForNoRoomInItsZone` has its case, but without real processes. |

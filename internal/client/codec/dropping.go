@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"encoding/json"
 	"reflect"
 	"regexp"
 	"strings"
@@ -67,7 +68,7 @@ func (dropping FieldSet) removeFrom(path string, value any) {
 // WithoutDropped takes the set's fields out of the Rests of a T that has been written.
 func WithoutDropped[T any](written []byte, dropping FieldSet) []byte {
 	t := reflect.TypeFor[T]()
-	if dropping.paths == nil || !planOf(t).parts.rests {
+	if dropping.paths == nil || !planOf(t).parts.rests || !json.Valid(written) { // A next input may be of another type.
 		return written
 	}
 	return dropping.strip(t, valueRoot, written, false)

@@ -22,7 +22,7 @@ var longNumber = regexp.MustCompile(`\d{16}`)
 
 // checkNumbers fails if data, which JSON has decoded into a t, lost digits on the way.
 func checkNumbers(t reflect.Type, data []byte) error {
-	if !planOf(t).mayLoseFields || !longNumber.Match(data) { // The first is true of every type with an interface in it.
+	if !planOf(t).mayLoseFields || !hasFineNumber(data) || !longNumber.Match(data) { // The first is true of every type with an interface in it.
 		return nil
 	}
 	return findRounded(t, data, isRounded)
