@@ -178,9 +178,8 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 // returns ErrNoJob. If the commit's answer was so slow that the lease is lost, the transaction's other writes stand,
 // and Get returns ErrLeaseLost.
 //
-// In a workflow step the answer is the recorded one, whose lease may be over. The next [Call] then fails with ErrLeaseLost
-// and is not made, unless a step between has written something that could pass the lease on, or a call has ended it.
-// During calls the worker extends the lease.
+// In a workflow step the answer is the recorded one, and the run holds the job until it is acked or released. During calls the
+// worker extends the lease. If that has run out, the next [Call] fails with ErrLeaseLost and is not made.
 func (q Queue[T]) PopTx(tx *Tx, options ...PopOptions) (Pending[Job[T]], error) {
 	return pendingOf[Job[T]](tx, q.popFrom(optionsOf(options)))
 }

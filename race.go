@@ -15,7 +15,8 @@ import (
 // children that they have started are canceled. Race returns once each has returned and done its own compensations. Their
 // errors are dropped, except for those of compensations. If the branches cannot begin, the index is -1.
 //
-// A loser gives back only signals that it has not acted on. To read only the first of several, use [Select].
+// A branch that has read a signal must use it before it waits or sleeps again: a call, a commit or a start must succeed in between,
+// or the run is blocked. A loser gives back only signals that it has not acted on. To read only the first of several, use [Select].
 func Race(run *Run, name string, branches ...func(run *Run) error) (winner int, err error) {
 	if len(branches) == 0 {
 		panic(fmt.Sprintf("the race %q has no branches", name))

@@ -281,6 +281,8 @@ func (k *checker) step(c *Command) {
 		k.require(s.Wait == nil && s.Kind != StepKind_STEP_KIND_JOIN && s.Kind != StepKind_STEP_KIND_WIN, "a wait, a join or a win cannot be retried")
 		k.text("error", s.Retry.Error)
 		k.duration("back-off", s.Retry.AfterMs)
+		k.require(!s.Retry.Overdue || s.Kind == StepKind_STEP_KIND_CALL && s.Retry.Postponed && s.Retry.AfterMs == 0,
+			"only a call can be overdue, and that is told as postponed, with no back-off")
 	}
 	if s.Finish != nil {
 		k.require(s.Kind == StepKind_STEP_KIND_CALL && s.Retry == nil && s.Place.GetBranch() == "",

@@ -111,8 +111,11 @@ func awaited(step *api.OpenStep) string {
 		reasons = append(reasons, choose(step.Attempts > 0, "a retry at ", "a timer at ")+stamp(step.WakeAtMs))
 	}
 	text := choose(len(reasons) == 0, "can go on", "waits for "+strings.Join(reasons, " or "))
-	if step.Attempts > 0 {
-		text += fmt.Sprintf("; attempt %d failed: %s", step.Attempts, printable([]byte(step.LastError)))
+	switch why := printable([]byte(step.LastError)); {
+	case step.Overdue, step.Attempts == 0 && len(reasons) == 0 && why != "":
+		return "is held up: " + why
+	case step.Attempts > 0:
+		text += fmt.Sprintf("; attempt %d failed: %s", step.Attempts, why)
 	}
 	return text
 }

@@ -18,7 +18,9 @@ used its signals. To give them back made it handle an item twice (GB7). So no ru
 To list them as in doubt, without giving them back, is not right for both either. A sound batch would leave a dead letter for each item that it has handled,
 which only an operator removes. The alert would never end, real losses would drown, and whoever sent such a letter again would repeat its item.
 
+Format 13 ends this with [a rule](../design/three-rules-for-steps.md).
+
 [Several losers and cancels](LF7-EV3-more-signals-that-were-lost-unlisted.md) were mended later.
 
-**Tests.** `TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat`, `TestAForkTakesTheSignalThatALoserHasNotActedOn`,
+**Tests.** `TestALoserThatWaitedAgainListsItsSignal`, `TestAForkTakesTheSignalThatALoserHasNotActedOn`,
 `TestATerminateListsALosersSignalOnce`, `TestALoserGivesBackItsUpdate`.

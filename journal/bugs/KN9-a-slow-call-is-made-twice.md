@@ -12,3 +12,5 @@ It is then dropped only if the call ends first.
 **Left.** The next attempt may have begun. A slow call looks like one that hangs, so any longer wait would only move the limit.
 
 **Test.** `TestALateSuccessIsRecordedThoughAnotherWorkerHasTheRun` and `TestACallThatSucceedsAfterItsTimeOutIsRecorded`.
+
+What was left ended with [a rule](../design/three-rules-for-steps.md): only a chosen time-out abandons a call.

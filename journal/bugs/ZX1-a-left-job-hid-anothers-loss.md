@@ -11,3 +11,5 @@ To count that loss [was tried](LF6-LF8-CX1-jobs-after-a-join.md), and failed sou
 has the same history as one that fetches something for a later charge. The last release allowed the first. For the second, extend the lease in a step.
 
 **Test.** `TestAJobThatWasLeftHidesNoOthersLoss`.
+
+What was left ended with [a rule](../design/three-rules-for-steps.md): a popped job is held until it is acked or released. That replaced this test.

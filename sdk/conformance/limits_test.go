@@ -22,8 +22,8 @@ func TestABranchsStepWaitsForRoomWhileOtherBranchesGoOn(t *testing.T) {
 	})
 }
 
-// stepBesideAChildWithTheRoom wakes two branches at once while a child has the only room. One ends, and the other comes to a step.
-func stepBesideAChildWithTheRoom(t *testing.T, c *cluster.Cluster, user client, op, kind string) {
+// wakeBesideAChildWithTheRoom wakes two branches at once while a child has the only room. One ends, and the other comes to a step.
+func wakeBesideAChildWithTheRoom(t *testing.T, c *cluster.Cluster, user client, before, op, kind string) (worker call) {
 	operator, err := keelson.Connect(t.Context(), keelson.Options{Addr: c.Nodes[0].Addr, Namespace: user.options["namespace"].(string)})
 	check(t, err)
 	defer operator.Close()
@@ -34,21 +34,26 @@ func stepBesideAChildWithTheRoom(t *testing.T, c *cluster.Cluster, user client, 
 			return run.Status == keelson.RunWaiting && len(run.OpenSteps) == waits
 		})
 	}
-	worker := user.begin("work")
-	user.begin(`start {"run": "r", "steps": [{"op": %q, "name": "all", "branches": [[{"op": "wait"}], `+
+	worker = user.begin("work")
+	user.begin(`start {"run": "r", "steps": [%s{"op": %q, "name": "all", "branches": [[{"op": "wait"}], `+
 		`[{"op": "wait"}, {"op": %q, "name": "report", "key": "n", "by": 1}, {"op": "wait"}], `+
-		`[{"op": "child", "name": "kid", "run": "kid", "steps": [{"op": "wait"}]}]]}]}`, op, kind).value()
+		`[{"op": "child", "name": "kid", "run": "kid", "steps": [{"op": "wait"}]}]]}]}`, before, op, kind).value()
 	awaitWaits("r", 3)
 	awaitWaits("kid", 1)
 	worker.stop()
 	user.begin(`signal {"run": "r", "value": "go"}`).value()
 	user.begin(`signal {"run": "r", "value": "go"}`).value()
-	worker = user.begin("work")
-	defer worker.stop()
+	return user.begin("work")
+}
+
+func awaitsRoom(run *keelson.RunInfo) bool {
+	return run.Status == keelson.RunWaiting && slices.ContainsFunc(run.OpenSteps, func(o keelson.OpenStep) bool { return o.Name == "report" })
+}
+
+func stepBesideAChildWithTheRoom(t *testing.T, c *cluster.Cluster, user client, op, kind string) {
+	defer wakeBesideAChildWithTheRoom(t, c, user, "", op, kind).stop()
 	if op == "parallel" {
-		awaitRun(t, c, user, "the step's wait for room", func(run *keelson.RunInfo) bool {
-			return run.Status == keelson.RunWaiting && slices.ContainsFunc(run.OpenSteps, func(o keelson.OpenStep) bool { return o.Name == "report" })
-		})
+		awaitRun(t, c, user, "the step's wait for room", awaitsRoom)
 		user.begin(`signal {"run": "r", "value": "go"}`).value()
 		user.begin(`signal {"run": "kid", "value": "go"}`).value()
 	}

@@ -2,10 +2,14 @@ package conformance
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // Python has no pop in a step.
@@ -29,5 +33,65 @@ pop -> {"attempt": 2}
 signal {"run": "r", "value": "go"}
 result {"run": "r"} -> error {"message": "~was not made"}`, before), user, user)
 		}
+	})
+}
+
+// loseJob ends the lease of the namespace's one job, and has another consumer take and ack that.
+func loseJob(t *testing.T, c *cluster.Cluster, user client) {
+	program, err := process.Program(process.Keelson)
+	check(t, err)
+	end := exec.CommandContext(t.Context(), program, "queue", "end-lease", "jobs", "--all")
+	end.Env = append(os.Environ(), "KEELSON_ADDR="+c.Nodes[0].Addr, fmt.Sprint("KEELSON_NAMESPACE=", user.options["namespace"]))
+	if said, err := end.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	playText(t, `pop {"route": "depot", "ms": 60000} -> {"attempt": 2, "lease": "$lease"}
+ack {"lease": "$lease"}`, user, user)
+}
+
+const takeForLong = `{"op": "commit", "name": "take", "steps": [{"op": "take", "route": "depot", "ms": 600000}]}`
+
+func TestAPoppedJobIsHeldUntilItIsAckedOrReleased(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	const fetch = `{"op": "call", "name": "fetch"}`
+	const takeOther = `{"op": "commit", "name": "other", "steps": [{"op": "take", "route": "empty"}]}`
+	eachFullSDK(t, func(t *testing.T, sdk string) {
+		subject := startSubject(t, sdk)
+		for name, before := range map[string]string{
+			"a branch's call":   `{"op": "parallel", "name": "all", "branches": [[` + list(takeForLong, fetch) + `], []]}`,
+			"a call and a join": list(takeForLong, fetch, `{"op": "parallel", "name": "all", "branches": [[`+takeOther+`]]}`),
+			"another pop":       list(takeForLong, fetch, takeOther),
+			"a write":           list(takeForLong, `{"op": "commit", "name": "note", "steps": [{"op": "put", "key": "k", "value": "v"}]}`),
+		} {
+			t.Run("after "+name, func(t *testing.T) {
+				user := client{subject, t, newPlace(c)}
+				worker := user.begin("work")
+				defer worker.stop()
+				user.begin(`push {"value": "parcel", "route": "depot"}`).value()
+				user.begin(`start {"run": "r", "steps": [%s, {"op": "wait"}, {"op": "call", "name": "deliver", "catch": true}, %s]}`, before, fetch).value()
+				worker.awaitEvent("waiting nudge")
+				loseJob(t, c, user)
+				user.begin(`signal {"run": "r", "value": "go"}`).value()
+				if got := user.begin(`result {"run": "r"}`).value(); !strings.HasSuffix(fmt.Sprint(got), "go caught:lease_lost ok") {
+					t.Errorf("the result is %q", got)
+				}
+			})
+		}
+	})
+}
+
+func TestACallThatHasWaitedForRoomIsNotMadeForALostJob(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachFullSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		user.begin(`push {"value": "parcel", "route": "depot"}`).value()
+		defer wakeBesideAChildWithTheRoom(t, c, user, takeForLong+",", "parallel", "call").stop()
+		awaitRun(t, c, user, "the call's wait for room", awaitsRoom)
+		loseJob(t, c, user)
+		user.begin(`signal {"run": "r", "value": "go"}`).value()
+		user.begin(`signal {"run": "kid", "value": "go"}`).value()
+		user.begin(`result {"run": "r"}`).want(`error {"message": "~was not made"}`)
 	})
 }

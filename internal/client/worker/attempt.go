@@ -15,19 +15,18 @@ import (
 // Policy says how a step's code is tried. Only MaxAttempts may be 0, for no limit.
 type Policy struct {
 	Timeout time.Duration
-	// TimeoutGrows makes Timeout that of the first attempt only.
+	// TimeoutGrows says that Timeout is the default. It is then that of the first attempt only, and abandons no call: see overdue.go.
 	TimeoutGrows bool
 	MaxAttempts  int
 	FirstDelay   time.Duration
 	MaxDelay     time.Duration
 }
 
-const (
-	// DefaultCallTimeout is long, since a call that is cut off may have had its effect, and then has it again.
-	DefaultCallTimeout = 5 * time.Minute
-	// DefaultCommitTimeout is that of a commit's first attempt.
-	DefaultCommitTimeout = 30 * time.Second
-)
+// DefaultCallTimeout is long, since a call that is cut off may have had its effect, and then has it again. Only tests change it.
+var DefaultCallTimeout = 5 * time.Minute
+
+// DefaultCommitTimeout is that of a commit's first attempt.
+const DefaultCommitTimeout = 30 * time.Second
 
 // WithDefaults fills in what a user has left out.
 func (p Policy) WithDefaults(timeout time.Duration) Policy {

@@ -34,9 +34,12 @@ type Branch struct {
 	// advanced says that this activation has recorded a step before this point, so no former holder has come as far.
 	advanced bool
 	// lastMs is the time of the latest event.
-	lastMs int64
-	used   usage
-	popped poppedJobs
+	lastMs  int64
+	used    usage
+	popped  poppedJobs
+	signals signalUse
+	// lostRace is set once the branch's WIN step has failed.
+	lostRace bool
 	// digesting says that the code has been given a recorded event, and has yet to come to its next step or its end.
 	digesting bool
 	// arms has this branch and its siblings. It is nil for the main line.
@@ -140,6 +143,7 @@ func (b *Branch) doStep(s *step, live func() *api.Event) Outcome {
 		b.assign(s)
 		event := b.replay(s)
 		if event == nil {
+			s.requireSignalUsed()
 			event = live()
 		}
 		if s.kind == api.StepKind_STEP_KIND_WAIT && event.BeganMs != 0 {
@@ -172,6 +176,9 @@ func (b *Branch) occupy(s *step, do func() *api.Event) Outcome {
 	b.lastMs = max(b.lastMs, event.TimeMs)
 	b.count(event)
 	b.popped.note(event)
+	if b.race != nil {
+		b.signals.note(s.wait, event)
+	}
 	if s.kind == api.StepKind_STEP_KIND_CHILD {
 		b.run.hasChildren.Store(true)
 	}

@@ -72,7 +72,7 @@ func (s *step) MayHaveCalled() bool {
 // commandToOpen gives a command that only opens the step.
 func (s *step) commandToOpen() *api.Command {
 	cmd := s.command()
-	cmd.Step.Retry = &api.Retry{Postponed: true}
+	cmd.Step.Retry = &api.Retry{Postponed: true, NotBegun: s.mustSayNotBegun()}
 	s.opening = cmd.Step
 	return cmd
 }

@@ -163,20 +163,6 @@ func TestAResultThatIsNeverEncodedStallsItsAttempt(t *testing.T) {
 	})
 }
 
-func TestAJoinDoesNotTakeALeaseThatHasRunOutForAnAck(t *testing.T) {
-	job := &api.Job{Id: "parcel"}
-	arms := []*Branch{{popped: poppedJobs{ranOut: job}}}
-	before := poppedJobs{jobs: []*api.Job{job}}
-	if before.join(arms); before.passedOn || before.ranOut != job {
-		t.Error("the loss of a job from before the branches is forgotten")
-	}
-	var within poppedJobs
-	arms[0].popped.past.popped = true
-	if within.join(arms); within.passedOn || len(within.jobs) != 1 {
-		t.Error("a branch's own job is no longer checked")
-	}
-}
-
 func TestNoReplayBeginsWhileTheProcessorsAreBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var begun atomic.Int32

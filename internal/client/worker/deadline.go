@@ -49,6 +49,8 @@ type attemptClock struct {
 	// expiredAt is when the time was up, if it is. stalled says that a stall was why.
 	expiredAt time.Time
 	stalled   bool
+	// cutShort says that the attempt is not worth waiting for, whatever its time-out.
+	cutShort bool
 	// returnedAt is when the user's code has returned, if it has. The clock has stood still since.
 	returnedAt time.Time
 }
@@ -72,6 +74,7 @@ func (c *attemptClock) hasReturned() bool {
 	defer c.mu.Unlock()
 	if !c.returnedAt.IsZero() && time.Since(c.returnedAt) > max(c.timeout, minEncodingPatience) {
 		c.returnedAt, c.expiredAt, c.stalled = time.Time{}, cmp.Or(c.expiredAt, time.Now()), true
+		c.cutShort = true
 	}
 	return !c.returnedAt.IsZero()
 }
@@ -82,8 +85,15 @@ func (c *attemptClock) expire(stalled bool) {
 	if c.expiredAt.IsZero() && c.returnedAt.IsZero() {
 		c.expiredAt, c.stalled = time.Now(), stalled
 	}
+	c.cutShort = true
 	c.mu.Unlock()
 	c.context().End(context.DeadlineExceeded)
+}
+
+func (c *attemptClock) wasCutShort() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cutShort
 }
 
 // Deadline is hidden from context.WithDeadline, http.Client and net.Dialer, which set no timer of their own if the context's

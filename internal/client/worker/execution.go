@@ -19,7 +19,7 @@ const surelyWatchedAfter = 20 * joinEvery
 // The code runs in its branch's goroutine, and most returns within milliseconds. So it costs no goroutine and no
 // timer, only a place in the worker's list. Whatever is in that list at a tick gets a goroutine that watches it.
 //
-// Go cannot stop code that ignores its context. Once such code has outlasted its time-out, the watcher abandons it,
+// Go cannot stop code that ignores its context. Once such code has outlasted its time-out, and is not overdue, the watcher abandons it,
 // and becomes the branch's goroutine in its place: it records the failed attempt, and hands the run back, since the
 // rest of the workflow's code is stuck behind the call. The next activation goes on from that record. If the
 // code ever returns, its goroutine ends. Only a call's success is then still of use: see late.go.
@@ -207,6 +207,9 @@ func (e *execution) untilAbandoned() time.Duration {
 		return leaseTime
 	}
 	_, soonest, _ := e.read()
+	if soonest+stopGrace <= 0 && e.isAwaited() {
+		return leaseTime
+	}
 	return soonest + stopGrace
 }
 
@@ -218,6 +221,7 @@ func (e *execution) watch() {
 		go e.watchStalls()
 	}
 	var hold *holdWatch
+	var overdue bool
 	for check := e.began.Add(holdCheckEvery); e.untilAbandoned() > 0; check = time.Now().Add(holdCheckEvery) {
 		select {
 		case <-e.left:
@@ -228,6 +232,7 @@ func (e *execution) watch() {
 			if hold == nil { // Most calls are over by now.
 				hold = watchHold(e)
 			}
+			overdue = overdue || e.reportOverdue()
 			hold.ask(min(leaseTime, e.untilAbandoned()))
 		}
 	}

@@ -32,6 +32,7 @@ func (h *holdWatch) ask(patience time.Duration) {
 	switch answer, refusal := r.ask(ctx, &api.Query{Consistency: api.Consistency_CONSISTENCY_HINT, Kind: question}); {
 	case answer != nil:
 		h.unansweredSince.Store(nil)
+		r.noteNews(answer) // A cancel ends the wait for an overdue call.
 	case refusal.GetCode() == api.Code_CODE_LEASE_LOST:
 		h.stop()
 	}

@@ -128,6 +128,9 @@ func (s *step) apply(cmd *api.Command) (*api.StepOutcome, *api.Error) {
 func (s *step) takenByHome(step *api.Step, outcome *api.StepOutcome, sent time.Time) {
 	s.answer = outcome
 	s.hear(outcome, sent)
+	if step.Retry.GetNotBegun() && !outcome.GetRetryNow() {
+		s.opening = nil // Home has the call down as not begun, so it is opened again before its code starts.
+	}
 	if s.path == "" && !step.Retry.GetPostponed() {
 		s.run.endProbation()
 	}

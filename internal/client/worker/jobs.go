@@ -15,37 +15,32 @@ import (
 // jobsTrust is for how long an extension of popped jobs' leases needs no other.
 const jobsTrust = api.DefaultJobLease / 3
 
-// poppedJobs are the jobs of a branch's last step that popped, but for those that a later step has acked or released.
+// poppedJobs are the jobs that a branch holds: those that a step has popped, until a step acks or releases them.
 //
 // A replay must give the recorded jobs, whose leases may have ended. So their leases are extended before a call and while it runs,
-// and a call fails if one has run out. The first also fails if one has ended in any other way, since nobody else can have had it.
+// and a call fails if one has run out. It also fails if one has ended in any other way, and the run cannot have been the cause.
 type poppedJobs struct {
 	// jobs is shared with other branches, and so is never changed in place.
-	jobs []*api.Job
-	// passedOn is set once a step may have given a lease to someone else, who may rightly have ended it.
-	passedOn bool
-	// called is set once a call has ended, whose code may have acked or released a job.
-	called bool
-	// ranOut is a job whose lease is known to have ended without an ack or a release.
-	ranOut *api.Job
-	// lostRace is set in a race's loser, on whose jobs the code after the race does not act.
-	lostRace bool
+	jobs []heldJob
 	// extended is when the last extension before a call was sent.
 	extended time.Time
-	// shared is set in the arms of a parallel step that came after the pop.
-	shared *sharedJobs
-	// joined are those of the jobs that the arms of a parallel step have popped.
-	joined []*api.Job
-	// left are those that an arm has made a call for, and may have left on purpose. They are only extended.
-	left []*api.Job
-	past branchPast
 }
 
-// branchPast is what no pop makes a branch forget, since it may concern the jobs of the branch that has forked it.
-type branchPast struct{ popped, passedOn, mayHaveAcked bool }
+type heldJob struct {
+	*api.Job
+	// mayBeAcked is set by a call, whose code may ack or release the job, and by a step that may have given its lease to someone else.
+	mayBeAcked bool
+	// ranOut says that the lease is known to have ended without an ack or a release.
+	ranOut bool
+	// reported is set once a step has told the code that a lease is lost. The job then fails no call, and is extended until the next pop.
+	reported bool
+	// shared is set in the arms of a parallel step that came after the pop.
+	shared *sharedJobs
+}
 
-// sharedJobs are jobs that any arm may rightly ack. So a loss counts only if it came before the first step that could do that.
+// sharedJobs are jobs that any arm may rightly ack. So an end counts as a loss only if it came before the first step that could do that.
 type sharedJobs struct {
+	jobs  []*api.Job
 	check sync.Once
 	// inUse says that such a step has begun under live leases.
 	inUse bool
@@ -58,17 +53,21 @@ func mayEndLeases(kind api.StepKind) bool {
 // jobsForArms is for a parallel step whose arms have not begun to replay.
 func (s *step) jobsForArms() poppedJobs {
 	p := s.popped
-	p.past, p.joined = branchPast{}, nil
-	if !p.areNeeded() || p.shared != nil {
+	if len(p.jobs) == 0 {
 		return p
 	}
-	p.shared = new(sharedJobs)
+	shared := new(sharedJobs)
+	p.update(func(job *heldJob) {
+		if !job.mayBeAcked && !job.reported && job.shared == nil {
+			job.shared, shared.jobs = shared, append(shared.jobs, job.Job)
+		}
+	})
 	hasActed := func(e *api.Event) bool {
 		return mayEndLeases(e.Kind) && e.Failure.GetKind() != api.Failure_KIND_REFUSED
 	}
 	for path, t := range s.run.history.branches {
 		if strings.HasPrefix(path, PlaceName(&s.place)+".") && (slices.ContainsFunc(t.events, hasActed) || t.open != nil && mayEndLeases(t.open.Kind)) {
-			p.shared.inUse = true
+			shared.inUse = true
 		}
 	}
 	return p
@@ -76,148 +75,141 @@ func (s *step) jobsForArms() poppedJobs {
 
 // checkSharedJobs comes before each live step.
 func (s *step) checkSharedJobs() {
-	p := &s.popped
-	if p.shared == nil || !mayEndLeases(s.kind) {
-		return
-	}
-	p.shared.check.Do(func() {
-		if !p.shared.inUse {
-			kept, _, _ := s.run.extend(s.run.ctx, p.jobs) // A call's own extension meets the same error.
-			p.shared.inUse = len(kept) == len(p.jobs)
+	for _, job := range s.popped.jobs {
+		if shared := job.shared; shared != nil && mayEndLeases(s.kind) {
+			shared.check.Do(func() {
+				if !shared.inUse {
+					kept, _, _ := s.run.extend(s.run.ctx, shared.jobs) // A call's own extension meets the same error.
+					shared.inUse = len(kept) == len(shared.jobs)
+				}
+			})
 		}
-	})
+	}
+}
+
+func (p *poppedJobs) update(change func(*heldJob)) {
+	p.jobs = slices.Clone(p.jobs)
+	for i := range p.jobs {
+		change(&p.jobs[i])
+	}
+}
+
+func (p *poppedJobs) drop(which func(heldJob) bool) {
+	p.jobs = slices.DeleteFunc(slices.Clone(p.jobs), which)
+}
+
+// take adds jobs that have just been popped.
+func (p *poppedJobs) take(jobs []heldJob) {
+	if len(jobs) > 0 {
+		p.drop(func(job heldJob) bool { return job.reported })
+		p.jobs, p.extended = append(p.jobs, jobs...), time.Time{}
+	}
 }
 
 // note takes account of a step's event.
 func (p *poppedJobs) note(event *api.Event) {
-	if event.Kind == api.StepKind_STEP_KIND_CALL {
-		p.called, p.past.mayHaveAcked = true, true
-	}
-	if saysLeaseLost(event.Failure) {
-		p.passOn() // After a refused ack or extension the code knows of the loss.
-	}
-	if event.Kind == api.StepKind_STEP_KIND_WIN && event.Failure != nil {
-		p.lostRace = true
-	}
-	var popped *poppedJobs
+	var popped []heldJob
+	mayHaveAcked := event.Kind == api.StepKind_STEP_KIND_CALL
 	for _, effect := range event.Effects {
 		switch effect.Kind {
 		case "pop":
-			if popped == nil {
-				popped = new(poppedJobs)
+			for _, job := range effect.Jobs {
+				popped = append(popped, heldJob{Job: job})
 			}
-			popped.jobs = append(popped.jobs, effect.Jobs...)
 		case "ack", "release":
-			p.past.mayHaveAcked = true
-			p.jobs = slices.DeleteFunc(slices.Clone(p.jobs), func(job *api.Job) bool { return job.Lease == effect.Name })
+			p.drop(func(job heldJob) bool { return job.Lease == effect.Name })
 		case "extend", "add", "delete": // These carry no payload.
 		default:
-			p.passOn()
+			mayHaveAcked = true
 		}
 	}
-	if popped != nil {
-		popped.past = p.past
-		popped.past.popped = true
-		*p = *popped
+	if reported := saysLeaseLost(event.Failure); len(p.jobs) > 0 && (mayHaveAcked || reported) {
+		p.update(func(job *heldJob) {
+			job.mayBeAcked, job.reported = job.mayBeAcked || mayHaveAcked, job.reported || reported
+		})
 	}
+	p.take(popped)
 }
-
-func (p *poppedJobs) passOn() { p.passedOn, p.past.passedOn = true, true }
 
 func saysLeaseLost(f *api.Failure) bool {
 	var refusal api.Error
 	return f.GetKind() == api.Failure_KIND_REFUSED && refusal.UnmarshalVT(f.Details) == nil && refusal.Code == api.Code_CODE_LEASE_LOST
 }
 
-// join takes account of the arms of a parallel step, which have ended. Their jobs are kept beside the branch's own.
-// They take the place of an earlier join's, if a call may have been made for those.
+// join takes account of the arms of a parallel step, which have ended. The branch keeps those of its jobs that every arm still holds,
+// and takes over the arms' own. The code after a race does not act on a loser's.
 func (p *poppedJobs) join(arms []*Branch) {
-	var theirs poppedJobs
+	before, own := p.byJob(), []heldJob(nil)
 	for _, arm := range arms {
-		held := &arm.popped
-		p.past = branchPast{p.past.popped || held.past.popped, p.past.passedOn || held.past.passedOn, p.past.mayHaveAcked || held.past.mayHaveAcked}
-		lostOwn := held.ranOut != nil && held.ranOut != p.ranOut && !slices.Contains(p.jobs, held.ranOut)
-		if held.past.popped = held.past.popped || lostOwn; !held.past.popped {
-			hasAcked := !slices.Equal(p.jobs, held.jobs) && !slices.Contains(p.jobs, held.ranOut)
-			p.passedOn, p.called, p.ranOut = p.passedOn || held.passedOn || hasAcked, p.called || held.called, cmp.Or(p.ranOut, held.ranOut)
-			continue
-		}
-		p.passedOn, p.called = p.passedOn || held.past.passedOn, p.called || held.past.mayHaveAcked
-		jobs := withoutJobs(held.jobs, p.jobs)
-		if theirs.left = append(theirs.left, withoutJobs(held.left, p.left)...); held.called {
-			theirs.left = append(theirs.left, jobs...)
-		}
-		if lostOwn {
-			jobs = append(jobs, held.ranOut) // The next extension finds it out.
-		}
-		if !held.lostRace && len(jobs) > 0 {
-			theirs.jobs, theirs.passedOn = append(theirs.jobs, jobs...), theirs.passedOn || held.passedOn
+		theirs := arm.popped.byJob()
+		p.drop(func(job heldJob) bool { return theirs[job.Job].Job == nil })
+		p.update(func(job *heldJob) {
+			same := theirs[job.Job]
+			job.mayBeAcked, job.ranOut, job.reported = job.mayBeAcked || same.mayBeAcked, job.ranOut || same.ranOut, job.reported || same.reported
+		})
+		for _, job := range arm.popped.jobs {
+			if before[job.Job].Job == nil && !arm.lostRace {
+				own = append(own, job)
+			}
 		}
 	}
-	if !slices.ContainsFunc(arms, func(arm *Branch) bool { return arm.popped.past.popped && !arm.popped.lostRace }) {
-		return
-	}
-	dropped := p.joined
-	if theirs.joined, theirs.past = theirs.jobs, p.past; !p.called && !p.passedOn {
-		dropped, theirs.joined, theirs.left = nil, slices.Concat(theirs.jobs, p.joined), slices.Concat(theirs.left, p.joined)
-	}
-	if !slices.Contains(dropped, p.ranOut) {
-		theirs.ranOut = p.ranOut
-	}
-	if own := withoutJobs(p.jobs, dropped); len(own) > 0 || theirs.ranOut != nil {
-		theirs.jobs, theirs.left = slices.Concat(theirs.jobs, own), append(theirs.left, withoutJobs(p.left, p.joined)...)
-		// After a call its own may have been left, and the later calls be only for the arms' jobs.
-		theirs.passedOn, theirs.called = theirs.passedOn || p.passedOn || p.called, p.called || p.shared != nil
-	}
-	*p = theirs
+	p.take(own)
 }
 
-func withoutJobs(jobs, others []*api.Job) []*api.Job {
-	return slices.DeleteFunc(slices.Clone(jobs), func(job *api.Job) bool { return slices.Contains(others, job) })
+func (p *poppedJobs) byJob() map[*api.Job]heldJob {
+	held := make(map[*api.Job]heldJob, len(p.jobs))
+	for _, job := range p.jobs {
+		held[job.Job] = job
+	}
+	return held
 }
 
-// areNeeded tells whether a call may begin only while the leases are live.
-func (p *poppedJobs) areNeeded() bool { return len(p.jobs) > 0 && !p.passedOn && !p.called }
+// live gives the jobs whose leases are not known to have run out.
+func (p *poppedJobs) live() (jobs []*api.Job) {
+	for _, job := range p.jobs {
+		if !job.ranOut {
+			jobs = append(jobs, job.Job)
+		}
+	}
+	return jobs
+}
 
 // confirmJobs returns once a call could begin at once, and most of each lease is left. It gives the failure of a call that must not.
 func (s *step) confirmJobs() *api.Failure {
-	p := &s.popped
+	p, r := &s.popped, s.run
+	var lost []heldJob
 	for len(p.jobs) > 0 && s.awaitClearance() == cleared && (p.extended.IsZero() || driver.Since(p.extended) > jobsTrust) {
-		if ended := s.extendJobs(); !p.called && (p.shared == nil || !p.shared.inUse) && s.mustDoWithout(ended) {
-			return s.notMadeFor(ended)
+		p.extended = time.Now()
+		kept, ranOut, err := r.extend(r.ctx, p.live())
+		if err != nil {
+			r.leave(r.handBack())
 		}
+		lost = append(lost, p.noteExtension(kept, ranOut)...)
 	}
-	if s.mustDoWithout(p.ranOut) {
-		return s.notMadeFor(p.ranOut)
+	for _, job := range slices.Concat(lost, p.jobs) {
+		if (job.ranOut || slices.Contains(lost, job)) && s.mustDoWithout(job) {
+			return s.notMadeFor(job.Job)
+		}
 	}
 	return nil
 }
 
-// extendJobs gives one of the jobs whose leases have ended, or nil.
-func (s *step) extendJobs() (ended *api.Job) {
-	p, r := &s.popped, s.run
-	p.extended = time.Now()
-	kept, ranOut, err := r.extend(r.ctx, p.jobs)
-	if err != nil {
-		r.leave(r.handBack())
-	}
-	if i := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) && !slices.Contains(p.left, job) }); i >= 0 {
-		ended = p.jobs[i]
-	}
-	p.noteExtension(kept, ranOut)
-	return ended
+// noteExtension drops the jobs whose leases have ended without running out. It gives those of them that the run cannot have acked.
+func (p *poppedJobs) noteExtension(kept, ranOut []*api.Job) (lost []heldJob) {
+	p.update(func(job *heldJob) { job.ranOut = job.ranOut || slices.Contains(ranOut, job.Job) })
+	p.drop(func(job heldJob) bool {
+		ended := !job.ranOut && !slices.Contains(kept, job.Job)
+		if ended && !job.mayBeAcked && (job.shared == nil || !job.shared.inUse) {
+			lost = append(lost, job)
+		}
+		return ended
+	})
+	return lost
 }
 
-func (p *poppedJobs) noteExtension(kept, ranOut []*api.Job) {
-	p.jobs = kept
-	if lost := withoutJobs(ranOut, p.left); len(lost) > 0 {
-		p.ranOut = cmp.Or(p.ranOut, lost[len(lost)-1])
-	}
-}
-
-// mustDoWithout tells whether the loss of a job, if there is one, keeps the call from being made. One that may have begun is made again.
-func (s *step) mustDoWithout(job *api.Job) bool {
-	return job != nil && !s.popped.passedOn && !s.compensating && !s.hasBegun() && !s.run.lostHistoryHad(job)
+// mustDoWithout tells whether the loss of a job keeps the call from being made. One that may have begun is made again.
+func (s *step) mustDoWithout(job heldJob) bool {
+	return !job.reported && !s.compensating && !s.hasBegun() && !s.run.lostHistoryHad(job.Job)
 }
 
 func (s *step) notMadeFor(job *api.Job) *api.Failure {
@@ -236,7 +228,7 @@ func (r *run) lostHistoryHad(job *api.Job) bool {
 
 // keepJobs extends the leases until stop is called, or the run stops.
 func (s *step) keepJobs() (stop func()) {
-	r, jobs := s.run, s.popped.jobs
+	r, jobs := s.run, s.popped.live()
 	if len(jobs) == 0 {
 		return func() {}
 	}

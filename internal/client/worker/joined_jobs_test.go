@@ -8,59 +8,71 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// play notes steps such as "pop:a call ack:a".
-func (p *poppedJobs) play(steps string) {
+// play notes steps such as "pop:a call ack:a". With "lapse:a", an extension finds that a lease has run out.
+func (b *Branch) play(steps string) {
+	p := &b.popped
 	for step := range strings.FieldsSeq(steps) {
-		kind, job, _ := strings.Cut(step, ":")
-		if kind == "call" {
+		switch kind, job, _ := strings.Cut(step, ":"); kind {
+		case "call":
 			p.note(&api.Event{Kind: api.StepKind_STEP_KIND_CALL})
-		} else {
+		case "told":
+			p.note(&api.Event{Failure: api.Errorf(api.Code_CODE_LEASE_LOST, "lost").AsFailure()})
+		case "lose":
+			b.lostRace = true
+		case "lapse":
+			p.noteExtension(p.live(), slices.DeleteFunc(p.live(), func(j *api.Job) bool { return j.Lease != job }))
+		default:
 			p.note(&api.Event{Effects: []*api.EffectRecord{{Kind: kind, Name: job, Jobs: []*api.Job{{Lease: job}}}}})
 		}
 	}
 }
 
-func TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms(t *testing.T) {
-	for _, tc := range []struct {
-		before, parallels, extended string
-		checked                     bool
-	}{
-		{"pop:own", "|pop:a", "a own", true},
-		{"pop:own", "ack:own pop:a", "a own", false},
-		{"pop:own", "call|pop:a", "a own", false},
-		{"pop:own", "put pop:a", "a own", false},
-		{"pop:own", "pop:a; pop:b", "b (a) own", true},
-		{"", "pop:a|pop:b; call; pop:c", "c", true},
-		{"", "pop:a; pop:b call ack:b", "", false},
-		{"", "pop:a call|pop:b", "(a) b", true},
-		{"", "pop:a call; pop:b call", "(b)", true},
+// sdk/typescript/test/joined-jobs.test.ts has the same cases.
+func TestAPoppedJobIsHeldUntilItIsAckedOrReleased(t *testing.T) {
+	// ifRunOut are the jobs that fail the next call if their leases have run out, and ifAcked those that do if somebody has acked them.
+	for _, tc := range []struct{ before, parallels, ifRunOut, ifAcked string }{
+		{"pop:a pop:b", "", "a b", "a b"},
+		{"pop:a call pop:b", "", "a b", "b"},
+		{"pop:a put", "", "a", ""},
+		{"pop:a pop:b release:a add", "", "b", "b"},
+		{"pop:a told", "", "", ""},
+		{"pop:a told pop:b", "", "b", "b"},
+		{"pop:own", "|pop:a", "own a", "own a"},
+		{"pop:own", "ack:own pop:a", "a", "a"},
+		{"pop:own", "call|pop:a", "own a", "a"},
+		{"pop:own call", "pop:a", "own a", "a"},
+		{"pop:own", "put pop:a", "own a", "a"},
+		{"pop:own", "pop:a; pop:b", "own a b", "own a b"},
+		{"pop:own", "lapse:own call|", "own", "own"},
+		{"", "pop:a lapse:a call|", "a", "a"},
+		{"", "pop:a|pop:b; call; pop:c", "a b c", "c"},
+		{"", "pop:a; pop:b call ack:b", "a", ""},
+		{"", "pop:a call|pop:b", "a b", "b"},
+		{"", "pop:a call; pop:b call", "a b", ""},
+		{"", "pop:a lose|pop:b", "b", "b"},
 	} {
-		forker := &step{Branch: &Branch{run: new(run)}}
-		forker.popped.play(tc.before)
+		forker := &step{Branch: &Branch{run: &run{Activation: new(api.Activation)}}}
+		forker.play(tc.before)
 		for parallel := range strings.SplitSeq(tc.parallels, ";") {
 			var arms []*Branch
+			popped := forker.jobsForArms()
 			for steps := range strings.SplitSeq(parallel, "|") {
-				arms = append(arms, &Branch{popped: forker.jobsForArms()})
-				arms[len(arms)-1].popped.play(steps)
+				arms = append(arms, &Branch{popped: popped})
+				arms[len(arms)-1].play(steps)
 			}
 			forker.popped.join(arms)
 		}
-		var leases []string
-		for _, job := range forker.popped.jobs {
-			leases = append(leases, map[bool]string{false: job.Lease, true: "(" + job.Lease + ")"}[slices.Contains(forker.popped.left, job)])
+		failing := func(ranOut []*api.Job) string {
+			p, leases := forker.popped, []string{}
+			for _, job := range append(p.noteExtension(nil, ranOut), p.jobs...) {
+				if forker.mustDoWithout(job) {
+					leases = append(leases, job.Lease)
+				}
+			}
+			return strings.Join(leases, " ")
 		}
-		if checked := len(leases) > 0 && !forker.popped.passedOn; strings.Join(leases, " ") != tc.extended || checked != tc.checked {
-			t.Errorf("%+v: it extends %q, and its check of the next call is %v", tc, leases, checked)
-		}
-	}
-}
-
-func TestAJobThatWasLeftHidesNoOthersLoss(t *testing.T) {
-	needed, left := &api.Job{Id: "needed"}, &api.Job{Id: "left"}
-	for _, jobs := range [][]*api.Job{{needed, left}, {left, needed}} {
-		p := poppedJobs{jobs: jobs, left: []*api.Job{left}}
-		if p.noteExtension(nil, jobs); p.ranOut != needed {
-			t.Errorf("of %v, the lost job is %v", jobs, p.ranOut)
+		if ifRunOut, ifAcked := failing(forker.popped.live()), failing(nil); ifRunOut != tc.ifRunOut || ifAcked != tc.ifAcked {
+			t.Errorf("%+v: it is %q and %q", tc, ifRunOut, ifAcked)
 		}
 	}
 }

@@ -110,11 +110,15 @@ func (b *Branch) fork(s *step, n int, race *race, code func(i int, arm *Branch))
 	siblings := &arms{running: n}
 	siblings.all.Add(n)
 	all, popped := make([]*Branch, n), s.jobsForArms()
+	var signals signalUse
+	if b.race != nil {
+		signals = b.signals
+	}
 	for i := range n {
 		path := armPath(&s.place, i)
 		arm := &Branch{
 			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs, used: b.used,
-			advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: popped, race: race,
+			advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: popped, signals: signals, race: race,
 		}
 		all[i] = arm
 		go func() {
@@ -133,4 +137,7 @@ func (b *Branch) fork(s *step, n int, race *race, code func(i int, arm *Branch))
 		b.used.warned = b.used.warned || arm.used.warned
 	}
 	b.popped.join(all)
+	if b.race != nil {
+		b.signals.join(all)
+	}
 }

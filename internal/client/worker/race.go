@@ -46,7 +46,7 @@ func isWin(e *api.Event) bool { return e.Kind == api.StepKind_STEP_KIND_WIN && e
 // Win is the step by which an arm of a Race tells that it is done. It fails unless the arm is the first. Only compensations may follow it.
 func (b *Branch) Win(name string) Outcome {
 	outcome := b.Record(api.StepKind_STEP_KIND_WIN, name, nil)
-	if outcome.Failure == nil && b.race != nil {
+	if b.lostRace = outcome.Failure != nil; !b.lostRace && b.race != nil {
 		b.race.decide()
 	}
 	return outcome

@@ -172,7 +172,7 @@ func (c *callSlots) resumed() {
 // A run that has popped jobs does not wait, because their leases would have to be kept meanwhile.
 func (s *step) awaitSlot() (admitted bool) {
 	r, slots := s.run, &s.run.worker.calls
-	if len(s.popped.jobs) > 0 {
+	if len(s.popped.live()) > 0 {
 		return false
 	}
 	w := slots.join(s.name, s.bytesInMemory())

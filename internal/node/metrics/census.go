@@ -64,7 +64,7 @@ func (s series) workflow(shares []view.WorkflowCensus) {
 	}
 	s.gauge("runs_failing", float64(sum.Failing), "Those that are blocked by a panic or a mismatch, or repeating a step that has failed.")
 	s.gauge("runs_filling", float64(sum.Filling), "Runs whose histories are at least half full.")
-	s.gauge("runs_stuck", float64(sum.Stuck), "Failing runs that have failed five times in a row.")
+	s.gauge("runs_stuck", float64(sum.Stuck), "Failing runs that have failed five times in a row, or whose call hangs.")
 }
 
 func (s series) queue(shares []view.QueueCensus) {

@@ -147,7 +147,7 @@ func nameOf(err error) string {
 	for name, known := range map[string]error{
 		"boom": errBoom, "conflict": keelson.ErrConflict, "out_of_bounds": keelson.ErrOutOfBounds, "cross_route": keelson.ErrCrossRoute, "canceled": keelson.ErrCanceled,
 		"terminated": keelson.ErrTerminated, "panic": keelson.ErrPanic, "mismatch": keelson.ErrMismatch,
-		"crashed": keelson.ErrCrashed, "too_large": keelson.ErrTooLarge, "already_exists": keelson.ErrAlreadyExists,
+		"crashed": keelson.ErrCrashed, "too_large": keelson.ErrTooLarge, "already_exists": keelson.ErrAlreadyExists, "lease_lost": keelson.ErrLeaseLost,
 	} {
 		if errors.Is(err, known) {
 			return name

@@ -141,8 +141,8 @@ export class Queue<T> {
   /**
    * In a Tx the route is that of the other names. The job is known only after the commit, and then needs `decode`. If the commit's
    * answer was so slow that the lease is lost, the other writes stand, and taking the job throws `"lease_lost"`. In a workflow step
-   * the answer is the recorded one, whose lease may be over. The next call then fails with `"lease_lost"` and is not made, unless a
-   * step between could have passed the lease on. During calls the worker extends the lease.
+   * the answer is the recorded one, and the run holds the job until it is acked or released. During calls the worker extends the lease.
+   * If that has run out, the next call fails with `"lease_lost"` and is not made.
    */
   popFrom(tx: Tx, options?: PopOptions): Promise<Pending<Job<Uint8Array> | undefined>>;
   popFrom(scope: Client | Tx, options: PopOptions = {}): Promise<unknown> {

@@ -39,8 +39,9 @@ export interface StepOptions {
    * that asks to wait, such as a pop.
    *
    * By default a call's first attempt gets five minutes, and a commit's 30 seconds. Each later one gets as much more as the step has
-   * taken so far, up to twice the most for the one before. So code that hangs is tried again, and slow code gets through in the end.
-   * Set this for a call that may need over five minutes, or that should be given up sooner.
+   * taken so far, up to twice the most for the one before. The default only aborts a call's signal: its code is waited for, and the run
+   * is listed as failing meanwhile. So set this for a call that may hang and ignores its signal, that may need over five minutes, or that
+   * should be given up sooner.
    */
   timeoutMs?: number;
   /**
@@ -280,7 +281,7 @@ export class Run<In = never> {
 
   /** Takes a wait step. One without sources must not mistake what has ended a select for its own outcome. */
   async #wait(name: string, wait: Parameters<Step["wait"]>[0]): Promise<Event> {
-    const event = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
+    const event = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait), wait?.signal);
     return event.source && !wait?.sources?.length ? this.#lackCase(event, describeSource(event.source)) : event;
   }
 
@@ -362,7 +363,8 @@ export class Run<In = never> {
    * that they have started are canceled. The race ends once each has ended and done its own compensations. Their errors are dropped,
    * except for those of compensations.
    *
-   * A loser gives back only signals that it has not acted on. To read only the first of several, use `select`.
+   * A branch that has read a signal must use it before it waits or sleeps again: a call, a commit or a start must succeed in between,
+   * or the run is blocked. A loser gives back only signals that it has not acted on. To read only the first of several, use `select`.
    */
   race<const Results extends readonly unknown[]>(
     name: string,

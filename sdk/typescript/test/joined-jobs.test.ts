@@ -1,38 +1,67 @@
-// Which popped jobs a branch has after a parallel step.
+// Which popped jobs a branch holds. internal/client/worker/joined_jobs_test.go has the same cases.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Driver } from "../src/driver/driver.js";
 import { PoppedJobs } from "../src/engine/jobs.js";
+import { refuse } from "../src/errors.js";
+import { refused } from "../src/failure.js";
+import { Code } from "../src/gen/api/errors_pb.js";
 import { StepKind } from "../src/gen/api/runs_pb.js";
 import { EventSchema } from "../src/gen/api/workers_pb.js";
 import { create } from "../src/protobuf.js";
 
-/** Notes steps such as "pop:a call ack:a". */
-function play(jobs: PoppedJobs, steps: string): PoppedJobs {
-  for (const step of steps.split(" ").filter(Boolean)) {
-    const [kind, name] = step.split(":");
-    jobs.note(create(EventSchema, kind === "call" ? { kind: StepKind.CALL } : { effects: [{ kind, name, jobs: [{ lease: name }] }] }));
-  }
-  return jobs;
+/** Refuses to extend the leases for which `why` has a reason. */
+function driverThat(why: (lease: string) => string | false): Driver {
+  const applyOne = async ({ value }: { value: { lease: string } }) => {
+    const message = why(value.lease);
+    if (message) throw refuse(Code.LEASE_LOST, message);
+  };
+  return { applyOne } as unknown as Driver;
 }
 
-const cases: [before: string, parallels: string, extended: string, checked: boolean][] = [
-  ["pop:own", "|pop:a", "a own", true],
-  ["pop:own", "ack:own pop:a", "a own", false],
-  ["pop:own", "put pop:a", "a own", false],
-  ["pop:own", "pop:a; pop:b", "b a own", true],
-  ["", "pop:a|pop:b; call; pop:c", "c", true],
-  ["", "pop:a; pop:b call ack:b", "", false],
-  ["", "pop:a call|pop:b", "a b", true],
-  ["", "pop:a call; pop:b call", "b", true],
+/** Notes steps such as "pop:a call ack:a". With "lapse:a", an extension finds that a lease has run out. */
+async function play(popped: PoppedJobs, steps: string): Promise<{ popped: PoppedJobs; lostRace: boolean }> {
+  for (const step of steps.split(" ").filter(Boolean)) {
+    const [kind, name] = step.split(":");
+    if (kind === "call") popped.note(create(EventSchema, { kind: StepKind.CALL }));
+    else if (kind === "told") popped.note(create(EventSchema, { failure: refused({ code: Code.LEASE_LOST, message: "lost" }) }));
+    else if (kind === "lapse") await popped.confirm(driverThat((lease) => lease === name && "it has run out"));
+    else if (kind !== "lose") popped.note(create(EventSchema, { effects: [{ kind, name, jobs: [{ lease: name }] }] }));
+  }
+  return { popped, lostRace: steps.includes("lose") };
+}
+
+/** `ifRunOut` are the jobs that fail the next call if their leases have run out, and `ifAcked` those that do if somebody has acked them. */
+const cases: [before: string, parallels: string, ifRunOut: string, ifAcked: string][] = [
+  ["pop:a pop:b", "", "a b", "a b"],
+  ["pop:a call pop:b", "", "a b", "b"],
+  ["pop:a put", "", "a", ""],
+  ["pop:a pop:b release:a add", "", "b", "b"],
+  ["pop:a told", "", "", ""],
+  ["pop:a told pop:b", "", "b", "b"],
+  ["pop:own", "|pop:a", "own a", "own a"],
+  ["pop:own", "ack:own pop:a", "a", "a"],
+  ["pop:own", "call|pop:a", "own a", "a"],
+  ["pop:own call", "pop:a", "own a", "a"],
+  ["pop:own", "put pop:a", "own a", "a"],
+  ["pop:own", "pop:a; pop:b", "own a b", "own a b"],
+  ["pop:own", "lapse:own call|", "own", "own"],
+  ["", "pop:a lapse:a call|", "a", "a"],
+  ["", "pop:a|pop:b; call; pop:c", "a b c", "c"],
+  ["", "pop:a; pop:b call ack:b", "a", ""],
+  ["", "pop:a call|pop:b", "a b", "b"],
+  ["", "pop:a call; pop:b call", "a b", ""],
+  ["", "pop:a lose|pop:b", "b", "b"],
 ];
 
-for (const [before, parallels, extended, checked] of cases) {
+for (const [before, parallels, ifRunOut, ifAcked] of cases) {
   test(`the jobs after "${before}" and the parallel steps "${parallels}"`, async () => {
-    const [forker, leases] = [play(new PoppedJobs(), before), [] as string[]];
-    for (const arms of parallels.split(";")) forker.join(arms.split("|").map((steps) => play(new PoppedJobs(forker), steps)));
-    await forker.confirm({ applyOne: async ({ value }: { value: { lease: string } }) => leases.push(value.lease) } as unknown as Driver);
-    assert.deepEqual([leases.join(" "), forker.areNeeded], [extended, checked]);
+    const { popped } = await play(new PoppedJobs(), before);
+    for (const arms of parallels.split(";"))
+      popped.join(await Promise.all(arms.split("|").map((steps) => play(new PoppedJobs(popped), steps))));
+    const failing = async (why: string) =>
+      (await new PoppedJobs(popped).confirm(driverThat(() => why))).map(({ lease }) => lease).join(" ");
+    assert.deepEqual([await failing("it has run out"), await failing("it has ended")], [ifRunOut, ifAcked]);
   });
 }

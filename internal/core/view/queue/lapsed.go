@@ -8,7 +8,7 @@ import (
 
 // An acked job leaves no row. So the holder of a lease that is over could not tell whether somebody had acked the job under that
 // lease, or whether the lease had run out and another consumer had done the work. A run must know that before each call for the job.
-// Its worker extends the lease before the first, so an extended lease that runs out leaves a mark.
+// So a lease that runs out leaves a mark, if it was extended, or popped by a step or a transaction.
 
 const (
 	// LapsedLeases has those marks. They come due.

@@ -104,7 +104,8 @@ func lease(tx *state.Tx, pop *api.Pop, met *obstacles) *api.PopResult {
 	result := new(api.PopResult)
 	for j := range takeReady(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage)), met) {
 		j.Attempts++
-		j.Extended = false
+		// Only a lone pop can be abandoned, and a step's lease must leave a mark if it runs out.
+		j.Extended = !tx.Lone && tx.HasFormat(13)
 		if pop.Route != "" || !tx.Lone { // A transaction or a step pops in only one partition.
 			limit.NoteSelective(j.Permits)
 		}

@@ -19,7 +19,7 @@ const (
 const stuckAfter = 5
 
 func (r *run) stuck() bool {
-	return r.Blocks >= stuckAfter || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts >= stuckAfter })
+	return r.Blocks >= stuckAfter || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts >= stuckAfter || o.Step.Overdue })
 }
 
 func (r *run) columns() state.Columns {

@@ -97,7 +97,7 @@ func (r *run) lastingOpenSteps() []*api.OpenStep {
 	steps := r.openSteps()
 	for i, step := range steps {
 		// The row keeps why a step was put off, for isShown.
-		stale := step.LastError != "" && step.Attempts == 0 && step.WakeAtMs == 0 && !r.AwaitsChildren
+		stale := step.LastError != "" && step.Attempts == 0 && step.WakeAtMs == 0 && !step.Overdue && !r.AwaitsChildren
 		if stale || awaitsRoom(step) || step == &r.parts.step {
 			steps[i] = proto.CloneOf(step)
 		}

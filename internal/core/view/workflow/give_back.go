@@ -15,7 +15,7 @@ import (
 // acted on go to the run's other waits, each in its old turn. A signal on which one may have acted is listed as in doubt.
 func (r *run) giveBackSignals(events []*api.Event) {
 	unused, waitedOn, doubtful := unusedSignals(events, r.beatenAtMs(events[0].Place.Branch))
-	r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
+	r.listReadSignals(slices.Concat(r.withoutExcused(waitedOn, events), doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
 	if len(unused) == 0 {
 		return
 	}
@@ -135,7 +135,7 @@ func (r *run) listLosersSignals() {
 		if r.Lease != 0 || r.Unsettled || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return strings.HasPrefix(o.Step.Place.Branch, loser) }) {
 			unused, doubtful = nil, append(doubtful, unused...)
 		}
-		r.listReadSignals(slices.Concat(waitedOn, doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
+		r.listReadSignals(slices.Concat(r.withoutExcused(waitedOn, events), doubtful), api.Undelivered_REASON_IN_DOUBT, afterLostRace)
 		r.listReadSignals(unused, api.Undelivered_REASON_UNREAD, afterLostRace)
 	}
 }
@@ -199,15 +199,9 @@ func (r *run) eventsWithin(branch string) (events []*api.Event) {
 //
 //   - waitedOn are those after which it went on to wait or sleep before it was beaten. Its code may have kept them, or not.
 //   - doubtful are those of the rest that a failed call or a compensation follows.
-//
-// A loop of waits has used its signals, as a watchdog uses heartbeats, or a cart its items.
 func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, doubtful []*api.Event) {
 	var acted, waited, called, undone, joined, innerLosers []string
 	setAside := setAsideIn(events)
-	waits := waitsSinceLastAct(events, setAside)
-	isRepeated := func(wait *api.Event) bool {
-		return slices.ContainsFunc(waits[wait.Name], func(e *api.Event) bool { return e != wait && !areSideBySide(e.Place.Branch, wait.Place.Branch) })
-	}
 	for _, e := range events {
 		branch := e.Place.Branch
 		follows := func(later string) bool { return !areSideBySide(branch, later) }
@@ -226,9 +220,7 @@ func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, dou
 		case e.Compensating && slices.ContainsFunc(undone, follows):
 		case slices.ContainsFunc(innerLosers, func(inner string) bool { return strings.HasPrefix(branch, inner) }):
 		case slices.ContainsFunc(waited, follows):
-			if !isRepeated(e) {
-				waitedOn = append(waitedOn, e)
-			}
+			waitedOn = append(waitedOn, e)
 		case slices.ContainsFunc(called, follows) || slices.ContainsFunc(undone, follows):
 			doubtful = append(doubtful, e)
 		default:
@@ -242,21 +234,6 @@ func unusedSignals(events []*api.Event, beatenAtMs int64) (unused, waitedOn, dou
 	slices.Reverse(waitedOn)
 	slices.Reverse(doubtful)
 	return unused, waitedOn, doubtful
-}
-
-// waitsSinceLastAct gives, by their names, the waits that no successful call, commit or start follows, but for compensations.
-func waitsSinceLastAct(events []*api.Event, setAside map[string]bool) map[string][]*api.Event {
-	var acted []string
-	waits := map[string][]*api.Event{}
-	for _, e := range events {
-		follows := func(later string) bool { return !areSideBySide(e.Place.Branch, later) }
-		if e.Failure == nil && mayAct(e) && !e.Compensating {
-			acted = note(acted, e.Place.Branch)
-		} else if e.Kind == api.StepKind_STEP_KIND_WAIT && !setAside[placeName(e.Place)] && !slices.ContainsFunc(acted, follows) {
-			waits[e.Name] = append(waits[e.Name], e)
-		}
-	}
-	return waits
 }
 
 func mayAct(e *api.Event) bool { return couldBeUndone(e) || e.Kind == api.StepKind_STEP_KIND_COMMIT }

@@ -37,3 +37,12 @@ func (r *run) mayBeCallingBeside(o *pb.Open) bool {
 		return other != o && (other.Step.Kind == api.StepKind_STEP_KIND_CALL && !pending(other) || other.Step.Remote)
 	})
 }
+
+// noteOverdue is for a call whose worker waits for its code beyond the default time-out. The attempt's outcome may have overtaken that news.
+func (r *run) noteOverdue(step *api.Step) *api.StepOutcome {
+	if o := r.openAt(step.Place); o != nil && o.Step.Kind == api.StepKind_STEP_KIND_CALL && !pending(o) {
+		o.Step.Overdue, o.Step.LastError = true, step.Retry.Error
+		r.save()
+	}
+	return r.outcome(nil)
+}

@@ -131,8 +131,8 @@ func (c *cluster) pay(id, key string) (accepted bool) {
 	return c.do(&api.Signal{RunId: id, Name: "pay", Key: key, Payload: []byte("100")}).GetSignal().Accepted
 }
 
-func TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat(t *testing.T) {
-	for _, tc := range []struct{ key, next, letters string }{{"k", "pay", ""}, {"k", "approve", "in_doubt:100"}, {"", "pay", ""}} {
+func TestALoserThatWaitedAgainListsItsSignal(t *testing.T) {
+	for _, tc := range []struct{ key, next, letters string }{{"k", "pay", "in_doubt:100"}, {"k", "approve", "in_doubt:100"}, {"", "pay", "in_doubt:100"}} {
 		c, _, h := anotherStory(t)
 		c.pay(h.id(), tc.key)
 		h.step("0.0/0", signalOr("pay", minute))
@@ -144,6 +144,19 @@ func TestALoserThatWaitedAgainListsItsSignalUnlessThatIsAHeartbeat(t *testing.T)
 		want(t, "letters", c.letters(), tc.letters)
 		want(t, "a repeat is accepted", c.pay(h.id(), tc.key), tc.key == "")
 	}
+}
+
+func TestFormat12ListsNoSignalOfALoopOfWaits(t *testing.T) {
+	c, _, h := story(t)
+	c.at.Format = 12
+	c.pay(h.id(), "")
+	h.step("0.0/0", signalOr("pay", minute))
+	h.step("0.0/1", signalOr("pay", minute))
+	c.pass(second)
+	h.step("0.1/0", win())
+	h.step("0.0/2", win())
+	h.step("0", join())
+	want(t, "letters", c.letters(), "")
 }
 
 func TestAForkTakesTheSignalThatALoserHasNotActedOn(t *testing.T) {

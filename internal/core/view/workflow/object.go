@@ -99,7 +99,7 @@ type openStep struct {
 
 func isPlain(o *pb.Open) bool {
 	s := o.Step
-	return s.Place.Branch == "" && s.ChildRunId == "" && s.ChildUid == "" && len(s.Sources) == 0 && !s.Compensating && !s.NotBegun &&
+	return s.Place.Branch == "" && s.ChildRunId == "" && s.ChildUid == "" && len(s.Sources) == 0 && !s.Compensating && !s.NotBegun && !s.Overdue &&
 		o.Refusal == nil && o.Doubt == nil && !o.Compensating && !o.Doubtful && o.NeededBytes == 0 &&
 		o.Probe|o.LostUnder|o.LostAt == 0 && o.BeganMs|o.UndecidedUntilMs == 0
 }

@@ -9,17 +9,6 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-func TestALoserListsTheFirstOfTwoPayments(t *testing.T) {
-	c, _, h := story(t)
-	c.pay(h.id(), "")
-	h.step("0.0/0", signalOr("pay", minute))
-	h.step("0.0/1", signalOr("pay", minute))
-	c.pass(second)
-	h.step("0.1/0", win())
-	h.step("0.0/2", win())
-	want(t, "signals that are unread or listed", len(c.describe(h.id()).UnreadSignals)+len(c.lettersAtHome()), 1)
-}
-
 func TestALoopFarBelowAReleasedRunIsPausedOverNewKeys(t *testing.T) {
 	c, _, h := afterLoss(t)
 	c.releaseRuns("")

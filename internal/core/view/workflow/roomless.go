@@ -77,6 +77,7 @@ func (r *run) yieldIfNeedsRoom(cmd *api.Command) *api.StepOutcome {
 	if step := cmd.Step; r.canPutOff(step) && r.mayGoOnBeside(step.Place.Branch) {
 		o := r.open(step)
 		o.Step.WakeAtMs, o.Step.LastError = untilRoom, whyNoRoom
+		o.Step.NotBegun = step.Retry.GetNotBegun() && r.tx.HasFormat(13) // Only such a worker opens the call again before its code starts.
 		return r.leaveOpen(step)
 	}
 	r.RoomlessNews = r.News + 1

@@ -125,9 +125,10 @@ func (r *run) wantsWorker() bool {
 	return r.Wanted && r.Lease == 0 && !r.Paused && !r.AwaitsChildren && !r.AwaitsAdoption && r.Ending == nil && !r.hasRemoteStep()
 }
 
-// failing tells whether the run is blocked, repeating a step that has failed, or suspected of crashing its workers.
+// failing tells whether the run is blocked, repeating a step that has failed, in an overdue call, or suspected of crashing its workers.
 func (r *run) failing() bool {
-	return r.Losses.GetCrashes() > 0 || r.Blocks > 0 || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts > 0 })
+	return r.Losses.GetCrashes() > 0 || r.Blocks > 0 ||
+		slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts > 0 || o.Step.Overdue })
 }
 
 func (r *run) status() api.RunStatus {

@@ -34,6 +34,9 @@ func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 	if err != nil {
 		return nil, err
 	}
+	if step.Retry.GetOverdue() && tx.HasFormat(13) {
+		return r.noteOverdue(step), nil
+	}
 	if !r.isNext(step.Place.Branch, step.Place.Number) {
 		return r.answerOutOfPlace(step)
 	}

@@ -39,7 +39,8 @@ class StepOptions(TypedDict, total=False):
     """How a commit or a call is tried. By default an exception leads to another attempt, without end."""
 
     timeout: Duration | None
-    """Cancels each attempt. By default a call's first gets five minutes, a commit's 30 seconds, and later ones more."""
+    """Cancels each attempt. By default a call's first gets five minutes, a commit's 30 seconds, and later ones more.
+    After the default, a call's code is waited for. Only a time-out that is set here abandons a call that ignores its cancel."""
     max_attempts: int | None
     """Makes the exception of that attempt the step's outcome. Conflicts and lost workers are not counted."""
     first_delay: Duration | None
@@ -373,6 +374,9 @@ class Run:
 
         The others are canceled, with their calls and children, and it waits until each has done its own compensations. A loser gives
         back only signals that it has not acted on. To read only the first of several, use `select`.
+
+        A branch that has read a signal must use it before it waits or sleeps again: a call, a commit or a start must succeed in between,
+        or the run is blocked.
         """
         won: list[tuple[int, T]] = []
         losses: dict[int, BaseException] = {}

@@ -10,6 +10,7 @@ import { stepRecordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
 import type { Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
+import { HOLD_CHECK_MS } from "./config.js";
 import type { Execution } from "./execution.js";
 
 /** So much of each wait is the price of making a request. Without that, code that only polls would hardly ever use up its time. */
@@ -22,11 +23,21 @@ const LEND_AFTER_MS = 500;
 /** How a step's code is tried. */
 export interface Policy {
   timeoutMs: number;
-  /** Makes `timeoutMs` that of the first attempt only. */
+  /** Says that `timeoutMs` is the default. It is then that of the first attempt only, and abandons no call. */
   timeoutGrows: boolean;
   maxAttempts: number;
   firstDelayMs: number;
   maxDelayMs: number;
+}
+
+/**
+ * Only a time-out that the user has chosen abandons a call. A slow call looks like one that hangs, and a second attempt beside it may
+ * double its effect. So the default time-out only aborts the call's signal. The call is then overdue, and its code is waited for.
+ */
+export interface Overdue {
+  isAwaited(): boolean;
+  /** Is called once, if the code has not heeded its signal. */
+  report(): void;
 }
 
 /** What one execution of a step's code gave. Only a commit has more than a result or a failure. */
@@ -145,13 +156,20 @@ export class Attempt extends Halt {
     unreplayed(() => this.#controller?.abort(reason)); // Its listeners are part of the step's code.
   }
 
-  /** Calls `code` at once. A promise cannot be stopped, so at the time-out it is only told to stop, and no longer waited for. */
-  static make(run: Execution, name: string, timeoutMs: number, code: (attempt: Attempt) => Promise<Product>): Promise<Product> {
+  /** Calls `code` at once. A promise cannot be stopped, so at the time-out it is only told to stop. Without `overdue`, it is then abandoned. */
+  static make(
+    run: Execution,
+    name: string,
+    timeoutMs: number,
+    code: (attempt: Attempt) => Promise<Product>,
+    overdue?: Overdue,
+  ): Promise<Product> {
     return new Promise((resolve) => {
       const attempt = new Attempt();
       const beganMs = attempt.#now;
       const { workload } = run.lease!.config;
       let settled = false;
+      let timedOut: Product | undefined;
       let reclaim: (() => void) | undefined;
       attempt.mayBlockMs = timeoutMs;
       const end = (product: Product) => {
@@ -165,27 +183,43 @@ export class Attempt extends Halt {
       const settle = (product: Product) => {
         if (settled) return;
         settled = true;
-        if (!attempt.abandoned) end(product);
+        // Code that heeds its signal may fail in any words.
+        if (!attempt.abandoned) end(timedOut && product.failure && !product.permanent && !product.misuse ? timedOut : product);
       };
+      const timeoutError = () => new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
+      const failedBy = (reason: Error, stalled: boolean): Product => ({
+        ...failedWith(reason),
+        heldUp: stalled || run.lease!.overdueMs > 0,
+      });
       attempt.blocked = (which) => which === run && settle(failedWith(new Error("the step's code has blocked its run")));
       attempt.expire = (stalled) => {
-        const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
+        const reason = timeoutError();
         attempt.abandoned = true;
         workload.abandon(name, running);
-        const heldUp = stalled || run.lease!.overdueMs > 0;
         // The protocol fixes these words.
         const leftRunning = () => (settled ? undefined : `${reason.message}, and its code did not return when its context ended`);
-        end({ ...failedWith(reason), heldUp, leftRunning, conditions: attempt.reads?.slice() });
+        end({ ...failedBy(reason, stalled), leftRunning, conditions: attempt.reads?.slice() });
+        attempt.abort(reason);
+      };
+      const timeUp = (stalled: boolean): void => {
+        if (!overdue?.isAwaited()) return attempt.expire(stalled);
+        const reason = timeoutError();
+        let looks = 0;
+        timedOut = failedBy(reason, stalled);
+        timer = setInterval(
+          () => (overdue.isAwaited() ? looks++ === 0 && overdue.report() : attempt.expire(stalled)),
+          HOLD_CHECK_MS,
+        ).unref();
         attempt.abort(reason);
       };
       const check = (hasPolled = false): void => {
-        if (settled) return;
+        if (settled || attempt.abandoned) return;
         const now = attempt.#now;
         const stallMs = attempt.#stallMs(now);
         const leftMs = beganMs + timeoutMs + attempt.#stalledMs + stallMs - now;
         const patienceMs = Math.max(timeoutMs, MIN_STALL_PATIENCE_MS) - stallMs;
         // Node runs its timers before it reads the answers that have arrived.
-        if (leftMs <= 0 || patienceMs <= 0) return hasPolled ? attempt.expire(leftMs > 0) : void setImmediate(check, true);
+        if (leftMs <= 0 || patienceMs <= 0) return hasPolled ? timeUp(leftMs > 0) : void setImmediate(check, true);
         if (attempt.reads && stallMs >= LEND_AFTER_MS && !(reclaim ??= run.lease!.lendForStall(run))) return attempt.expire(true);
         timer = setTimeout(
           check,

@@ -13,6 +13,7 @@ import { PoppedJobs } from "./jobs.js";
 import type { FirstReads } from "./prefetch.js";
 import { Race } from "./race.js";
 import { Step } from "./step.js";
+import { SignalUse } from "./unused-signal.js";
 import { Usage } from "./usage.js";
 
 /** The shares of a history at which code is advised to continue as new, and at which the worker warns. */
@@ -33,6 +34,9 @@ export class Branch {
   advanced: boolean;
   readonly used: Usage;
   readonly popped: PoppedJobs;
+  readonly signals: SignalUse;
+  /** The branch's `win` has failed. */
+  lostRace = false;
   readonly #track: Track;
   /** The history has the end of a parallel step that this branch lies in. */
   readonly #joined: boolean;
@@ -57,6 +61,7 @@ export class Branch {
     this.#inCompensation = this.compensating = parent?.compensating ?? false;
     this.used = new Usage(parent?.used.steps, parent?.used.bytes, parent?.used.storedBytes, parent?.used.warned);
     this.popped = new PoppedJobs(parent?.popped);
+    this.signals = new SignalUse(parent?.racing && parent.signals);
     this.advanced = parent?.advanced ?? false;
     this.lastMs = parent?.lastMs ?? (run.activation.dueSinceMs || run.activation.createdAtMs);
   }
@@ -81,12 +86,12 @@ export class Branch {
     return this.run.firstReads?.for(this);
   }
 
-  /** Does one step: it gives the recorded event if there is one, and otherwise what `live` gives. */
-  take(kind: StepKind, name: string, live: (step: Step) => Promise<Event>): Promise<Event> {
+  /** Does one step: it gives the recorded event if there is one, and otherwise what `live` gives. `signal` is what a plain wait is for. */
+  take(kind: StepKind, name: string, live: (step: Step) => Promise<Event>, signal?: string): Promise<Event> {
     const step = this.#begin(kind, name);
     if (!step || !this.#assign(step)) return never();
     const recorded = this.#replay(step);
-    return (recorded ? this.#pacedReplay(recorded) : this.#goLive(step, live)).then((event) => this.#complete(event));
+    return (recorded ? this.#pacedReplay(recorded) : this.#goLive(step, live)).then((event) => this.#complete(event, signal));
   }
 
   /**
@@ -121,7 +126,8 @@ export class Branch {
   /** The step by which an arm of a race tells that it is done. It fails unless the arm is the first. Only compensations may follow it. */
   async win(name: string): Promise<Event> {
     const event = await this.take(StepKind.WIN, name, (step) => step.record({}));
-    if (isWin(event)) this.#race!.decide();
+    this.lostRace = !isWin(event);
+    if (!this.lostRace) this.#race!.decide();
     return event;
   }
 
@@ -160,7 +166,8 @@ export class Branch {
     };
     await Promise.all(arms.map(play));
     const { steps, bytes, storedBytes } = this.used;
-    this.popped.join(arms.map(({ popped }) => popped));
+    this.popped.join(arms);
+    if (this.racing) this.signals.join(arms);
     for (const { used } of arms) {
       this.used.steps += used.steps - steps;
       this.used.bytes += used.bytes - bytes;
@@ -257,11 +264,12 @@ export class Branch {
   }
 
   /** The branch stays busy for at least one turn of the microtask queue, so that a misuse shows at a replay too. */
-  #complete(event: Event): Event | Promise<never> {
+  #complete(event: Event, signal?: string): Event | Promise<never> {
     if (this.run.stopped) return never();
     if (event.timeMs > this.lastMs) this.lastMs = event.timeMs;
     this.#count(event);
     this.popped.note(event);
+    if (this.racing) this.signals.note(event, signal);
     this.run.hasChildren ||= event.kind === StepKind.CHILD;
     this.#busy = undefined;
     this.run.moved(1);
@@ -308,6 +316,9 @@ export class Branch {
     if (run.stopped || !run.lease) return run.leave(HAND_BACK);
     run.firstReads?.begin(this, step.kind === StepKind.COMMIT && !step.open);
     if (run.mustStandDown) return step.standDown();
+    const isNewWait = step.kind === StepKind.WAIT && !step.open && (!run.canceled || this.compensating);
+    const objection = isNewWait && this.racing && this.signals.objectionTo(step.name);
+    if (objection) return run.panic(objection);
     try {
       return await paced(await live(step));
     } catch (bug) {

@@ -63,6 +63,8 @@ export const NEWS_LIFE_MS = 100;
 export const MAX_LATE_ANSWERS = 3;
 /** The first format with `Claim.opensCalls` and `Retry.notBegun`. */
 export const OPENED_CALLS_SINCE = 10;
+/** The first format with `Retry.overdue`. */
+export const OVERDUE_CALLS_SINCE = 13;
 /** How long a call goes on while its worker is unsure of the lease. It outlasts an election. */
 export const CUT_OFF_GRACE_MS = 5000;
 /** How long it goes on while the lease is renewed, but nothing says whether the run is still held. */

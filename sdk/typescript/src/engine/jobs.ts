@@ -17,156 +17,136 @@ const mayEndLeases = ({ kind }: { kind: StepKind }): boolean => !WITHOUT_EFFECTS
 
 type Job = Event["effects"][number]["jobs"][number];
 
+interface HeldJob {
+  readonly job: Job;
+  /** Set by a call, whose code may ack or release the job, and by a step that may have given its lease to someone else. */
+  readonly mayBeAcked?: boolean;
+  /** The lease is known to have ended without an ack or a release. */
+  readonly ranOut?: boolean;
+  /** A step has told the code that a lease is lost. The job then fails no call, and is extended until the next pop. */
+  readonly reported?: boolean;
+  /** Set in the arms of a parallel step that came after the pop. */
+  readonly shared?: SharedJobs;
+}
+
 /**
- * The jobs of a branch's last step that popped, but for those that a later step has acked or released.
+ * Any arm of a parallel step may rightly ack a job that was popped before it. So an end counts as a loss only if it came before the
+ * first step that could do that. `inUse` says that such a step has begun under live leases.
+ */
+interface SharedJobs {
+  readonly jobs: readonly Job[];
+  inUse: boolean;
+  check?: Promise<void>;
+}
+
+/**
+ * The jobs that a branch holds: those that a step has popped, until a step acks or releases them.
  *
  * A replay must give the recorded jobs, whose leases may have ended. So their leases are extended before a call and while it runs,
- * and a call fails if one has run out. The first also fails if one has ended in any other way, since nobody else can have had it.
+ * and a call fails if one has run out. It also fails if one has ended in any other way, and the run cannot have been the cause.
  */
 export class PoppedJobs {
-  #jobs: readonly Job[];
-  /** A step may have given a lease to someone else, who may rightly have ended it. */
-  #passedOn: boolean;
-  /** A call has ended, whose code may have acked or released a job. */
-  #called: boolean;
-  /** A job whose lease is known to have ended without an ack or a release. */
-  #ranOut?: Job;
-  /** Those of the jobs that the arms of a parallel step have popped. */
-  #joined: readonly Job[] = [];
-  /** Those that an arm has made a call for, and may have left on purpose. They are only extended. */
-  #left: readonly Job[];
-  /** No pop makes a branch forget these three, since they may concern the jobs of the branch that has forked it. */
-  #hasPopped = false;
-  #everPassedOn = false;
-  #mayHaveAcked = false;
-  /** The code after a race does not act on a loser's jobs. */
-  #lostRace = false;
+  #held: readonly HeldJob[];
   /** When the last extension before a call was sent. */
   #extendedMs = -Infinity;
-  /**
-   * Any arm of a parallel step may rightly ack a job that was popped before it. So a loss counts only if it came before the first
-   * step that could do that. `inUse` says that such a step has begun under live leases.
-   */
-  #shared?: { inUse: boolean; check?: Promise<void> };
 
   constructor(parent?: PoppedJobs) {
-    this.#jobs = parent ? parent.#jobs : [];
-    this.#passedOn = !!parent && parent.#passedOn;
-    this.#called = !!parent && parent.#called;
-    this.#left = parent ? parent.#left : [];
-    this.#ranOut = parent && parent.#ranOut;
-    this.#shared = parent && parent.#shared;
+    this.#held = parent ? parent.#held : [];
   }
 
   /** Is for the arms of a parallel step, before they begin. `tracks` gives their part of the history. */
   shareAmong(arms: readonly { popped: PoppedJobs }[], tracks: () => Track[]): void {
-    if (!this.areNeeded || this.#shared) return;
+    const isFresh = ({ mayBeAcked, reported, shared }: HeldJob): boolean => !mayBeAcked && !reported && !shared;
+    const jobs = this.#held.filter(isFresh).map(({ job }) => job);
+    if (jobs.length === 0) return;
     const hasActed = (event: Event): boolean => mayEndLeases(event) && event.failure?.kind !== Failure_Kind.REFUSED;
-    const shared = { inUse: tracks().some(({ events, open }) => events.some(hasActed) || (open && mayEndLeases(open))) };
-    for (const { popped } of arms) popped.#shared = shared;
+    const shared = { jobs, inUse: tracks().some(({ events, open }) => events.some(hasActed) || (open && mayEndLeases(open))) };
+    const theirs = this.#held.map((held) => (isFresh(held) ? { ...held, shared } : held));
+    for (const { popped } of arms) popped.#held = theirs;
   }
 
   /** Gives what a live step must wait for, if anything. A call's own extension meets the same error. */
-  checkShared(step: { kind: StepKind }, driver: Driver): Promise<void> | undefined {
-    const shared = this.#shared;
-    if (!shared || shared.inUse || !mayEndLeases(step)) return undefined;
-    return (shared.check ??= extendAll(driver, this.#jobs)
-      .catch(() => ["live"])
-      .then((states) => void (shared.inUse = states.every((state) => state === "live"))));
-  }
-
-  /** Whether a call may begin only while the leases are live. */
-  get areNeeded(): boolean {
-    return this.#jobs.length > 0 && !this.#passedOn && !this.#called;
+  checkShared(step: { kind: StepKind }, driver: Driver): Promise<unknown> | undefined {
+    if (!this.areHeld || !mayEndLeases(step)) return undefined;
+    const check = (shared: SharedJobs): Promise<void> =>
+      (shared.check ??= extendAll(driver, shared.jobs)
+        .catch(() => ["live"])
+        .then((states) => void (shared.inUse = states.every((state) => state === "live"))));
+    const checks = this.#held.flatMap(({ shared }) => (shared && !shared.inUse ? [check(shared)] : []));
+    return checks.length > 0 ? Promise.all(checks) : undefined;
   }
 
   get areHeld(): boolean {
-    return this.#jobs.length > 0;
-  }
-
-  get mayStopCall(): boolean {
-    return this.mustExtend || !!this.#ranOut;
+    return this.#held.length > 0;
   }
 
   get mustExtend(): boolean {
-    return this.#jobs.length > 0 && leaseClock() - this.#extendedMs > TRUST_MS;
+    return this.areHeld && leaseClock() - this.#extendedMs > TRUST_MS;
   }
 
-  /** Takes account of a step's event. After a refused ack or extension, the code knows of the loss. */
+  /** The jobs whose leases are not known to have run out. */
+  get #live(): Job[] {
+    return this.#held.filter(({ ranOut }) => !ranOut).map(({ job }) => job);
+  }
+
+  /** Takes account of a step's event. */
   note({ kind, failure, effects }: Event): void {
-    this.#called ||= kind === StepKind.CALL;
-    this.#mayHaveAcked ||= kind === StepKind.CALL;
-    if (failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost") this.#passedOn = this.#everPassedOn = true;
-    this.#lostRace ||= kind === StepKind.WIN && !!failure;
+    let mayHaveAcked = kind === StepKind.CALL;
     let popped: Job[] | undefined;
     for (const { kind, name, jobs } of effects) {
       if (kind === "pop") (popped ??= []).push(...jobs);
-      else if (kind === "ack" || kind === "release")
-        [this.#jobs, this.#mayHaveAcked] = [this.#jobs.filter(({ lease }) => lease !== name), true];
-      else if (!WITHOUT_PAYLOAD.includes(kind)) this.#passedOn = this.#everPassedOn = true;
+      else if (kind === "ack" || kind === "release") this.#held = this.#held.filter(({ job }) => job.lease !== name);
+      else mayHaveAcked ||= !WITHOUT_PAYLOAD.includes(kind);
     }
-    if (popped) this.#begin(popped);
+    if (this.areHeld && mayHaveAcked) this.#held = this.#held.map((held) => (held.mayBeAcked ? held : { ...held, mayBeAcked: true }));
+    if (failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost")
+      this.#held = this.#held.map((held) => ({ ...held, reported: true }));
+    if (popped) this.#take(popped.map((job) => ({ job })));
   }
 
   /**
-   * Takes account of the arms of a parallel step, which have ended. Their jobs are kept beside the branch's own. They take the
-   * place of an earlier join's, if a call may have been made for those.
+   * Takes account of the arms of a parallel step, which have ended. The branch keeps those of its jobs that every arm still holds, and
+   * takes over the arms' own. The code after a race does not act on a loser's.
    */
-  join(arms: readonly PoppedJobs[]): void {
-    for (const arm of arms) {
-      this.#hasPopped ||= arm.#hasPopped;
-      this.#everPassedOn ||= arm.#everPassedOn;
-      this.#mayHaveAcked ||= arm.#mayHaveAcked;
-      if (arm.#hasPopped) {
-        this.#called ||= arm.#mayHaveAcked;
-        this.#passedOn ||= arm.#everPassedOn;
-      } else {
-        this.#called ||= arm.#called;
-        this.#passedOn ||= arm.#passedOn || (!arm.#ranOut && this.#jobs.some((job) => !arm.#jobs.includes(job)));
-        this.#ranOut ??= arm.#ranOut;
-      }
+  join(arms: readonly { popped: PoppedJobs; lostRace: boolean }[]): void {
+    const before = new Set(this.#held.map(({ job }) => job));
+    for (const { popped } of arms) {
+      const theirs = new Map(popped.#held.map((held) => [held.job, held]));
+      this.#held = this.#held.flatMap((held) => {
+        const same = theirs.get(held.job);
+        if (!same) return [];
+        const { mayBeAcked, ranOut, reported } = held;
+        return { ...held, mayBeAcked: mayBeAcked || same.mayBeAcked, ranOut: ranOut || same.ranOut, reported: reported || same.reported };
+      });
     }
-    const poppers = arms.filter((arm) => arm.#hasPopped && !arm.#lostRace);
-    if (poppers.length === 0) return;
-    const ownOf = (arm: PoppedJobs): Job[] =>
-      [...arm.#jobs, ...(arm.#ranOut ? [arm.#ranOut] : [])].filter((job) => job !== this.#ranOut && !this.#jobs.includes(job));
-    const [givers, theirs] = [poppers.filter((arm) => ownOf(arm).length > 0), poppers.flatMap(ownOf)];
-    const left = givers.flatMap((arm) => (arm.#called ? arm.#jobs : arm.#left)).filter((job) => theirs.includes(job));
-    const dropped = this.#called || this.#passedOn ? this.#joined : [];
-    const own = this.#jobs.filter((job) => !dropped.includes(job));
-    const joined = [...theirs, ...own.filter((job) => this.#joined.includes(job))];
-    left.push(...own.filter((job) => this.#joined.includes(job) || this.#left.includes(job)));
-    const ranOut = this.#ranOut && !dropped.includes(this.#ranOut) ? this.#ranOut : undefined;
-    // After a call its own may have been left, and the later calls be only for the arms' jobs.
-    const [passedOn, called] = own.length > 0 || ranOut ? [this.#passedOn || this.#called, this.#called || !!this.#shared] : [false, false];
-    this.#begin([...theirs, ...own]);
-    [this.#joined, this.#left, this.#ranOut, this.#called] = [joined, left, ranOut, called];
-    this.#passedOn = passedOn || givers.some((arm) => arm.#passedOn);
+    this.#take(arms.flatMap(({ popped, lostRace }) => (lostRace ? [] : popped.#held.filter(({ job }) => !before.has(job)))));
   }
 
-  #begin(jobs: readonly Job[]): void {
-    [this.#jobs, this.#hasPopped, this.#passedOn, this.#called] = [jobs, true, false, false];
-    [this.#ranOut, this.#extendedMs, this.#joined] = [undefined, -Infinity, []];
+  /** Adds jobs that have just been popped. */
+  #take(jobs: readonly HeldJob[]): void {
+    if (jobs.length === 0) return;
+    this.#held = [...this.#held.filter(({ reported }) => !reported), ...jobs];
+    this.#extendedMs = -Infinity;
   }
 
-  /** Extends the leases if that is due, and gives a job whose lease is lost, if there is one and the run itself cannot have ended it. */
-  async confirm(driver: Driver): Promise<Job | undefined> {
-    let ended: Job | undefined;
+  /** Extends the leases if that is due, and gives the jobs whose leases are lost, unless the code has been told so. */
+  async confirm(driver: Driver): Promise<Job[]> {
+    let ended: HeldJob[] = [];
     if (this.mustExtend) {
-      const jobs = this.#jobs;
+      const jobs = this.#live;
       this.#extendedMs = leaseClock();
-      const states = await extendAll(driver, jobs);
-      this.#jobs = jobs.filter((_, i) => states[i] === "live");
-      const first = (state: LeaseState): Job | undefined => jobs.find((job, i) => states[i] === state && !this.#left.includes(job));
-      this.#ranOut ??= first("run out");
-      if (!this.#called && !this.#shared?.inUse) ended = first("ended");
+      const states = new Map((await extendAll(driver, jobs)).map((state, i) => [jobs[i], state]));
+      ended = this.#held.filter(({ job, mayBeAcked, shared }) => states.get(job) === "ended" && !mayBeAcked && !shared?.inUse);
+      this.#held = this.#held
+        .filter(({ job }) => states.get(job) !== "ended")
+        .map((held) => (states.get(held.job) === "run out" ? { ...held, ranOut: true } : held));
     }
-    return this.#passedOn ? undefined : (this.#ranOut ?? ended);
+    return [...ended, ...this.#held.filter(({ ranOut }) => ranOut)].filter(({ reported }) => !reported).map(({ job }) => job);
   }
 
   /** Extends the leases while `isWanted` holds, also if the event loop is blocked, until the function that it gives is called. */
   keep(driver: Driver, isWanted: () => boolean): () => void {
-    const jobs = this.#jobs;
+    const jobs = this.#live;
     if (jobs.length === 0) return ignore;
     const leases = jobs.map(({ lease }) => new JobLease(driver, lease, EXTENSION_MS, this.#extendedMs));
     const timer = setInterval(() => (isWanted() ? extendAll(driver, jobs).catch(ignore) : stop()), TRUST_MS);

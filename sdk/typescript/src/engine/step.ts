@@ -14,7 +14,7 @@ import { Code, ErrorSchema, type Error as Refusal } from "../gen/api/errors_pb.j
 import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
 import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
 import { create } from "../protobuf.js";
-import { Attempt, delayAfter, idempotencyKey, timeoutAfter, type Policy, type Product } from "./attempt.js";
+import { Attempt, delayAfter, idempotencyKey, timeoutAfter, type Overdue, type Policy, type Product } from "./attempt.js";
 import type { Branch } from "./branch.js";
 import {
   COSTLY_STAY_CYCLE,
@@ -24,6 +24,7 @@ import {
   MAX_LATE_ANSWERS,
   NEWS_LIFE_MS,
   OPENED_CALLS_SINCE,
+  OVERDUE_CALLS_SINCE,
   QUIET_FAILURES,
   REMOTE_PATIENCE_MS,
   SEAT_PATIENCE_MS,
@@ -243,12 +244,12 @@ export class Step {
     return await this.#persist(async () => {
       const success = late.take(key);
       if (success) return ((this.#begun = true), this.#judge(policy, success));
-      const failure = this.branch.popped.mayStopCall && (await this.#extendJobs());
+      const failure = this.branch.popped.areHeld && (await this.#extendJobs());
       if (failure) return this.#failed(failure);
       // Each activation opens the call before its code starts. So a history shows all the calls that may have had an effect.
       if (!this.#opened) {
         this.#opened = true;
-        return this.#command({ retry: { postponed: true } });
+        return this.#command({ retry: { postponed: true, notBegun: this.#mustSayNotBegun } });
       }
       if (!lease.config.calls.take(this.name) && !(await this.#awaitSlot())) {
         if (run.stopped) return never();
@@ -258,7 +259,7 @@ export class Step {
       lease.lendCredit(run);
       const stopWatching = watchHold(
         lease,
-        () => (run.stopped ? never() : this.#ask(0, false)),
+        () => (run.stopped ? never() : this.#ask(0, false).then((outcome) => this.#isDecided(outcome))),
         () => run.stop(HAND_BACK),
       );
       const stopKeepingJobs = this.branch.popped.keep(lease.config.driver, () => !run.stopped);
@@ -402,14 +403,31 @@ export class Step {
       return this.#try(policy, code, true, true, piece); // The observer is the user's code, and may have taken long.
     }
     this.#begun = true;
-    return Attempt.make(this.#run, this.name, timeoutAfter(this.failures, this.branch.lastMs, policy), code);
+    const timeoutMs = timeoutAfter(this.failures, this.branch.lastMs, policy);
+    const overdue = policy.timeoutGrows && this.kind === StepKind.CALL ? this.#overdue(timeoutMs) : undefined;
+    return Attempt.make(this.#run, this.name, timeoutMs, code, overdue);
+  }
+
+  /** A cancel, a lost race or a stop ends the wait for an overdue call. Until then, home lists its run as failing. */
+  #overdue(timeoutMs: number): Overdue {
+    const report = (): void => {
+      const { driver, warn } = this.#lease.config;
+      const advice = "give it a time-out of its own, after which it is abandoned";
+      const error = `the call has taken longer than its default time-out of ${timeoutMs} ms, and is waited for: ${advice}`;
+      warn(`the step "${this.name}" of the run ${this.#run.activation.workflow}/${this.#run.id}: ${error}`);
+      // It fails only if the run is no longer held.
+      if (driver.hasFormat(OVERDUE_CALLS_SINCE))
+        driver.apply(this.#command({ retry: { postponed: true, overdue: true, error } })).catch(ignore);
+    };
+    return { isAwaited: () => !this.#run.stopped && !this.#cancellation, report };
   }
 
   /** Extends the leases of the branch's popped jobs, and gives the failure of a call that must not begin. */
   async #extendJobs(): Promise<Failure | undefined> {
     const { popped, compensating } = this.branch;
-    const lost = await popped.confirm(this.#lease.config.driver).catch(() => void this.#run.stop(HAND_BACK));
-    if (!lost || compensating || this.#hasBegun || lostHistoryHad(this.#run.activation, lost)) return undefined;
+    const losses = await popped.confirm(this.#lease.config.driver).catch(() => void this.#run.stop(HAND_BACK));
+    const lost = losses?.find((job) => !lostHistoryHad(this.#run.activation, job));
+    if (!lost || compensating || this.#hasBegun) return undefined;
     const why = `the lease of the job ${lost.id}, which the run has popped, has ended: another consumer may have that job`;
     return refused({ code: Code.LEASE_LOST, message: `the call "${this.name}" was not made, since ${why}` });
   }
@@ -592,6 +610,8 @@ export class Step {
     const sentMs = leaseClock(); // The answer may be a stored one, and as old as this.
     let outcome = await this.#apply(command);
     if (!outcome.refusal) this.#hear(sentMs);
+    // Home has the call down as not begun, so it is opened again before its code starts.
+    if (step.retry?.notBegun && !outcome.retryNow) this.#opened = false;
     if (!outcome.refusal && !this.branch.path && !step.retry?.postponed) this.#run.probation?.end();
     if (step.wait && !outcome.refusal) this.observe("waiting");
     if (outcome.yielded) return this.#run.leave();

@@ -113,7 +113,7 @@ export function awaited(step) {
     return ["has failed ", step.attempts === 1 ? "once" : plural(step.attempts, "time"), " with ", quote(step.lastError), ", and ", retry(step.wakeAtMs)];
   }
   if (step.remote) return ["Committing ", name(step.name), " in another partition."];
-  if (word(step.kind) !== "wait" && !step.wakeAtMs) return ["Step ", name(step.name), " has begun."];
+  if (word(step.kind) !== "wait" && !step.wakeAtMs) return ["Step ", name(step.name), step.lastError ? [" is held up: ", quote(step.lastError), "."] : " has begun."];
   if (word(step.kind) !== "wait") return ["Step ", name(step.name), " was put off until ", when(step.wakeAtMs), ": ", quote(step.lastError), "."];
   const causes = step.sources?.map(source) ?? [step.signal && ["the signal ", name(step.signal)], step.childRunId && source(step)].filter(Boolean);
   if (causes.length > mostCauses + 1) causes.push(`${count(causes.splice(mostCauses).length)} others`);
