@@ -78,24 +78,26 @@ func TestARefusalThatComesTooEarlyDoesNotBlameTheDirectory(t *testing.T) {
 	})
 }
 
-func TestALoneReplicasQuarantineEndsOnceByItself(t *testing.T) {
+func TestALoneReplicasQuarantineEndsByItselfAfterWaitsThatDouble(t *testing.T) {
 	t.Parallel()
 	b := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 1, Partitions: 1})}
 	client, file := connect(t, b.Addrs[0]), filepath.Join(b.Dir(0), "partition-1", "quarantine.json")
 	client.put("key", "sound")
-	dieTwiceLongAgo := func(reopenings int) {
+	dieTwice := func(reopenings int, ago time.Duration) {
 		b.Stop(0)
 		check(t, os.WriteFile(file, fmt.Appendf(nil, `{"item": {"index": 3}, "applied": {}, "reopenings": %d}`, reopenings), 0o600))
-		check(t, os.Chtimes(file, time.Time{}, time.Now().Add(-time.Hour)))
+		check(t, os.Chtimes(file, time.Time{}, time.Now().Add(-ago)))
 		b.Restart(0)
 	}
-	dieTwiceLongAgo(0)
-	client.expect(linearizable, "key", "sound")
-	dieTwiceLongAgo(1)
+	for reopenings := range 6 {
+		dieTwice(reopenings, 5*time.Second<<reopenings)
+		client.expect(linearizable, "key", "sound")
+	}
+	dieTwice(6, time.Hour)
 	b.Await("it to be closed", func() bool { return b.replica(0, 1).GetQuarantine() != nil })
 	b.Await("the directory", func() bool {
 		_, err := b.admin(0).Configure(t.Context(), &api.Configure{BalanceAfterMs: new(int64(12_000))})
-		if err == nil && b.Node(0).Layout().Partition(1).Reopenings != 1 {
+		if err == nil && b.Node(0).Layout().Partition(1).Reopenings != 6 {
 			t.Error("it was reopened again")
 		}
 		return err == nil

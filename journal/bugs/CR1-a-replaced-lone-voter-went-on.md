@@ -23,3 +23,5 @@ of its disk and the cut, since nothing tells it of the copy.
 are on the old disk, whenever the successor begins. It would also delay every reboot, which a successor cannot tell from its own start.
 
 `TestAReplacedOneOfTwoNodesLosesNoWriteThatItTakesWhileCutOff` shows what is left, and is expected to fail.
+
+**Ended in format 13,** where [one replica means one node](../design/one-replica-one-node.md). The open test or check named above went with that shape.

@@ -15,3 +15,5 @@ minority, and [now waits without a pause too](CR1-a-replaced-lone-voter-went-on.
 **Test.** `TestALoneVoterThatWasFrozenGoesOnWhereNothingHasReplacedIt`.
 
 `TestALoneReplicaOutlivesBothOtherNodes` shows what is left, and is expected to fail.
+
+**Ended in format 13,** where [one replica means one node](../design/one-replica-one-node.md). The test named above now passes.

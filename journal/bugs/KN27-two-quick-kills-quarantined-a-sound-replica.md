@@ -11,4 +11,8 @@ for each entry. The cost: a node that an entry kills alone dies twice as often b
 directory, since an operator may be refusing the entry at that moment. The cost: an entry that does kill its nodes kills them twice more.
 Two kills still begin a quarantine, as `TestTwoKillsWithinASoundEntryBeginNoQuarantine` shows, since they look like an entry that kills.
 
-**Test.** `TestAQuarantineEndsOnceByItselfIfAPeerHasAppliedTheEntry` and `TestALoneReplicasQuarantineEndsOnceByItself`.
+**Test.** `TestAQuarantineEndsOnceByItselfIfAPeerHasAppliedTheEntry` and `TestALoneReplicasQuarantineEndsByItselfAfterWaitsThatDouble`.
+
+**Later.** A group's only replica, which no peer can release, is reopened after 5 s, and five more times after waits that double. An entry that does kill then
+ends its node 14 times within about five minutes, and not 4. The same for larger groups was rejected: a sound entry is released by a peer within seconds
+unless all replicas were killed in it, and each try of a deadly one takes down all of the group's nodes at once, with their other partitions.

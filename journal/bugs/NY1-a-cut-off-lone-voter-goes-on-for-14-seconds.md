@@ -9,3 +9,5 @@ cuts on crowded cores, a replaced process acknowledged its last lost write after
 [CR1](CR1-a-replaced-lone-voter-went-on.md). The manual now gives the measured time.
 
 **Test.** `make open-checks BUGS=NY1` shows it.
+
+**Ended in format 13,** where [one replica means one node](../design/one-replica-one-node.md). The open test or check named above went with that shape.

@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ const (
 	askPeersEvery = 2 * time.Second
 	// reopenAfter is when a quarantine ends unasked, once for each entry. By then a series of kills from outside is likely to be over.
 	reopenAfter = 5 * time.Minute
+	// A group's only replica has no peer to show that the entry is sound. It is tried so many times, each after twice the wait.
+	loneReopenings, firstLoneReopening = 6, 5 * time.Second
 	// quarantineFile is in the replica's folder. It carries the quarantine across a reboot, which erases witness.Progress.
 	quarantineFile = "quarantine.json"
 )
@@ -91,7 +94,8 @@ func (h *Hosted) awaitRelease(ctx context.Context, q *api.Quarantine) bool {
 		cancel()
 		if reopened {
 			h.logger.Warn("the replica's quarantine has ended")
-			_ = durable.WriteFile(h.cfg.Replica.FS, h.reopenedPath(q), nil) // Failing that, the entry is tried once more.
+			// Failing that, the entry is tried once more.
+			_ = durable.WriteFile(h.cfg.Replica.FS, h.reopenedPath(q), bytes.Repeat([]byte("\n"), h.timesReopened(q)))
 			return true
 		} else if ctx.Err() != nil {
 			return false
@@ -103,13 +107,32 @@ func (h *Hosted) awaitRelease(ctx context.Context, q *api.Quarantine) bool {
 
 // reopenIfDue goes through the directory as an operator does, so that no refusal of the entry can cross it.
 func (h *Hosted) reopenIfDue(ctx context.Context, q *api.Quarantine) {
-	disk := h.cfg.Replica.FS
-	if _, err := disk.Stat(h.reopenedPath(q)); !errors.Is(err, fs.ErrNotExist) || h.cfg.Reopen == nil {
+	wait, again := waitToReopen(len(h.layout.Load().Partition(h.cfg.Replica.Group).Hosts()), h.timesReopened(q))
+	if !again || h.cfg.Reopen == nil {
 		return
 	}
-	if file, err := disk.Stat(h.quarantinePath()); err == nil && time.Since(file.ModTime()).Abs() >= reopenAfter {
+	if file, err := h.cfg.Replica.FS.Stat(h.quarantinePath()); err == nil && time.Since(file.ModTime()).Abs() >= wait {
 		h.cfg.Reopen(ctx, h.cfg.Replica.Group, q)
 	}
+}
+
+// waitToReopen is patient with a group of several, since an entry that does kill would take all of their nodes down each time.
+func waitToReopen(hosts, timesReopened int) (wait time.Duration, again bool) {
+	if hosts == 1 && timesReopened < loneReopenings {
+		return firstLoneReopening << timesReopened, true
+	}
+	return reopenAfter, timesReopened == 0
+}
+
+// timesReopened is kept in a file that the first time makes, and that each later one makes a byte longer.
+func (h *Hosted) timesReopened(q *api.Quarantine) int {
+	switch file, err := h.cfg.Replica.FS.Stat(h.reopenedPath(q)); {
+	case err == nil:
+		return 1 + int(file.Size())
+	case errors.Is(err, fs.ErrNotExist):
+		return 0
+	}
+	return loneReopenings
 }
 
 func (h *Hosted) reopenedPath(q *api.Quarantine) string {
