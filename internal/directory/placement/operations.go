@@ -111,7 +111,7 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 		case obstacle != "" && g.broken(s.layout.Replicas) == nil:
 			return obstacle
 		}
-		if n := s.seat; n != nil && n.status != nil && !slices.Contains(g.members, n) && !(n.isOpen() && n.hasSpaceFor(g)) {
+		if n := s.seat; n != nil && n.status != nil && !slices.Contains(g.members, n) && (!n.isOpen() || !n.hasSpaceFor(g)) {
 			return fmt.Sprintf("%snode %d, which is to hold all groups: %s, or drain it so that another is chosen",
 				choose(n.isOpen(), "room on ", ""), n.Id, choose(n.isOpen(), "delete data, grow its disk", "bring it back"))
 		}
