@@ -37,7 +37,7 @@ var promises = []promise{
 	promised("1c", "A node without a majority refuses writes and fresh reads.", anIsolatedNodeRefuses),
 	promised("1d", "A request applies at most once and as a whole, however it is retried.", writesApplyOnceAndWhole),
 	promised("1e", "A write that is said to be not applied never applies.", refusedWritesNeverApply),
-	promised("1f", "Every error says not applied or outcome unknown; over HTTP only the latter is 504.", errorsNameTheirOutcome),
+	promised("1f", "Every error says not applied or outcome unknown; over HTTP only the latter is 504, unless it leaves a key free.", errorsNameTheirOutcome),
 	promised("1g", "Repeats under an idempotency key apply once, and get the first answer.", idempotencyKeysApplyOnce),
 	promised("1h", "A request that is malformed or too large, or whose condition fails, is refused whole with its code.", misuseIsRefused),
 	promised("1i", "A transaction with an idempotency key, or with an ack in it, applies once.", receiptsAreWrittenOnce),

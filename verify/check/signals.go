@@ -62,7 +62,10 @@ func fates(h *history) map[step]*fate {
 func wasAccepted(send *record.Op) bool  { return send.Outcome == record.OK && send.Number == 1 }
 func wasDuplicate(send *record.Op) bool { return send.Outcome == record.OK && send.Number == 0 }
 
-func mayBeAccepted(send *record.Op) bool { return wasAccepted(send) || send.Outcome == record.Unknown }
+// The outcome of not_found is unknown only for the sake of other copies.
+func mayBeAccepted(send *record.Op) bool {
+	return wasAccepted(send) || send.Outcome == record.Unknown && send.Code != "not_found"
+}
 
 // The key of a copy that is undelivered is free again, so several copies may be accepted, but only one is read or in doubt.
 func signalsAreReadOnceOrListed(h *history, f *finding) {

@@ -123,7 +123,7 @@ func (d *httpDoor) callGRPC(ctx context.Context, op *record.Op, method string, t
 	maps.Copy(metadata, resp.Trailer)
 	d.session = cmp.Or(metadata.Get("Keelson-Session"), d.session)
 	if metadata.Get("Grpc-Status") != grpcOK || len(framed) < grpcPrefix {
-		return r, d.grpcError(metadata)
+		return r, d.grpcError(method, metadata)
 	}
 	if err := proto.Unmarshal(framed[grpcPrefix:], answer); err != nil {
 		return r, err
@@ -133,9 +133,9 @@ func (d *httpDoor) callGRPC(ctx context.Context, op *record.Op, method string, t
 	return r, json.Unmarshal(text, &r)
 }
 
-func (d *httpDoor) grpcError(metadata http.Header) error {
+func (d *httpDoor) grpcError(method string, metadata http.Header) error {
 	status, outcome, message := metadata.Get("Grpc-Status"), metadata.Get("Keelson-Outcome"), metadata.Get("Grpc-Message")
-	switch unknown := status == grpcDeadlineExceeded; {
+	switch unknown := status == grpcDeadlineExceeded || leavesKeyFree(method, metadata); {
 	case d.fromTheFuture && status == grpcInvalidArgument && outcome == "": // a request that does not decode has no code
 		return &keelson.Error{Code: "invalid", Message: message}
 	case unknown && outcome != "unknown" || !unknown && outcome != "not-applied":

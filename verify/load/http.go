@@ -190,7 +190,7 @@ func (d *httpDoor) call(ctx context.Context, op *record.Op, method string, body 
 	if resp.StatusCode == http.StatusOK {
 		return r, json.Unmarshal(text, &r)
 	}
-	outcome, unknown := resp.Header.Get("Keelson-Outcome"), resp.StatusCode == http.StatusGatewayTimeout
+	outcome, unknown := resp.Header.Get("Keelson-Outcome"), resp.StatusCode == http.StatusGatewayTimeout || leavesKeyFree(method, resp.Header)
 	if unknown && outcome != "unknown" || !unknown && outcome != "not-applied" {
 		return r, fmt.Errorf("%s with the outcome %q: %s", resp.Status, outcome, text)
 	}
@@ -215,4 +215,9 @@ func (d *httpDoor) setHeaders(h http.Header, op *record.Op, timeout time.Duratio
 			h.Set("Idempotency-Key", op.Key)
 		}
 	}
+}
+
+// leavesKeyFree is true of the one error in this load whose outcome is unknown under a status of its own.
+func leavesKeyFree(method string, header http.Header) bool {
+	return method == "Workflows/Signal" && header.Get("Keelson-Code") == "not_found" && header.Get("Keelson-Outcome") == "unknown"
 }

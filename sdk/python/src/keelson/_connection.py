@@ -135,7 +135,8 @@ class Connection:
                     request.timeout_ms = min(2 * request.timeout_ms, _MAX_TIMEOUT_MS)
                 else:
                     error = KeelsonError(code, refusal.message, refusal.outcome_unknown, refusal.offset, refusal.epoch)
-                    error.key, error._needs_format, error._key_unbound = refusal.current.key, bool(refusal.needs_format), refusal.key_unbound
+                    error.key, error._needs_format = refusal.current.key, bool(refusal.needs_format)
+                    error._key_unbound = refusal.key_unbound
                     raise error
                 await pause.wait()
         except asyncio.CancelledError:
