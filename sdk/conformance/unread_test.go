@@ -14,12 +14,10 @@ import (
 // The ops bump and tally know a value as {"n": 0, "inner": {"a": 0}}, and add 1 to both numbers. With "rest", both objects have a place
 // for other fields. Their "values" are the fields that they drop.
 
-var goOnly = map[string]func() ([]string, error){"go": sdks["go"]}
-
 func TestAValueThatWasReadInPartIsNotWrittenBackOrPassedOn(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 1})
-	eachOf(t, goOnly, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		s := startSubject(t, sdk)
 		for name, test := range map[string]func(string, client, *keelson.Client){"keys": bumpKeys, "inputs": passOnInputs} {
 			t.Run(name, func(t *testing.T) {
