@@ -66,6 +66,7 @@ stress: test-programs ## Repeat the tests on a crowded machine (STRESS_RUNS, STR
 test-programs: typescript
 	tools/need chromium:chromium prometheus:prometheus $(C_COMPILER)
 	tools/python
+	tools/python --newest
 
 CHAOS_SECONDS ?= 300
 CHAOS_SEED ?= 0

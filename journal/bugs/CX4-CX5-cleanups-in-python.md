@@ -12,3 +12,9 @@ To count every call as a doubt would have undone PT15's fix for any cleanup with
 `test_a_cleanup_may_fail_the_run_through_a_function_that_a_helper_looks_up` is expected to fail.
 
 **Test.** `test_a_cleanup_may_take_a_step_and_then_fail_the_run_through_a_helper`, and `test_a_bug_leaves_nothing_in_the_history` on Python 3.14.
+
+**Later.** `_helpers.py` is deleted, since it guessed at what code would call. As in Go, a cleanup takes no step during a bug, whatever follows it,
+and a run is failed from an `except`. `test_a_cleanup_takes_no_step_during_a_bug_whatever_it_calls_later` has that.
+
+Python 3.15 broke the reading of exits again: it loads `None` with `LOAD_COMMON_CONSTANT`, so every exit seemed able to end the exception, and 3 of the 11
+cases of `test_a_bug_leaves_nothing_in_the_history` failed. `TestTheNewestPythonUnwindsAlike` runs those tests on 3.15.

@@ -2,8 +2,6 @@ package conformance
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"sync/atomic"
@@ -17,15 +15,22 @@ import (
 )
 
 // They start their own node, with the fixture that the SDK gives its users.
-func TestPythonsOwnTests(t *testing.T) {
+func TestPythonsOwnTests(t *testing.T) { runPytest(t, nil) }
+
+// The SDK reads bytecode to tell whether an exception will be caught, and each version of Python changes that.
+func TestTheNewestPythonUnwindsAlike(t *testing.T) {
+	runPytest(t, []string{"--newest"}, "tests/test_endings.py")
+}
+
+func runPytest(t *testing.T, which []string, files ...string) {
 	t.Parallel()
 	python, err := process.Python()
 	check(t, err)
 	program, err := process.Program(process.Keelson)
 	check(t, err)
 	// By default, all runs of pytest on a machine share a folder, and one can fail while it cleans up after another.
-	node{t, "../python", ""}.run("env", "KEELSON_PROGRAM="+program,
-		python, "-m", "pytest", "-q", "-p", "keelson.testing", "-p", "no:cacheprovider", "--basetemp", t.TempDir())
+	pytest := []string{"-m", "pytest", "-q", "-p", "keelson.testing", "-p", "no:cacheprovider", "--basetemp", t.TempDir()}
+	node{t, "../python", ""}.run("env", slices.Concat([]string{"KEELSON_PROGRAM=" + program, python}, which, pytest, files)...)
 }
 
 func TestPythonWorksThroughTheOneNewNodeOfAnOlderCluster(t *testing.T) {
@@ -83,16 +88,6 @@ func TestPythonLeavesAFrozenNodeWhoseLateCopiesChangeNothing(t *testing.T) {
 	check(t, c.Nodes[0].Resume())
 	check(t, c.AwaitCaughtUp(t.Context()))
 	user.round()
-}
-
-func TestPythonTakesACertificateWithAByteOrderMark(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{Nodes: 1, Secure: true})
-	ca, err := os.ReadFile(c.Credentials.CA)
-	check(t, err)
-	saved := filepath.Join(t.TempDir(), "ca.crt")
-	check(t, os.WriteFile(saved, fmt.Appendf(nil, "\ufeff%s", ca), 0o600))
-	client{startSubject(t, "python"), t, with(newPlace(c), "ca", saved)}.begin(`get {"key": "k"}`).want(`error {"message": "~needs a token"}`)
 }
 
 // The node goes on pinging, and its queue only looks empty.

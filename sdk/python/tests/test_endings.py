@@ -256,31 +256,8 @@ async def rejects_further_out(run):
 
 
 @pytest.mark.parametrize("code", [typo_within(Unconfirmed), typo_within(Unconfirmed, holding), rejects_in_finally, rejects_further_out])
-async def test_a_cleanup_may_take_a_step_and_then_fail_the_run_through_a_helper(client, code):
-    async def has_failure():
-        return (await client.runs.describe("r")).failure is not None
-
-    await flow.start(client, "r", None)
-    async with working(client, code):
-        await eventually(has_failure, True)
-    assert (await client.runs.describe("r")).status == "failed"
-
-
-@pytest.mark.xfail(reason="CX4: only running the helper would show what it calls", strict=True, raises=AssertionError)
-async def test_a_cleanup_may_fail_the_run_through_a_function_that_a_helper_looks_up(client):
-    endings = {"reject": fail_with}
-
-    def end(how):
-        endings[how]("rejected")
-
-    async def code(run):
-        try:
-            run.uper()
-        finally:
-            await run.now()
-            end("reject")
-
-    await test_a_cleanup_may_take_a_step_and_then_fail_the_run_through_a_helper(client, code)
+async def test_a_cleanup_takes_no_step_during_a_bug_whatever_it_calls_later(client, code):
+    await test_a_bug_leaves_nothing_in_the_history(client, code, "uper")
 
 
 async def translates(run):
@@ -405,7 +382,7 @@ async def test_a_codec_that_fails_once_changes_nothing_in_a_failure(keelson_node
 async def test_a_call_that_needs_a_newer_format_blocks_its_run(proxy):
     def refuse(request, response):
         if request.query.HasField("get"):
-            response.reply.error.code, response.reply.error.needs_format, response.reply.error.message = "CODE_INVALID", 99, "format 99"
+            response.MergeFrom(Response(reply={"error": {"code": "CODE_INVALID", "needs_format": 99, "message": "format 99"}}))
 
     proxy.loses = refuse
     async with keelson.connect(proxy.addr) as client, working(client, lambda run: run.call("c", lambda _: read(client))):

@@ -14,10 +14,9 @@ import traceback
 from types import BuiltinMethodType, CodeType, FrameType, FunctionType, MethodDescriptorType, MethodType
 from typing import Any
 
-from ._helpers import call_may_fail, may_fail
-
 _ALWAYS_JUMPS = ("JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT")
 _RETURNS = ("RETURN_VALUE", "RETURN_CONST")
+_CONSTANTS = ("RETURN_CONST", "LOAD_CONST", "LOAD_COMMON_CONSTANT", "LOAD_SMALL_INT")
 # It passes on whatever its generator does not catch.
 _GENERATORS_EXIT = contextlib._AsyncGeneratorContextManager.__aexit__.__code__
 
@@ -79,7 +78,7 @@ def _ways_on(code: CodeType, start: int, ends: tuple[str, ...]) -> list[dis.Inst
 
 
 def _may_raise_another(steps: list[dis.Instruction]) -> bool:
-    """What an `except` calls before its `raise` may decide otherwise. A `finally` is left to `may_fail`."""
+    """What an `except` calls before its `raise` may decide otherwise. What a `finally` calls is taken only to clean up."""
     return any(step.opname == "RAISE_VARARGS" for step in steps) and any(step.opname.startswith("CALL") for step in steps)
 
 
@@ -107,8 +106,6 @@ def _raises_again(frame: FrameType, helpers: list[FrameType], error: BaseExcepti
     first = [step for helper in helpers for step in _ways_on(helper.f_code, helper.f_lasti, ())]
     if _may_raise_another(first + steps * (not _is_at_exit(frame))) or any(step.opname == "RAISE_VARARGS" and step.arg for step in first):
         return False
-    if may_fail(steps, _names_of(frame)) or any(may_fail(_ways_on(each.f_code, each.f_lasti, ()), _names_of(each)) for each in helpers):
-        return False
     names = {name for name, value in frame.f_locals.items() if value is error}
     names -= {name for step in steps if step.opname.startswith("STORE_") for name in _names_in(step)}
     return _is_at_exit(frame) or not _may_end_it(steps, names)
@@ -132,8 +129,6 @@ def _may_catch(frame: FrameType, error: BaseException, exits: Exits) -> bool:
         if steps[0].opname != "PUSH_EXC_INFO":
             continue
         if not _may_end_it(steps, set()):
-            if may_fail(steps, _names_of(frame)):
-                return True
             continue
         if steps[1].opname == "WITH_EXCEPT_START":
             withs += 1
@@ -151,13 +146,11 @@ def _lets_pass(method: Any, error: BaseException) -> bool:
     if not (code := getattr(method, "__code__", None)):
         return type(manager).__module__ in ("_thread", "_io", "decimal")
     arguments = inspect.getargs(code)
-    if call_may_fail(method):
-        return False
     given = {*arguments.args[1:], arguments.varargs}
     calls = any(step.opname.startswith("CALL") for step in dis.get_instructions(code))
     for before, step in itertools.pairwise(dis.get_instructions(code)):
         returned = before if step.opname == "RETURN_VALUE" and not step.is_jump_target else step
-        if step.opname in _RETURNS and (not returned.opname.endswith("_CONST") or returned.argval):
+        if step.opname in _RETURNS and (returned.opname not in _CONSTANTS or returned.argval):
             return False
         # It may ask whether there is an exception. If it hands that on, or calls anything, other code may raise a failure in its place.
         looks = before.opcode in (*dis.haslocal, *dis.hasfree) and not given.isdisjoint(_names_in(before))
