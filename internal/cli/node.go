@@ -164,10 +164,14 @@ func listenFor(cfg *node.Config, addr string) (net.Listener, error) {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
 	everywhere := host == "" || net.ParseIP(host).IsUnspecified()
-	if everywhere && cfg.Certs != nil {
-		host = cfg.Certs.Own().Subject.CommonName
-	} else if everywhere && cfg.Advertise == "" {
-		return nil, fmt.Errorf("others cannot reach a node at %s: give --advertise as well", addr)
+	if everywhere && cfg.Advertise == "" {
+		if cfg.Certs == nil {
+			return nil, fmt.Errorf("others cannot reach a node at %s: give --advertise as well", addr)
+		}
+		own := cfg.Certs.Own()
+		if host = own.Subject.CommonName; own.VerifyHostname(host) != nil {
+			return nil, fmt.Errorf("others cannot reach a node at %s, and its certificate's common name %q is none of its hosts: give --advertise as well", addr, host)
+		}
 	}
 	listener, err := net.Listen("tcp", addr)
 	if err == nil && cfg.Advertise == "" {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,5 +30,9 @@ func TestANodeThatListensEverywhereGoesByItsCertificate(t *testing.T) {
 	defer listener.Close()
 	if want := fmt.Sprint("db1:", listener.Addr().(*net.TCPAddr).Port); cfg.Advertise != want {
 		t.Errorf("it advertises %s, and not %s", cfg.Advertise, want)
+	}
+	cfg.Advertise, cfg.Certs.Own().Subject.CommonName = "", ""
+	if _, err := listenFor(&cfg, "0.0.0.0:0"); err == nil || !strings.Contains(err.Error(), "give --advertise") {
+		t.Errorf("without a common name: %v", err)
 	}
 }

@@ -68,6 +68,13 @@ func TestARunsInputIsJSONHoweverItWasSaved(t *testing.T) {
 	}
 }
 
+func TestASignalsStartTakesItsInputFromAPipe(t *testing.T) {
+	t.Parallel()
+	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]
+	piped(t, addr, "\ufeff[7]", "workflow", "signal", "r", "go", "--start", "w", "--input", "-")
+	piped(t, addr, "", "workflow", "start", "w", "r", "[7]") // Only the same input makes it a repeat.
+}
+
 func TestAScriptGetsAWholeList(t *testing.T) {
 	t.Parallel()
 	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]

@@ -49,7 +49,7 @@ type signalFlags struct {
 
 func (f *signalFlags) addTo(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVar(&f.workflow, "start", "", "start a run of this `workflow` if there is no live one to read the "+cmd.Name())
-	cmd.Flags().StringVar(&f.input, "input", "", "the input of that run")
+	cmd.Flags().StringVar(&f.input, "input", "", "the input of that run; - is standard input")
 	return withUID(cmd)
 }
 
@@ -59,7 +59,13 @@ func (f *signalFlags) send(s *session, args []string) (_ *api.SignalResult, err 
 		return nil, err
 	}
 	if f.workflow != "" || f.input != "" {
-		f.Start = &api.Start{Workflow: f.workflow, Input: []byte(f.input)}
+		if f.input == "-" && optional(args, 2) == "-" {
+			return nil, errors.New("the payload and --input cannot both come from standard input")
+		}
+		f.Start = &api.Start{Workflow: f.workflow}
+		if f.Start.Input, err = s.valueIfAny([]string{f.input}); err != nil {
+			return nil, err
+		}
 	}
 	result, err := s.apply(&api.Effect{Kind: &api.Effect_Signal{Signal: &f.Signal}})
 	return result.GetSignal(), err

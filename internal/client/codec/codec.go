@@ -271,8 +271,12 @@ func decodeByType[T any](data []byte, fixedZones bool) (value T, err error) {
 	return value, err
 }
 
+// withoutMark passes over the byte order mark with which some editors begin a file of JSON.
+func withoutMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
+
 // decodeJSON fails where JSON would quietly give another value than the one that was written.
 func decodeJSON[T any](data []byte, into *T) error {
+	data = withoutMark(data)
 	if s := planOf(reflect.TypeFor[T]()).shape; s != nil && len(data) <= maxShapedBytes {
 		if s.readAll(data, reflect.ValueOf(into).Elem()) {
 			return nil

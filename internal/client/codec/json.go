@@ -140,6 +140,7 @@ func timeWithOddOffset(value textInTwoWays, isName bool) (at time.Time, odd bool
 
 // DroppedPart names a field that is not zero in a run's input, and that the value decoded from it would be stored without. It is empty if there is none.
 func DroppedPart[T any](data []byte, decoded T, dropping FieldSet) string {
+	data = withoutMark(data)
 	t := reflect.TypeFor[T]()
 	if !MayReadInPart[T]() || !hidesFields(t) && !hasParts(data) {
 		return ""

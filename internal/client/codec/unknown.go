@@ -13,7 +13,7 @@ import (
 // KeepUnknown gives what to store in place of a key's value: written, with the fields at the top of stored that a T lacks and that are not
 // to be dropped. If a T would not write back some other part of stored, it gives that one's path as lost.
 func KeepUnknown[T any](stored, written []byte, dropping FieldSet) (kept []byte, lost string) {
-	t := reflect.TypeFor[T]()
+	t, stored := reflect.TypeFor[T](), withoutMark(stored)
 	if isPlainlyWhole[T](stored, written) || dropping.has(valueRoot) {
 		return written, ""
 	}
@@ -39,7 +39,7 @@ func KeepUnknown[T any](stored, written []byte, dropping FieldSet) (kept []byte,
 
 // UnreadInput gives the path of a part of a run's input that a T would not write back, or "". The next input only spares it the search.
 func UnreadInput[T any](input, next []byte, dropping FieldSet) string {
-	if isPlainlyWhole[T](input, next) {
+	if input = withoutMark(input); isPlainlyWhole[T](input, next) {
 		return ""
 	}
 	return search{dropping: dropping}.in(reflect.TypeFor[T](), inputRoot, input)

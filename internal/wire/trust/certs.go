@@ -175,10 +175,16 @@ func parsePool(text []byte) (*x509.CertPool, error) {
 		pool.AddCert(cert)
 		found++
 	}
-	if found == 0 || found != bytes.Count(text, []byte("-----BEGIN")) || len(bytes.TrimSpace(rest)) > 0 {
+	if found == 0 || found != bytes.Count(text, []byte("-----BEGIN")) || bytes.HasPrefix(lastLine(rest), []byte("-")) {
 		return nil, errors.New("it must hold whole certificates in PEM, at least one")
 	}
 	return pool, nil
+}
+
+// lastLine tells a comment after the certificates from the first dashes of another.
+func lastLine(text []byte) []byte {
+	text = bytes.TrimSpace(text)
+	return text[bytes.LastIndexByte(text, '\n')+1:]
 }
 
 // Own is the certificate that this process shows, or nil.

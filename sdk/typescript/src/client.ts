@@ -1,10 +1,10 @@
 /// <reference lib="esnext.disposable" preserve="true" />
 
-import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { childOf, ignore, paced } from "./async.js";
 import { Bulks } from "./bulks.js";
 import { fullName } from "./codec.js";
+import { readCaFile } from "./driver/ca-file.js";
 import { Connection } from "./driver/connection.js";
 import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driver.js";
 import { MAX_TRACE_BYTES } from "./driver/limits.js";
@@ -12,7 +12,7 @@ import { parseAddr, type Credentials } from "./driver/link.js";
 import { Popper } from "./driver/pop.js";
 import type { Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
-import { invalid, KeelsonError, messageOf } from "./errors.js";
+import { invalid, KeelsonError } from "./errors.js";
 import { isExpected } from "./expected.js";
 import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
@@ -119,8 +119,7 @@ async function credentialsOf(options: ConnectOptions): Promise<Credentials> {
   if (token && /[^ -~]/.test(token)) throw invalid("the token must be one line of ASCII");
   const path = options.ca || KEELSON_CA || (KEELSON_CERTS && join(KEELSON_CERTS, "ca.crt"));
   if (!path) return { token };
-  const ca = () => readFile(path).catch((cause: unknown) => Promise.reject(invalid(`read the CA file: ${messageOf(cause)}`, { cause })));
-  return { token, ca, caFile: path };
+  return { token, ca: () => readCaFile(path), caFile: path };
 }
 
 /**

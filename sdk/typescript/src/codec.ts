@@ -64,7 +64,7 @@ export const json: Codec<any> = {
   },
   decode(data) {
     if (data.length === 0) return undefined;
-    const written = decoder.decode(data);
+    const written = decoder.decode(data).replace(/^\ufeff/, ""); // Some editors begin a file with a byte order mark.
     let value: unknown;
     try {
       value = JSON.parse(written);

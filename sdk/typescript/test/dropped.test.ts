@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checked, keys, runWorker, workflow } from "keelson";
+import { checked, keys, runWorker, text, workflow } from "keelson";
 import { open, until } from "./fixture.js";
 
 const older = checked((value) => ({ points: (value as { points: number }).points }));
@@ -31,6 +31,13 @@ test("a schema that strips a part of a continued run's input blocks the run", as
   void runWorker(client, [workflow("reward", { input: older }).implement(async () => {})], { logger });
   const { failure } = await until(client, "r", (run) => run.endedAt ?? run.failure?.kind === "mismatch");
   assert.match(failure?.message ?? "", /would drop "frozen"/);
+});
+
+test("JSON may begin with a byte order mark, which hides no field", async (t) => {
+  const [client, accounts] = [await open(t), keys("", older)];
+  const ifVersion = await keys("", text).put(client, "a", '\ufeff{"points":1,"frozen":true}\r\n');
+  assert.deepEqual(await accounts.get(client, "a"), { points: 1 });
+  await assert.rejects(accounts.put(client, "a", { points: 2 }, { ifVersion }), /would erase its field "frozen"/);
 });
 
 test("a wildcard stands for a name with a dot too", async (t) => {

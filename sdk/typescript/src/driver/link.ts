@@ -32,8 +32,8 @@ const SLOW_MESSAGE_MS = 100;
 const SLOW_MESSAGE_BEATS = 15;
 /** How long a patience that has run out lengthens that for later messages. */
 const SLOW_PATIENCE_MEMORY_MS = 60_000;
-/** Without the second, $NODE_TLS_REJECT_UNAUTHORIZED could have the token sent to anybody. */
-const STRICT_TLS = { minVersion: "TLSv1.3", rejectUnauthorized: true } as const;
+/** Without the second, $NODE_TLS_REJECT_UNAUTHORIZED could have the token sent to anybody. The third is for a CA that a root has signed. */
+const STRICT_TLS = { minVersion: "TLSv1.3", rejectUnauthorized: true, allowPartialTrustChain: true } as const;
 const GIVE_CA = "give the cluster's ca.crt (the option ca, or $KEELSON_CA)";
 
 /** How to reach a node. */
@@ -301,7 +301,9 @@ async function upgrade(socket: Socket, addr: string, { token, ca }: Credentials,
 function explain(error: unknown, addr: string, socket: Socket): unknown {
   if (error instanceof KeelsonError || error instanceof BadToken) return error;
   if ((socket as TLSSocket).authorizationError) {
-    return refuse(Code.UNAUTHENTICATED, `the certificate of ${addr} is not to be trusted: ${messageOf(error)}: ${GIVE_CA}`);
+    const lacksRoot = (error as { code?: string }).code === "UNABLE_TO_GET_ISSUER_CERT";
+    const advice = lacksRoot ? "an intermediate CA needs Node 20.18 or 22.9" : GIVE_CA;
+    return refuse(Code.UNAUTHENTICATED, `the certificate of ${addr} is not to be trusted: ${messageOf(error)}: ${advice}`);
   }
   if (/wrong version number|packet length too long/.test(messageOf(error))) {
     return refuse(Code.UNAUTHENTICATED, `${addr} does not speak TLS: start it with --certs, or do without the option ca ($KEELSON_CA)`);

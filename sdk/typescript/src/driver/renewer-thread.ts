@@ -1,12 +1,12 @@
 // The thread that renewer.ts starts. It seldom has anything to send, so it connects anew each time.
 
-import { readFile } from "node:fs/promises";
 import { receiveMessageOnPort, workerData } from "node:worker_threads";
 import { ignore, MAX_TIMER_MS, within } from "../async.js";
 import { codeOf } from "../errors.js";
 import { LayoutSchema } from "../gen/api/cluster_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
+import { readCaFile } from "./ca-file.js";
 import { Connection } from "./connection.js";
 import { Driver } from "./driver.js";
 import type { Credentials } from "./link.js";
@@ -95,7 +95,7 @@ async function renewDue(now: number): Promise<void> {
 
 async function renewAt(destination: Destination, due: Lease[], sentMs: number, standIn?: Credentials["standIn"]): Promise<void> {
   const { addrs, token, caFile, namespace, layout } = destination;
-  const credentials = { token, ca: caFile ? () => readFile(caFile) : undefined, standIn };
+  const credentials = { token, ca: caFile ? () => readCaFile(caFile) : undefined, standIn };
   const reach = { addrs, credentials, zone: "", oneConnection: true, onlyRenews: true };
   const longestMs = due.reduce((most, { order }) => Math.max(most, order.leaseMs), 0);
   const [ours, leadMs] = [fromBinary(LayoutSchema, layout), loop[Loop.CLOCK_LEAD_MS]!];
