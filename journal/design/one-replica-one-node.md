@@ -37,3 +37,7 @@ freeze of 2 s took 6.9 s. With that wait bounded at a second it took 0.7 s (one 
 
 **Tests.** `single_test.go` in `placement`, `one_node_test.go` in `node`, and `TestNoClusterBeginsWithOneReplicaOnSeveralNodes`. `nodetest` founds a cluster
 with one replica on several nodes in format 12, which keeps the guards under test.
+
+**Older reproductions that the rule ends.** LG2, LG3, OP4, OP7 and OP9 are about that shape. On a build changed to found clusters in format 12, the last four held.
+LG2 could not begin, since it waits for the balancer to spread a drained cluster again. LD12, LD14, PT24, PT29 and RD4 use the shape only to stop one partition.
+RD4 held when it was ported to six nodes with three replicas. The other four were not ported.
