@@ -110,6 +110,8 @@ const (
 	DefaultBulkRate = 2000
 	// MaxBulkPayloadBytes bounds the payload of a bulk signal.
 	MaxBulkPayloadBytes = 16 << 10
+	// MaxBulkUIDs is how many runs a bulk action may name.
+	MaxBulkUIDs = 1000
 
 	// MaxTokens bounds a cluster's tokens that are still good. Every node keeps them all.
 	MaxTokens         = 1000

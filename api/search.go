@@ -11,9 +11,6 @@ const SearchSince = 9
 // OwedSince is the first format that marks the runs which owe a compensation, and so can find them.
 const OwedSince = 13
 
-// MaxBulkUIDs is how many runs a bulk action may name.
-const MaxBulkUIDs = 1000
-
 // TagsOf puts tags in the order of their names, so that equal requests have equal bytes.
 func TagsOf(values map[string]string) (tags []*Tag) {
 	if len(values) == 0 {

@@ -264,9 +264,10 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 			return
 		}
 		reason := api.Undelivered_REASON_ID_TAKEN
-		if err.Code == api.Code_CODE_RUN_ENDED {
+		switch err.Code {
+		case api.Code_CODE_RUN_ENDED:
 			reason = api.Undelivered_REASON_RUN_ENDED
-		} else if err.Code == api.Code_CODE_IDEMPOTENCY_MISMATCH {
+		case api.Code_CODE_IDEMPOTENCY_MISMATCH:
 			reason = api.Undelivered_REASON_FAILED
 		}
 		undeliveredSignal(tx, addresseeOf(tx, kind.Signal), kind.Signal, reason, err.Message)
