@@ -175,7 +175,7 @@ func TestAFastFlowThatNobodyPopsStarvesNoOtherRoute(t *testing.T) {
 func newMendedFleet(t *testing.T) *fleet {
 	f := newFleet(t, 1)
 	for _, h := range f.parts {
-		h.at.Format = 10
+		h.at.Format = 13
 	}
 	return f
 }
