@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"slices"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -42,7 +41,7 @@ func TestACallHasEndedBeforeItsRefundThoughItsWorkerHearsNothing(t *testing.T) {
 			user.begin(`terminate {"run": "payment"}`).value()
 			healthy := user.begin("work")
 			waits = append(waits, func() {
-				eventually(t, "the refund", func() bool { return slices.ContainsFunc([]call{deaf, healthy}, func(k call) bool { return k.hasTold("called refund") }) })
+				eventually(t, "the refund", func() bool { return deaf.hasTold("called refund") || healthy.hasTold("called refund") })
 				if !deaf.hasTold("aborted charge") {
 					t.Errorf("if %s, the charge goes on after its refund", name)
 				}

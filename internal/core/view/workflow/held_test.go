@@ -195,7 +195,7 @@ func TestABusyParentSignalsTheChildThatHasItsRoom(t *testing.T) {
 	c.limitKey("a", 1)
 	parent := c.beginWithKey(in(home, "parent"), "a")
 	parent.step("0", childWithKey(kid, "a"))
-	poll := func() *api.Command { return wait("poll", &api.Wait{ChildRunId: kid, ForMs: new(int64(3 * second))}) }
+	poll := func() *api.Command { return wait("poll", &api.Wait{ChildRunId: kid, ForMs: new(3 * second)}) }
 	parent.step("1", poll())
 	c.letHeldRunsTell()
 	want(t, "the parent is taken away", parent.step("2", poll()).Yielded, true)
