@@ -67,6 +67,7 @@ test-programs: typescript
 	tools/need chromium:chromium prometheus:prometheus $(C_COMPILER)
 	tools/python
 	tools/python --newest
+	tools/seaweedfs
 
 CHAOS_SECONDS ?= 300
 CHAOS_SEED ?= 0

@@ -10,16 +10,23 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/backup/objects"
 )
 
-// copiesAtOnce bounds the copies that are being read, sent or checked.
-const copiesAtOnce = 8
+const (
+	// copiesAtOnce bounds the copies that are being read, sent or checked.
+	copiesAtOnce = 8
+	// filesAtOnce bounds the files of all copies that are on their way, each with a few pieces in memory.
+	filesAtOnce = 8
+)
 
-// Job is a backup's folder, and the cluster that it comes from or goes to.
+// Job is a backup's place, and the cluster that it comes from or goes to.
 type Job struct {
 	FS  vfs.FS
 	Dir string
+	// Store takes the place of FS and Dir. It holds many backups, of which Number names one to read, or 0 the newest.
+	Store  objects.Store
+	Number int
 	// Addrs are tried in turn. All other nodes are called at the addresses that they advertise.
 	Addrs  []string
 	Client *http.Client // of a trust.Client
@@ -29,16 +36,11 @@ type Job struct {
 	Progress func(Progress)
 }
 
-// Verify reads the whole backup and changes nothing. It needs no cluster.
-func (j Job) Verify(ctx context.Context) (*api.Manifest, error) {
-	manifest, err := archive.Open(j.FS, j.Dir)
-	if err != nil {
-		return nil, err
-	}
-	read := j.meter("verifying", archive.Size(manifest.Copies...))
-	return manifest, each(ctx, manifest.Copies, func(ctx context.Context, c *api.Copy) error {
-		return archive.Check(j.FS, archive.CopyDir(j.FS, j.Dir, c.Partition), c, counter{ctx, read})
-	})
+// Summary describes a backup.
+type Summary struct {
+	*api.Manifest
+	// Number is 0 unless the backup is in a store.
+	Number int
 }
 
 // each works on copiesAtOnce items at a time, and ends at the first error.
@@ -49,4 +51,24 @@ func each[T any](ctx context.Context, items []T, do func(context.Context, T) err
 		all.Go(func() error { return do(ctx, item) })
 	}
 	return all.Wait()
+}
+
+// turns are shared by all that may have at most filesAtOnce files on their way together.
+type turns chan struct{}
+
+func newTurns() turns { return make(turns, filesAtOnce) }
+
+// eachInTurn is each for work that needs a turn.
+func eachInTurn[T any](ctx context.Context, shared turns, items []T, do func(context.Context, T) error) error {
+	return each(ctx, items, func(ctx context.Context, item T) error {
+		select {
+		case shared <- struct{}{}:
+			defer func() { <-shared }()
+		case <-ctx.Done():
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return do(ctx, item)
+	})
 }

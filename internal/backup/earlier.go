@@ -34,21 +34,13 @@ func originOf(partition uint32, file *api.CopyFile) origin {
 	return origin{file.Node, file.Name, file.Size, file.WrittenNs, partition}
 }
 
-// earlier is what the cluster's latest backups in the same folder have to share with a new one.
-type earlier struct {
-	// files has the holders of each file, the latest first.
-	files map[origin][]earlierFile
-	// sources has the node from which each partition last came.
-	sources map[uint32]uint32
-}
-
 type earlierFile struct {
 	*api.CopyFile
 	dir string
 }
 
 // findEarlier passes over whatever is no whole backup, or cannot be read. That only leaves more to fetch.
-func (t *taking) findEarlier() earlier {
+func (t *toFolder) findEarlier() {
 	type backup struct {
 		*api.Manifest
 		dir string
@@ -67,25 +59,24 @@ func (t *taking) findEarlier() earlier {
 			latest = latest[:min(len(latest), maxEarlier)]
 		}
 	}
-	found := earlier{map[origin][]earlierFile{}, map[uint32]uint32{}}
+	t.earlier = map[origin][]earlierFile{}
 	for _, b := range slices.Backward(latest) {
 		for _, c := range b.Copies {
 			dir := archive.CopyDir(t.FS, b.dir, c.Partition)
 			for _, file := range c.Files {
 				if file.WrittenNs != 0 {
 					from := originOf(c.Partition, file)
-					found.files[from], found.sources[c.Partition] = slices.Insert(found.files[from], 0, earlierFile{file, dir}), file.Node
+					t.earlier[from], t.sources[c.Partition] = slices.Insert(t.earlier[from], 0, earlierFile{file, dir}), file.Node
 				}
 			}
 		}
 	}
-	return found
 }
 
 // share takes a file from an earlier backup, if one has it and it is still sound. It never links to the latest
 // holder's bytes on disk, so the backups take turns with two copies, and damage to one spares every other backup.
-func (f *fetch) share(ctx context.Context, file *api.CopyFile) (shared bool, err error) {
-	holders := f.earlier.files[originOf(f.copy.Partition, file)]
+func (f *download) share(ctx context.Context, file *api.CopyFile) (shared bool, err error) {
+	holders := f.earlier[originOf(f.copy.Partition, file)]
 	if len(holders) == 0 || ctx.Err() != nil {
 		return false, ctx.Err()
 	}
@@ -96,8 +87,7 @@ func (f *fetch) share(ctx context.Context, file *api.CopyFile) (shared bool, err
 		return false, nil
 	}
 	f.shared[file.Name] = old.CopyFile
-	f.received += file.Size
-	f.copied.add(file.Size, 0)
+	f.count(file.Size)
 	return true, nil
 }
 
@@ -121,7 +111,7 @@ func (e earlierFile) giveTo(disk vfs.FS, dir string, mayLink bool) error {
 }
 
 // describe lists the files for the manifest, with their origins for later backups.
-func (f *fetch) describe() (err error) {
+func (f *download) describe() (err error) {
 	if f.copy.Files, err = archive.Describe(f.FS, f.dir, f.shared); err != nil || f.manifest.Format < originsSince {
 		return err
 	}

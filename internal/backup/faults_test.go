@@ -208,7 +208,7 @@ func TestABackupIsWholeWhilePartitionsSplitAndMove(t *testing.T) {
 	go func() {
 		var err error
 		for err == nil && byPartitions[3] == "" {
-			var manifest *api.Manifest
+			var manifest backup.Summary
 			job.Dir = newFolder(t)
 			manifest, err = job.Take(t.Context(), unpaced)
 			if n := len(manifest.GetLayout().DataPartitions()); byPartitions[n] == "" {

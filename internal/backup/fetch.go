@@ -5,9 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -23,11 +22,10 @@ const (
 	maxTransfers = 5
 )
 
-// fetch brings one partition's copy into the draft.
+// fetch brings one partition's copy to the destination.
 type fetch struct {
 	*taking
 	copy *api.Copy
-	dir  string
 	// hosts may have a sound copy, and reasons say why the others do not.
 	hosts   []string
 	reasons error
@@ -35,9 +33,7 @@ type fetch struct {
 	// source has listed files, of which so many bytes have come.
 	source   string
 	files    []*api.CopyFile
-	received int64
-	// shared are those that an earlier backup has given, by name.
-	shared map[string]*api.CopyFile
+	received atomic.Int64
 }
 
 func (f *fetch) ruleOut(addr string, reason error) {
@@ -53,7 +49,7 @@ func (f *fetch) find(ctx context.Context) error {
 		addr := f.hosts[0]
 		listed, err := call(ctx, f.Job, addr, questionTime, apiconnect.BackupsClient.ListCopy, f.copy)
 		// The last backup's source is worth waiting for, while it answers that it is making its copy.
-		wasSource := addr == f.manifest.Layout.Addr(f.earlier.sources[f.copy.Partition])
+		wasSource := addr == f.manifest.Layout.Addr(f.sources[f.copy.Partition])
 		if !wasSource || driver.Refusal(err) == nil || time.Since(began) > findTime/3 {
 			f.hosts = append(f.hosts[1:], addr)
 		}
@@ -79,7 +75,7 @@ func (f *fetch) run(ctx context.Context) (err error) {
 			transfer = f.transferUnlessFrozen
 		}
 		if err = transfer(ctx); err == nil {
-			return f.describe()
+			return nil
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -91,53 +87,27 @@ func (f *fetch) run(ctx context.Context) (err error) {
 			return fmt.Errorf("partition %d: %w", f.copy.Partition, err)
 		}
 		f.copied.warn(fmt.Errorf("partition %d begins again: %w", f.copy.Partition, err))
-		f.copied.add(-f.received, -archive.Size(&api.Copy{Files: f.files}))
-		if err := errors.Join(f.FS.RemoveAll(f.dir), f.find(ctx)); err != nil {
+		f.copied.add(-f.received.Swap(0), -archive.Size(&api.Copy{Files: f.files}))
+		if err := f.find(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-func (f *fetch) transfer(ctx context.Context) error {
-	f.received, f.shared = 0, map[string]*api.CopyFile{}
-	if err := f.FS.MkdirAll(f.dir, 0o700); err != nil {
-		return err
-	}
-	for _, file := range f.files {
-		shared, err := f.share(ctx, file)
-		if err == nil && !shared {
-			err = f.transferFile(ctx, file)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return replica.VerifyCopy(f.FS, f.dir, f.copy.Index)
+func (f *fetch) transfer(ctx context.Context) error { return f.to.transfer(ctx, f) }
+
+// count notes bytes that have come, or that need not.
+func (f *fetch) count(bytes int64) {
+	f.received.Add(bytes)
+	f.copied.add(bytes, 0)
 }
 
-// transferFile leaves it to VerifyCopy to notice a file that is cut short.
-func (f *fetch) transferFile(ctx context.Context, file *api.CopyFile) (err error) {
-	out, err := f.FS.Create(f.FS.PathJoin(f.dir, file.Name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+func (f *fetch) readChunk(ctx context.Context, file *api.CopyFile, offset int64) ([]byte, error) {
+	if err := f.paces[f.source].WaitN(ctx, int(min(file.Size-offset, api.ChunkBytes))); err != nil {
+		return nil, err
 	}
-	// It may share a disk with a log, whose syncs must not queue behind a mass of dirty pages.
-	out = vfs.NewSyncingFile(out, vfs.SyncingFileOptions{BytesPerSync: api.ChunkBytes})
-	defer func() { err = errors.Join(err, out.Close()) }()
-	ask := &api.Chunk{Backup: f.copy.Backup, Partition: f.copy.Partition, Name: file.Name}
-	for ; ask.Offset < file.Size; ask.Offset += api.ChunkBytes {
-		if err := f.paces[f.source].WaitN(ctx, int(min(file.Size-ask.Offset, api.ChunkBytes))); err != nil {
-			return err
-		}
-		chunk, err := call(ctx, f.Job, f.source, chunkTime, apiconnect.BackupsClient.ReadCopy, ask)
-		if err != nil {
-			return err
-		}
-		if _, err := out.Write(chunk.Data); err != nil {
-			return err
-		}
-		f.received += int64(len(chunk.Data))
-		f.copied.add(int64(len(chunk.Data)), 0)
-	}
-	return nil
+	ask := &api.Chunk{Backup: f.copy.Backup, Partition: f.copy.Partition, Name: file.Name, Offset: offset}
+	chunk, err := call(ctx, f.Job, f.source, chunkTime, apiconnect.BackupsClient.ReadCopy, ask)
+	f.count(int64(len(chunk.GetData())))
+	return chunk.GetData(), err
 }

@@ -2,9 +2,7 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -15,10 +13,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica"
-	"keelson.dev/keelson/internal/storage/durable"
 )
 
 // keepEvery lets several calls in a row fail before a node deletes its copies.
@@ -28,34 +24,48 @@ const keepEvery = replica.CopyLife / 6
 //
 // The nodes keep their copies for as long as they are told to. Each partition's is fetched from one node,
 // and read through here, which costs the cluster nothing. If the node fails or its copy is damaged, the
-// partition begins again from another. The folder gets its name last, so none that has it is unfinished.
+// partition begins again from another.
 type taking struct {
 	Job
-	draft    string
+	to       destination
 	manifest *api.Manifest
+	number   int                      // in a store
 	paces    map[string]*rate.Limiter // by address
 	copied   *meter
-	earlier  earlier
-	heard    *hearing
+	// sources has the node from which each partition last came.
+	sources map[uint32]uint32
+	heard   *hearing
 }
 
-// Take makes Dir, which must not exist, or leaves nothing. It reads at most so many bytes a second from each node.
-// It fetches no file that one of the latest backups beside Dir already has.
-func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err error) {
-	if _, err := j.FS.Stat(j.Dir); !errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.Join(fmt.Errorf("a backup needs a new folder, and %s exists or cannot be made", j.Dir), err)
+// destination is a folder or a store. Nothing there passes for a backup before finish.
+type destination interface {
+	// prepare comes before the cut, and begin after it. That sets the sources.
+	prepare(ctx context.Context) error
+	begin(ctx context.Context) error
+	// transfer brings and checks the files that f has found, and lists them in its copy. It may follow one that has failed.
+	transfer(ctx context.Context, f *fetch) error
+	finish(ctx context.Context) error
+	// end comes last, and removes what a failure has left. It gives the failure.
+	end(ctx context.Context, failure error) error
+}
+
+// Take adds a backup to the Store, or makes Dir, which must not exist. It reads at most so many bytes a second from each node.
+// It fetches no file that one of the latest backups in the Store, or beside Dir, already has.
+func (j Job) Take(ctx context.Context, bytesPerS float64) (_ Summary, err error) {
+	t := &taking{Job: j, paces: map[string]*rate.Limiter{}, copied: j.meter("copying", 0), sources: map[uint32]uint32{}}
+	if t.to = (&toFolder{taking: t}); j.Store != nil {
+		t.to = &toStore{taking: t}
 	}
-	t := &taking{Job: j, draft: fmt.Sprintf("%s.unfinished-%08x", j.Dir, rand.Uint32()), paces: map[string]*rate.Limiter{}, copied: j.meter("copying", 0)}
-	if err := j.FS.MkdirAll(t.draft, 0o700); err != nil {
-		return nil, err
+	if err := t.to.prepare(ctx); err != nil {
+		return Summary{}, err
 	}
-	defer func() { err = errors.Join(err, j.FS.RemoveAll(t.draft)) }()
+	defer func() { err = t.to.end(ctx, err) }()
 	j.Addrs = j.answeringFirst(ctx)
 	if t.manifest, err = j.cut(ctx); err != nil {
-		return nil, err
+		return Summary{}, err
 	}
 	if err := format.Check("the cluster", t.manifest.Format); err != nil {
-		return nil, err
+		return Summary{}, err
 	}
 	t.manifest.Layout.FormerAddrs = nil // No restore needs them, and the builds of earlier formats would refuse them.
 	t.listen()
@@ -63,25 +73,15 @@ func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err 
 		t.paces[node.Addr] = rate.NewLimiter(rate.Limit(bytesPerS), api.ChunkBytes)
 	}
 	if err := t.fetchAll(ctx); err != nil {
-		return nil, err
+		return Summary{}, err
 	}
-	if err := t.finish(); err != nil {
-		return nil, err
+	if err := t.to.finish(ctx); err != nil {
+		return Summary{}, err
 	}
 	if _, err := callAny(ctx, j, questionTime, apiconnect.BackupsClient.Record, &api.Manifest{TimeMs: t.manifest.TimeMs}); err != nil {
 		t.copied.warn(fmt.Errorf("the backup is whole, but the cluster has not noted its time: %w", err))
 	}
-	return t.manifest, nil
-}
-
-func (t *taking) finish() error {
-	if err := archive.Seal(t.FS, t.draft, t.manifest); err != nil {
-		return err
-	}
-	if err := t.FS.Rename(t.draft, t.Dir); err != nil {
-		return err
-	}
-	return durable.SyncDir(t.FS, t.FS.PathDir(t.Dir))
+	return Summary{t.manifest, t.number}, nil
 }
 
 func (t *taking) fetchAll(ctx context.Context) error {
@@ -92,17 +92,17 @@ func (t *taking) fetchAll(ctx context.Context) error {
 	for addr := range t.paces {
 		keepers.Go(func() { t.keep(ctx, addr) })
 	}
-	if !t.Full {
-		t.earlier = t.findEarlier()
+	if err := t.to.begin(ctx); err != nil {
+		return err
 	}
 	var fetches []*fetch
 	for i, c := range t.manifest.Copies {
-		f := &fetch{taking: t, copy: c, dir: archive.CopyDir(t.FS, t.draft, c.Partition)}
+		f := &fetch{taking: t, copy: c}
 		for _, node := range t.manifest.Layout.Partitions[i].Hosts() {
 			f.hosts = append(f.hosts, t.manifest.Layout.Addr(node))
 		}
 		rand.Shuffle(len(f.hosts), reflect.Swapper(f.hosts))
-		if last := slices.Index(f.hosts, t.manifest.Layout.Addr(t.earlier.sources[c.Partition])); last > 0 { // Replicas share no files.
+		if last := slices.Index(f.hosts, t.manifest.Layout.Addr(t.sources[c.Partition])); last > 0 { // Replicas share no files.
 			f.hosts[0], f.hosts[last] = f.hosts[last], f.hosts[0]
 		}
 		fetches = append(fetches, f)

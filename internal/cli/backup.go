@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/backup/catalog"
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/client/driver"
 )
@@ -26,57 +26,93 @@ const (
 func (g *globals) backupCommand() *cobra.Command {
 	var rate float64
 	var full bool
-	cmd := g.bareVerb("backup FOLDER", cobra.ExactArgs(1), "Copy the whole cluster, as it is at one instant, to a new folder",
-		"  keelson backup /backups/monday\n  keelson backup verify /backups/monday",
+	var place placeFlags
+	pruning := catalog.Pruning{AbandonAfter: catalog.DefaultAbandonAfter}
+	cmd := g.bareVerb("backup FOLDER|STORE", cobra.ExactArgs(1), "Copy the whole cluster, as it is at one instant, to a new folder or to a bucket",
+		"  keelson backup /backups/monday\n  keelson backup s3://backups/prod --keep 14 --s3-endpoint https://s3.eu-west-1.amazonaws.com",
 		func(s *session, args []string) error {
 			if rate < 1 {
 				return fmt.Errorf("--rate is %v, and must be at least 1", rate)
 			}
-			job, err := s.backupJob(args[0])
+			prunes := s.cmd.Flags().Changed("keep")
+			if err := pruning.Check(); prunes && err != nil {
+				return err
+			}
+			job, err := s.backupJob(&place, args[0])
 			if err != nil {
 				return err
 			}
 			job.Full = full
-			manifest, err := job.Take(s.ctx, rate*mebibyte)
-			if err != nil {
+			taken, err := job.Take(s.ctx, rate*mebibyte)
+			if driver.Refusal(err).GetOutcomeUnknown() {
+				return err
+			} else if err != nil {
 				return fmt.Errorf("no backup was made: %w", err)
 			}
 			s.wrote = true
-			return s.printManifest(manifest, "backed up")
+			if err := s.printBackup(job, taken, "backed up"); err != nil || !prunes {
+				return err
+			}
+			done, err := s.prune(job.Store, pruning)
+			if err != nil {
+				return fmt.Errorf("the backup is whole, but older ones were not pruned: %w", err)
+			}
+			s.cmd.PrintErrln(describePruned(done))
+			return nil
 		})
-	cmd.Long = `Copy the whole cluster, as it is at one instant, to a new folder on this machine.
+	cmd.Long = `Copy the whole cluster, as it is at one instant, to a new folder on this machine, or add that copy to a store.
 
 Writes pause for about one round trip. The copies are then fetched from followers, at the addresses
-that they advertise, and every row is read and checked here. The folder gets its name when it is whole.
+that they advertise, and checked here. Nothing passes for a backup before it is whole.
 
-Files that an earlier backup beside FOLDER already has are not fetched again, but checked and shared by
-hard links. Each backup is still complete, and any of them can be deleted.`
+Files that an earlier backup in STORE, or beside FOLDER, already has are not fetched again.
+Folders share them by hard links, so each is complete, and any of them can be deleted.`
 	cmd.Flags().BoolVar(&full, "full", false, "fetch every file, and share none with earlier backups")
 	cmd.Flags().Float64Var(&rate, "rate", 50, "the most MiB a second to read from each node")
-	cmd.AddCommand(g.backupVerify())
+	cmd.Flags().IntVar(&pruning.Keep, "keep", 0, "after a success, prune the store to this many backups (default: delete none)")
+	place.add(cmd)
+	cmd.AddCommand(g.backupVerify(), g.backupList(), g.backupPrune())
 	return cmd
 }
 
 func (g *globals) backupVerify() *cobra.Command {
-	return g.bareVerb("verify FOLDER", cobra.ExactArgs(1), "Check every file of a backup against its checksum; this needs no cluster",
-		"  keelson backup verify /backups/monday",
+	var place placeFlags
+	cmd := g.bareVerb("verify FOLDER|STORE", cobra.ExactArgs(1), "Check every file of a backup against its checksum; this needs no cluster",
+		"  keelson backup verify /backups/monday\n  keelson backup verify s3://backups/prod --backup 12",
 		func(s *session, args []string) error {
-			manifest, err := backup.Job{FS: vfs.Default, Dir: args[0], Progress: s.progressTeller()}.Verify(s.ctx)
+			job, err := s.placeJob(&place, args[0])
 			if err != nil {
 				return err
 			}
-			return s.printManifest(manifest, "a sound backup of")
+			sound, err := job.Verify(s.ctx)
+			if err != nil {
+				return adviseOnDamage(job, err)
+			}
+			return s.printBackup(job, sound, "a sound backup of")
 		})
+	cmd.Long = cmd.Short + "."
+	place.addToRead(cmd)
+	return cmd
+}
+
+func adviseOnDamage(job backup.Job, err error) error {
+	if job.Store == nil || !errors.Is(err, archive.ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf(`%w
+The backups just before and after it share no object with it: see "keelson backup ls", and name one with --backup.
+Take the next backup with --full, so that it does not build on this one`, err)
 }
 
 func (g *globals) restoreCommand() *cobra.Command {
 	var nodes []string
 	var replicas uint32
-	cmd := g.bareVerb("restore FOLDER", cobra.ExactArgs(1), "Found a new cluster from a backup, on running, empty nodes",
-		"  keelson restore /backups/monday --addr db1:7420,db2:7420,db3:7420",
+	var place placeFlags
+	cmd := g.bareVerb("restore FOLDER|STORE", cobra.ExactArgs(1), "Found a new cluster from a backup, on running, empty nodes",
+		"  keelson restore /backups/monday --addr db1:7420,db2:7420,db3:7420\n  keelson restore s3://backups/prod --addr db1:7420,db2:7420,db3:7420",
 		func(s *session, args []string) error {
 			nodes = s.founders(nodes)
-			job, err := s.backupJob(args[0])
+			job, err := s.backupJob(&place, args[0])
 			if err != nil {
 				return err
 			}
@@ -85,6 +121,8 @@ func (g *globals) restoreCommand() *cobra.Command {
 			s.wrote = err == nil
 			client, _ := s.reach() // backupJob has seen its error
 			switch {
+			case errors.Is(err, archive.ErrDamaged) && job.Store != nil:
+				return adviseOnDamage(job, fmt.Errorf("no cluster was founded: %w", err))
 			case errors.Is(err, archive.ErrDamaged):
 				return fmt.Errorf("%w\nNothing was written to any node", err)
 			case err != nil && client.Token != "":
@@ -100,11 +138,12 @@ func (g *globals) restoreCommand() *cobra.Command {
 	cmd.Long = `Found a new cluster from a backup, on running, empty nodes. It takes the place of "keelson cluster init".
 
 Stop the old cluster and its workers first, or both will carry on with the same runs. The whole backup
-is verified before anything is sent. If the command is interrupted, run it again.
+is verified before anything is founded. If the command is interrupted, run it again.
 
 ` + restoreWarning(format.Newest) + "\n\n" + clockRisk
 	listVar(cmd.Flags(), &nodes, "nodes", foundersUsage)
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1 on one node, else 3 or 5 (default: as before, if the nodes allow)")
+	place.addToRead(cmd)
 	return cmd
 }
 
@@ -118,11 +157,17 @@ func restoreWarning(founded uint32) string {
 repeats its outside calls if you start it again. ` + tokens
 }
 
-func (s *session) backupJob(dir string) (backup.Job, error) {
-	addrs := driver.ParseAddrs(s.addr)
+// placeJob is a job that needs no cluster.
+func (s *session) placeJob(flags *placeFlags, place string) (backup.Job, error) {
+	store, err := flags.open(s, place)
+	return backup.Job{FS: vfs.Default, Dir: filepath.Clean(place), Store: store, Number: int(flags.number), Progress: s.progressTeller()}, err
+}
+
+func (s *session) backupJob(flags *placeFlags, place string) (backup.Job, error) {
+	job, misplaced := s.placeJob(flags, place)
 	client, err := s.reach()
-	job := backup.Job{FS: vfs.Default, Dir: filepath.Clean(dir), Addrs: addrs, Client: client.HTTP(idleConnections), Progress: s.progressTeller()}
-	return job, cmp.Or(err, driver.CheckAddrs(addrs))
+	job.Addrs, job.Client = driver.ParseAddrs(s.addr), client.HTTP(idleConnections)
+	return job, cmp.Or(misplaced, err, driver.CheckAddrs(job.Addrs))
 }
 
 // progressTeller writes to standard error, and says nothing of a job that is soon done.
@@ -138,8 +183,12 @@ func (s *session) progressTeller() func(backup.Progress) {
 	}
 }
 
-func (s *session) printManifest(m *api.Manifest, what string) error {
+func (s *session) printBackup(job backup.Job, b backup.Summary, what string) error {
+	m, where := b.Manifest, ""
+	if job.Store != nil {
+		where = fmt.Sprintf(", backup %d in %s", b.Number, job.Store)
+	}
 	size := float64(archive.Size(m.Copies...)) / mebibyte
 	m.Layout = m.Layout.Public()
-	return s.print(m, "%s cluster %s as of %s: %s, %.1f MiB", what, m.Layout.ClusterId, stamp(m.TimeMs), counted(len(m.Layout.DataPartitions()), "partition"), size)
+	return s.print(m, "%s cluster %s as of %s: %s, %.1f MiB%s", what, m.Layout.ClusterId, stamp(m.TimeMs), counted(len(m.Layout.DataPartitions()), "partition"), size, where)
 }

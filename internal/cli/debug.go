@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"io"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/backup/catalog"
 	"keelson.dev/keelson/internal/cli/inspect"
 )
 
@@ -17,24 +20,44 @@ a file that it deletes meanwhile looks like damage. Damage is shown in its place
 
 func (g *globals) debugCommand() *cobra.Command {
 	var opts inspect.Options
-	log := g.debugVerb("log", inspect.Logs, &opts, "Print a Raft log: each entry, and the commands and messages in it",
+	var place placeFlags
+	log := g.debugVerb("log FOLDER", inspect.Logs, &opts, &place, "Print a Raft log: each entry, and the commands and messages in it",
 		"  keelson debug log /var/lib/keelson --partition 2 --from 5000 --to 5100\n  keelson debug log /var/lib/keelson --match order-17")
 	log.Flags().Uint64Var(&opts.From, "from", 0, "the first index")
 	log.Flags().Uint64Var(&opts.To, "to", 0, "the last index (default: the log's end)")
 
-	state := g.debugVerb("state", inspect.States, &opts, "Print the rows of a state or a snapshot, as of its last flush",
+	state := g.debugVerb("state FOLDER|STORE", inspect.States, &opts, &place, "Print the rows of a state or a snapshot, as of its last flush",
 		"  keelson debug state /var/lib/keelson --partition 2 --table runs,jobs\n  keelson debug state /backups/monday --match order-17")
 	state.Flags().StringSliceVar(&opts.Tables, "table", nil, "only these of "+strings.Join(inspect.Tables(), ", "))
+	place.addToRead(state)
 	return noun("debug", "Read logs and states from a folder", log, state)
 }
 
 func (g *globals) debugVerb(
-	name string, show func(io.Writer, vfs.FS, string, inspect.Options) error, opts *inspect.Options, short, example string,
+	use string, show func(io.Writer, vfs.FS, string, inspect.Options) error, opts *inspect.Options, place *placeFlags, short, example string,
 ) *cobra.Command {
 	var partition uint32
-	cmd := g.bareVerb(name+" FOLDER", cobra.ExactArgs(1), short, example, func(s *session, args []string) error {
+	cmd := g.bareVerb(use, cobra.ExactArgs(1), short, example, func(s *session, args []string) error {
 		opts.Partition, opts.JSON = given(s, "partition", partition), s.json
-		return show(interruptible{s}, vfs.Default, args[0], *opts)
+		if s.cmd.Flags().Lookup("backup") == nil && scheme.MatchString(args[0]) {
+			return api.Errorf(api.Code_CODE_INVALID, "this takes a node's folder and no address, since a backup has no log")
+		}
+		store, err := place.open(s, args[0])
+		if err != nil {
+			return err
+		} else if store == nil {
+			return show(interruptible{s}, vfs.Default, args[0], *opts)
+		}
+		stored, err := catalog.Open(s.ctx, store, int(place.number))
+		if err != nil {
+			return err
+		}
+		view, err := stored.View(s.ctx)
+		if err != nil {
+			return err
+		}
+		err = show(interruptible{s}, view, view.Dir, *opts)
+		return cmp.Or(view.Err(), err)
 	})
 	cmd.Long = short + "." + debugHelp
 	cmd.Flags().Uint32Var(&partition, "partition", 0, "only this one; 0 is the directory (default: all)")

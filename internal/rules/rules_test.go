@@ -7,6 +7,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"slices"
 	"strconv"
@@ -108,6 +109,26 @@ func TestImportsPointDown(t *testing.T) {
 			}
 		}
 	})
+}
+
+// keelsontest has a whole node, so what a node imports is in users' builds too.
+func TestUsersBuildNoS3Client(t *testing.T) {
+	hasClient := func(packages ...string) bool {
+		list := exec.CommandContext(t.Context(), "go", append([]string{"list", "-deps"}, packages...)...)
+		list.Dir = "../.."
+		out, err := list.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return strings.Contains(string(out), "github.com/minio/minio-go")
+	}
+	eachSource(t, func(string, *ast.File, []string) {}) // Go repeats a test only after a change in files that it has read.
+	if hasClient(".", "./api/...", "./keelsontest/...", "./examples/...") {
+		t.Error("a public package depends on minio-go, which only the command line may import")
+	}
+	if !hasClient("./cmd/keelson") {
+		t.Error("keelson does not depend on minio-go, so this looks for the wrong library")
+	}
 }
 
 // The core must do the same in a simulator as in a node, and a view the same on every replica.

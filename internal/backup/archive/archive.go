@@ -34,7 +34,8 @@ const (
 // ErrDamaged is in every error that blames the backup.
 var ErrDamaged = errors.New("the backup is damaged")
 
-func damaged(format string, args ...any) error {
+// Damaged makes such an error.
+func Damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
@@ -83,7 +84,7 @@ func Open(disk vfs.FS, dir string) (*api.Manifest, error) {
 		return nil, err
 	}
 	if !slices.Contains(names, manifestFile) || !slices.Contains(names, sumFile) {
-		return nil, damaged("%s lacks %s or %s, so it is unfinished or no backup at all", dir, manifestFile, sumFile)
+		return nil, Damaged("%s lacks %s or %s, so it is unfinished or no backup at all", dir, manifestFile, sumFile)
 	}
 	manifest, err := readManifest(disk, dir)
 	if err != nil {
@@ -107,13 +108,18 @@ func readManifest(disk vfs.FS, dir string) (*api.Manifest, error) {
 		return nil, err
 	}
 	if !bytes.Equal(sum, sumLine(text)) {
-		return nil, damaged("%s does not match %s", path, sumFile)
+		return nil, Damaged("%s does not match %s", path, sumFile)
 	}
+	return ParseManifest(path, text)
+}
+
+// ParseManifest reads one whose sum is right, and names the path in its errors.
+func ParseManifest(path string, text []byte) (*api.Manifest, error) {
 	var head struct{ Format uint32 }
 	if err := json.Unmarshal(text, &head); err != nil {
 		return nil, err
 	}
-	if err := format.CheckBackup(dir, head.Format); err != nil {
+	if err := format.CheckBackup(path, head.Format); err != nil {
 		return nil, err
 	}
 	manifest := new(api.Manifest)
@@ -124,7 +130,7 @@ func readManifest(disk vfs.FS, dir string) (*api.Manifest, error) {
 		return c.Partition == p.Id && c.Backup == manifest.Backup && CheckNames(c) == nil
 	}
 	if !slices.EqualFunc(manifest.Copies, manifest.Layout.GetPartitions(), isOf) {
-		return nil, damaged("%s does not list a copy of each partition", path)
+		return nil, Damaged("%s does not list a copy of each partition", path)
 	}
 	return manifest, nil
 }
@@ -213,7 +219,7 @@ func keepIfSound(disk vfs.FS, dir, name string, want *api.CopyFile) (kept bool, 
 func Check(disk vfs.FS, dir string, c *api.Copy, read io.Writer) error {
 	names, err := disk.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return damaged("%s is missing", dir)
+		return Damaged("%s is missing", dir)
 	} else if err != nil {
 		return err
 	}
@@ -237,13 +243,13 @@ func CheckFile(disk vfs.FS, dir string, want *api.CopyFile, read io.Writer) erro
 	path := disk.PathJoin(dir, want.Name)
 	switch got, err := describeFile(disk, dir, want.Name, read); {
 	case errors.Is(err, fs.ErrNotExist):
-		return damaged("%s is missing", path)
+		return Damaged("%s is missing", path)
 	case err != nil:
 		return err
 	case got.Size != want.Size:
-		return damaged("%s has %d bytes, and should have %d", path, got.Size, want.Size)
+		return Damaged("%s has %d bytes, and should have %d", path, got.Size, want.Size)
 	case got.Sha256 != want.Sha256:
-		return damaged("%s does not match its checksum", path)
+		return Damaged("%s does not match its checksum", path)
 	}
 	return nil
 }
@@ -253,7 +259,7 @@ func checkNoOthers(disk vfs.FS, dir string, names, belongs []string) error {
 	slices.Sort(belongs)
 	for _, name := range names {
 		if _, found := slices.BinarySearch(belongs, name); !found {
-			return damaged("%s is not part of it", disk.PathJoin(dir, name))
+			return Damaged("%s is not part of it", disk.PathJoin(dir, name))
 		}
 	}
 	return nil

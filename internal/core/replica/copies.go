@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/storage/store"
 )
 
@@ -114,9 +116,23 @@ func VerifyCopy(fs vfs.FS, dir string, index uint64) error {
 	}
 	return useStore(fs, dir, func(s *store.Store) error {
 		state, err := getState(s, format.Newest)
-		if err == nil && state.Applied.GetIndex() != index {
-			return fmt.Errorf("%w: the copy is of index %d, not %d", errDamaged, state.Applied.GetIndex(), index)
-		}
-		return err
+		return cmp.Or(err, checkCopyIndex(state, index))
 	})
+}
+
+// VerifyCopyIndex is VerifyCopy for one whose files have each been checked. It reads only a few rows, and writes nothing.
+func VerifyCopyIndex(fs vfs.FS, dir string, index uint64) error {
+	s, err := store.OpenSurvey(fs, dir)
+	if err != nil {
+		return err
+	}
+	state, err := ReadState(s)
+	return errors.Join(cmp.Or(s.VerifyWhole(), err, checkCopyIndex(state, index)), s.Close())
+}
+
+func checkCopyIndex(state *replicapb.State, index uint64) error {
+	if applied := state.GetApplied().GetIndex(); applied != index {
+		return fmt.Errorf("%w: the copy is of index %d, not %d", errDamaged, applied, index)
+	}
+	return nil
 }

@@ -1,0 +1,457 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/backup/objects"
+	"keelson.dev/keelson/internal/base/format"
+)
+
+// memory is a store in which each call first asks before, which may delay or fail it.
+type memory struct {
+	mu      *sync.Mutex
+	objects map[string]held
+	before  func(verb, name string) error
+}
+
+type held struct {
+	data    []byte
+	written time.Time
+}
+
+func newMemory() memory {
+	return memory{new(sync.Mutex), map[string]held{}, func(string, string) error { return nil }}
+}
+
+func (m memory) with(before func(verb, name string) error) memory {
+	m.before = before
+	return m
+}
+
+func (m memory) clone() memory {
+	m.objects = maps.Clone(m.objects)
+	return m
+}
+
+func (m memory) do(verb, name string, do func() error) error {
+	if err := m.before(verb, name); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return do()
+}
+
+func (m memory) String() string { return "memory" }
+
+func (m memory) Create(_ context.Context, name string, data []byte) error {
+	return m.do("create", name, func() error {
+		if _, exists := m.objects[name]; exists {
+			return objects.ErrExists
+		}
+		m.objects[name] = held{bytes.Clone(data), time.Now()}
+		return nil
+	})
+}
+
+func (m memory) Read(_ context.Context, name string, offset int64, into []byte) error {
+	return m.do("read", name, func() error {
+		if object, exists := m.objects[name]; !exists {
+			return objects.ErrMissing
+		} else if copy(into, object.data[min(int(offset), len(object.data)):]) < len(into) {
+			return objects.ErrShort
+		}
+		return nil
+	})
+}
+
+func (m memory) Delete(_ context.Context, name string) error {
+	return m.do("delete", name, func() error { delete(m.objects, name); return nil })
+}
+
+func (m memory) List(_ context.Context, group string) (found []objects.Info, err error) {
+	err = m.do("list", group, func() error {
+		for _, name := range slices.Sorted(maps.Keys(m.objects)) {
+			if object := m.objects[name]; strings.HasPrefix(name, group+"/") {
+				found = append(found, objects.Info{Name: name, Size: int64(len(object.data)), Tag: fmt.Sprint(sha256.Sum256(object.data)), Written: object.written})
+			}
+		}
+		return nil
+	})
+	return found, err
+}
+
+var errKilled = errors.New("killed")
+
+// killedAfter lets so many calls through.
+func (m memory) killedAfter(calls int) memory {
+	var mu sync.Mutex
+	return m.with(func(string, string) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if calls--; calls < 0 {
+			return errKilled
+		}
+		return nil
+	})
+}
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func ignore(error) {}
+
+// takeAs backs up files that each hold their own name, and shares those that it can.
+func takeAs(store objects.Store, layout *api.Layout, earlier int, names ...string) (*Draft, error) {
+	ctx, id := context.Background(), rand.Uint64()
+	layout.Partitions = []*api.Partition{{Id: 1}}
+	c := &api.Copy{Backup: id, Partition: 1}
+	d, err := Begin(ctx, store, &api.Manifest{Format: format.Newest, Backup: id, Layout: layout, Copies: []*api.Copy{c}}, earlier, ignore)
+	if err != nil {
+		return nil, err
+	}
+	var files []File
+	for _, name := range names {
+		var holders []Held
+		for _, b := range d.Earlier {
+			for file := range b.Files() {
+				if file.Name == name {
+					holders = append(holders, Held{file, b})
+				}
+			}
+		}
+		file, err := d.Share(ctx, holders)
+		if err != nil || holders == nil {
+			file = d.NewFile(1, &api.CopyFile{Name: name, Size: int64(len(name)), Sha256: fmt.Sprintf("%x", sha256.Sum256([]byte(name)))})
+			if err := d.WritePiece(ctx, file, 0, []byte(name)); err != nil {
+				return d, err
+			}
+		}
+		files, c.Files = append(files, file), append(c.Files, file.CopyFile)
+	}
+	return d, d.Finish(ctx, files, ignore)
+}
+
+func take(store objects.Store, names ...string) error {
+	return errorOf(takeAs(store, &api.Layout{ClusterId: "prod"}, 8, names...))
+}
+
+func prune(store objects.Store, keep int, abandonAfter time.Duration) (Pruned, error) {
+	return Pruning{keep, abandonAfter, ignore}.Run(context.Background(), store)
+}
+
+func verify(store objects.Store, number int) error {
+	b, err := Open(context.Background(), store, number)
+	if err != nil {
+		return err
+	}
+	for file := range b.Files() {
+		if err := b.Read(context.Background(), 1, file.CopyFile, func([]byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireSound gives the numbers of the backups, all of which must be sound, and of which two must share no object.
+func requireSound(t *testing.T, m memory) (numbers []int, stems map[string]bool) {
+	t.Helper()
+	stems = map[string]bool{}
+	sideOf := map[string]int{}
+	sides := map[int]bool{}
+	for b, err := range Backups(t.Context(), m) {
+		check(t, err)
+		check(t, verify(m, b.Number))
+		numbers, sides[b.side] = append(numbers, b.Number), true
+		for file := range b.Files() {
+			if stems[file.Stem] && sideOf[file.Stem] != b.side {
+				t.Fatalf("both sides have %s", file.Stem)
+			}
+			stems[file.Stem], sideOf[file.Stem] = true, b.side
+		}
+	}
+	if len(sides) != 2 {
+		t.Fatalf("the backups %v have one side", numbers)
+	}
+	return numbers, stems
+}
+
+// requireTidy prunes with nothing else running, which must leave two sound backups and no other file.
+func requireTidy(t *testing.T, m memory) {
+	t.Helper()
+	check(t, errorOf(prune(m, 2, 0)))
+	_, stems := requireSound(t, m)
+	if listed, _ := m.List(t.Context(), filesGroup); len(listed) != len(stems) {
+		t.Fatalf("%d files are needed, and it has %v", len(stems), listed)
+	}
+}
+
+func withFour(t *testing.T) memory {
+	m := newMemory()
+	check(t, take(m, "old", "gone"), take(m, "old", "gone", "b"), take(m, "old", "b", "c"), take(m, "old", "c", "d"))
+	return m
+}
+
+func TestAPruneKeepsTheNewestAndWhatIsNotItsOwn(t *testing.T) {
+	m, others := withFour(t), []string{"files/notes.txt", "marks/000001", "backups/README"}
+	for _, name := range others {
+		check(t, m.Create(t.Context(), name, []byte{1}))
+	}
+	done, err := prune(m, 2, time.Hour)
+	if numbers, _ := requireSound(t, m); err != nil || !slices.Equal(numbers, []int{4, 3}) || done != (Pruned{Kept: 2, Deleted: 2, Bytes: 9}) {
+		t.Fatalf("it has kept %v: %+v, %v", numbers, done, err)
+	}
+	for _, name := range others {
+		check(t, m.Read(t.Context(), name, 0, make([]byte, 1)))
+	}
+	if _, err := prune(m, 1, time.Hour); err == nil {
+		t.Error("it keeps a single backup")
+	}
+}
+
+func TestACommandThatIsKilledAtAnyCallLosesNothing(t *testing.T) {
+	before := withFour(t)
+	for name, command := range map[string]func(memory) error{
+		"backup": func(m memory) error { return take(m, "old", "gone", "d", "e") },
+		"prune":  func(m memory) error { return errorOf(prune(m, 2, 0)) },
+	} {
+		for calls, err := 0, errKilled; err != nil; calls++ {
+			m := before.clone()
+			if err = command(m.killedAfter(calls)); err != nil && !errors.Is(err, errKilled) {
+				t.Fatalf("a %s that is killed after %d calls: %v", name, calls, err)
+			}
+			if numbers, _ := requireSound(t, m); !slices.Contains(numbers, 3) || !slices.Contains(numbers, 4) {
+				t.Fatalf("a %s that is killed after %d calls leaves %v", name, calls, numbers)
+			}
+			check(t, take(m, "old", "e", "f"))
+			requireTidy(t, m)
+		}
+	}
+}
+
+func TestAnyMissingOrDamagedObjectIsNoticedAndSparesABackup(t *testing.T) {
+	before := withFour(t)
+	check(t, errorOf(prune(before, 2, 0)))
+	for name, object := range before.objects {
+		flipped := bytes.Clone(object.data)
+		flipped[len(flipped)/2] ^= 1
+		for _, data := range [][]byte{nil, flipped, object.data[:len(object.data)/2], append(bytes.Clone(object.data), 0)} {
+			m := before.clone()
+			if m.objects[name] = (held{data, object.written}); data == nil {
+				delete(m.objects, name)
+			}
+			third, newest := verify(m, 3), verify(m, 0)
+			if harmless := strings.HasSuffix(name, whole); harmless {
+				check(t, third, newest)
+			} else if (third == nil) == (newest == nil) || !errors.Is(errors.Join(third, newest), archive.ErrDamaged) {
+				t.Fatalf("with %q in %s, they give %v and %v", data, name, third, newest)
+			}
+			// Later backups do not inherit it, and a prune counts only sound ones.
+			check(t, take(m, "old", "c", "d"), errorOf(prune(m, 2, 0)), verify(m, 5))
+			if verify(m, 3) != nil && verify(m, 4) != nil {
+				t.Fatalf("with %q in %s, a prune has left one sound backup", data, name)
+			}
+			check(t, take(m, "old", "c", "d"), take(m, "old", "c", "d"), take(m, "old", "c", "d"))
+			requireTidy(t, m)
+		}
+	}
+}
+
+// Each call takes a random time, and now and then so long that whole commands pass meanwhile.
+func TestBackupsPrunesAndReadsAtTheSameTimeLoseNothing(t *testing.T) {
+	for seed := range uint64(150) {
+		synctest.Test(t, func(t *testing.T) {
+			m, commands := withFour(t), new(sync.WaitGroup)
+			run := func(id uint64, command func(memory, int) error, mayFailWith ...string) {
+				var mu sync.Mutex
+				random := rand.New(rand.NewPCG(seed, id))
+				slow := m.with(func(string, string) error {
+					mu.Lock()
+					delay := time.Duration(random.Int64N(int64(time.Second)))
+					if random.IntN(12) == 0 {
+						delay *= 100
+					}
+					mu.Unlock()
+					time.Sleep(delay)
+					return nil
+				})
+				commands.Go(func() {
+					for round := range 4 {
+						err := command(slow, round)
+						if err != nil && !slices.ContainsFunc(mayFailWith, func(says string) bool { return strings.Contains(err.Error(), says) }) {
+							t.Errorf("seed %d, command %d: %v", seed, id, err)
+						}
+					}
+				})
+			}
+			abandonAfter, excuses := time.Hour, []string(nil)
+			if seed%2 == 0 { // The prunes take running backups for dead.
+				abandonAfter, excuses = 0, []string{"abandoned"}
+			}
+			for id := range uint64(3) {
+				run(id, func(m memory, round int) error {
+					d, err := takeAs(m, &api.Layout{ClusterId: "prod"}, 8, "old", []string{"gone", "b", "c"}[(int(id)+round)%3], fmt.Sprint("new", round))
+					if err != nil && d != nil {
+						err = d.Explain(t.Context(), err)
+					}
+					return err
+				}, excuses...)
+			}
+			for id := range uint64(2) {
+				run(10+id, func(m memory, _ int) error { return errorOf(prune(m, 2, abandonAfter)) }, "prune again")
+			}
+			run(20, func(m memory, _ int) error { return verify(m, 0) }, "pruned meanwhile")
+			commands.Wait()
+			requireSound(t, m)
+			requireTidy(t, m)
+		})
+	}
+}
+
+func TestABackupDoesNotTakeTheNumberOfOneThatHasOvertakenIt(t *testing.T) {
+	for _, overtakers := range []int{1, 4} { // The first of four is pruned again.
+		m := withFour(t)
+		var overtake sync.Once
+		d, err := takeAs(m.with(func(verb, _ string) error {
+			if verb == "create" {
+				overtake.Do(func() {
+					for range overtakers {
+						check(t, take(m, "old", "x"), errorOf(prune(m, 2, time.Hour)))
+					}
+				})
+			}
+			return nil
+		}), &api.Layout{ClusterId: "prod"}, 8, "old", "gone", "c")
+		if err != nil || d.Number != 5+overtakers {
+			t.Fatalf("after %d others it is %v: %v", overtakers, d, err)
+		}
+		requireSound(t, m)
+	}
+}
+
+func TestAnUnfinishedBackupIsAbandonedOnlyOnceItIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, taken := withFour(t), make(chan error)
+		go func() {
+			taken <- take(m.with(func(verb, name string) error {
+				if verb == "create" && !strings.HasSuffix(name, begun) {
+					time.Sleep(map[bool]time.Duration{false: 50 * time.Minute, true: 10 * time.Hour}[strings.HasSuffix(name, ended)])
+				}
+				return nil
+			}), "x", "y")
+		}()
+		for hour, want := range []Pruned{{Kept: 4, Unfinished: 1}, {Kept: 4, Unfinished: 1}, {Kept: 4, Abandoned: 1, Bytes: 2}} {
+			time.Sleep(time.Hour)
+			if done, err := prune(m, 9, time.Hour); done != want || err != nil {
+				t.Errorf("after %d hours: %+v, %v", hour+1, done, err)
+			}
+		}
+		if err := <-taken; err == nil || !strings.Contains(err.Error(), "abandoned") {
+			t.Errorf("the backup that was frozen gives %v", err)
+		}
+		requireSound(t, m)
+	})
+}
+
+func TestAPruneMakesRoomInAFullStore(t *testing.T) {
+	m := withFour(t)
+	if take(m.killedAfter(14), "x", "y", "z") == nil {
+		t.Fatal("the backup was not killed")
+	}
+	done, err := prune(m.with(func(verb, _ string) error { return map[string]error{"create": errKilled}[verb] }), 2, 0)
+	if done.Deleted != 2 || done.Unfinished != 1 || !errors.Is(err, errKilled) {
+		t.Fatalf("%+v, %v", done, err)
+	}
+}
+
+func TestNoBackupBuildsOnOneBeforeAFullOne(t *testing.T) {
+	m := withFour(t)
+	_, before := requireSound(t, m)
+	check(t, errorOf(takeAs(m, &api.Layout{ClusterId: "prod"}, 0, "old")), take(m, "old"), take(m, "old"))
+	requireTidy(t, m)
+	_, after := requireSound(t, m)
+	for stem := range after {
+		if before[stem] {
+			t.Errorf("%s is still in use", stem)
+		}
+	}
+}
+
+func TestAStorePassesOnlyToAClusterThatWasRestoredFromIt(t *testing.T) {
+	m := withFour(t)
+	third, err := Open(t.Context(), m, 3)
+	check(t, err)
+	for i, c := range []struct {
+		id       string
+		from     uint64
+		accepted bool
+	}{{"staging", 0, false}, {"new", third.Manifest.Backup, true}, {"prod", 0, false}, {"new", third.Manifest.Backup, true},
+		{"newer", third.Manifest.Backup, true}, {"new", third.Manifest.Backup, false}} {
+		_, err := takeAs(m, &api.Layout{ClusterId: c.id, RestoredFrom: c.from}, 8, "old")
+		if (err == nil) != c.accepted || err != nil && !strings.Contains(err.Error(), "a prefix of its own") {
+			t.Errorf("backup %d, of %s, gives %v", i, c.id, err)
+		}
+	}
+}
+
+// overwriting is a server that ignores If-None-Match.
+type overwriting struct{ memory }
+
+func (o overwriting) Create(ctx context.Context, name string, data []byte) error {
+	return errors.Join(o.Delete(ctx, name), o.memory.Create(ctx, name, data))
+}
+
+func TestAStoreThatOverwritesIsRefused(t *testing.T) {
+	if err := take(overwriting{newMemory()}, "a"); err == nil || !strings.Contains(err.Error(), "If-None-Match") {
+		t.Fatal(err)
+	}
+}
+
+func signed(text string) []byte { return fmt.Appendf(nil, "%x\n%s", sha256.Sum256([]byte(text)), text) }
+
+func TestNothingIsPrunedBesideARecordOfALaterVersion(t *testing.T) {
+	m := withFour(t)
+	check(t, m.Create(t.Context(), nameOf(5, ended), signed(`{"version": 2, "files": []}`)))
+	before := len(m.objects)
+	if _, err := prune(m, 2, 0); err == nil || !strings.Contains(err.Error(), "version 2") || len(m.objects) != before {
+		t.Fatal(err)
+	}
+}
+
+func FuzzARecordIsReadOrRefused(f *testing.F) {
+	m := newMemory()
+	if err := take(m, "a"); err != nil {
+		f.Fatal(err)
+	}
+	_, text, _ := strings.Cut(string(m.objects[nameOf(1, ended)].data), "\n")
+	for _, seed := range []string{text, strings.Replace(text, `"size":"1"`, `"size":"-9"`, 1), strings.Replace(text, `"stem"`, `"x"`, 1), `{"number":1,"manifest":null}`, ``} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, changed string) {
+		m := m.clone()
+		m.objects[nameOf(1, ended)] = held{data: signed(changed)}
+		if err := verify(m, 0); changed == text {
+			check(t, err)
+		}
+	})
+}

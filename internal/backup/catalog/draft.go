@@ -1,0 +1,305 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/backup/objects"
+)
+
+// Draft is a backup on its way into a store. Any goroutine may write its files.
+type Draft struct {
+	Number int
+	// Earlier are the cluster's latest backups, the newest first. No prune takes their files until the draft has ended.
+	Earlier []*Backup
+
+	store    objects.Store
+	manifest *api.Manifest
+	side     int
+	full     bool
+	listed   listing
+	// mayBeWhole is set once the record has been sent.
+	mayBeWhole bool
+}
+
+// Reach makes sure that a store answers and takes the credentials, before a cluster is asked for anything.
+func Reach(ctx context.Context, store objects.Store) error {
+	_, err := listEntries(ctx, store)
+	return err
+}
+
+// Begin claims the next number for a cut, with at most so many Earlier. With none, the backup is full.
+// It warns of each damaged record that it passes over.
+func Begin(ctx context.Context, store objects.Store, manifest *api.Manifest, earlier int, warn func(error)) (*Draft, error) {
+	d := &Draft{store: store, manifest: manifest, full: earlier == 0}
+	entries, err := listEntries(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkSuccession(ctx, entries); err != nil {
+		return nil, err
+	}
+	if err := d.findEarlier(ctx, entries, earlier, warn); err != nil {
+		return nil, err
+	}
+	if entries, err = d.claim(ctx, entries); err != nil {
+		return nil, err
+	}
+	// A prune that deletes one of these from now on sees the claim afterwards.
+	d.Earlier = slices.DeleteFunc(d.Earlier, func(b *Backup) bool {
+		return !slices.ContainsFunc(entries, func(e entry) bool { return e.number == b.Number && e.ended.Name != "" })
+	})
+	if len(d.Earlier) > 0 {
+		if d.listed, err = listFiles(ctx, store); err != nil {
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+// checkSuccession lets a store pass from a cluster only to one that was restored from it, and never back.
+// Otherwise one cluster's backups would push out another's, and the newest could be a stranger's.
+func (d *Draft) checkSuccession(ctx context.Context, entries []entry) error {
+	layout := d.manifest.Layout
+	var newest *Backup
+	for b, err := range backupsOf(ctx, d.store, entries) {
+		if errors.Is(err, archive.ErrDamaged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		own := b.Manifest.Layout.ClusterId == layout.ClusterId
+		if own && newest == nil || b.Manifest.Backup == layout.RestoredFrom {
+			return nil
+		}
+		if newest == nil {
+			newest = b
+		}
+		if own {
+			break
+		}
+	}
+	if newest == nil {
+		return nil
+	}
+	return fmt.Errorf("the newest backup in %s is of cluster %s, and this is %s: give each cluster a prefix of its own",
+		d.store, newest.Manifest.Layout.ClusterId, layout.ClusterId)
+}
+
+func (d *Draft) findEarlier(ctx context.Context, entries []entry, most int, warn func(error)) error {
+	for b, err := range backupsOf(ctx, d.store, entries) {
+		if errors.Is(err, archive.ErrDamaged) {
+			warn(fmt.Errorf("an earlier backup is passed over: %w", err))
+			continue
+		} else if err != nil {
+			return err
+		}
+		if len(d.Earlier) == 0 {
+			d.side = 1 - b.side
+		}
+		if len(d.Earlier) == most || b.Manifest.Layout.ClusterId != d.manifest.Layout.ClusterId {
+			break
+		}
+		if d.Earlier = append(d.Earlier, b); b.full {
+			break
+		}
+	}
+	return nil
+}
+
+// claim takes a number that no backup has had, and gives the entries as they were afterwards.
+func (d *Draft) claim(ctx context.Context, entries []entry) ([]entry, error) {
+	claim := record{ID: d.manifest.Backup}
+	for _, b := range d.Earlier {
+		for file := range b.Files() {
+			claim.Shares = append(claim.Shares, file.Stem)
+		}
+	}
+	slices.Sort(claim.Shares)
+	claim.Shares = slices.Compact(claim.Shares)
+	for {
+		if d.Number++; len(entries) > 0 {
+			d.Number = max(d.Number, entries[0].number+1)
+		}
+		claim.Number = d.Number
+		name, data := nameOf(d.Number, begun), claim.encode()
+		err := objects.Put(ctx, d.store, name, data)
+		if errors.Is(err, objects.ErrExists) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		again := d.store.Create(ctx, name, data)
+		if again != nil && !errors.Is(again, objects.ErrExists) {
+			return nil, again
+		}
+		if entries, err = listEntries(ctx, d.store); err != nil {
+			return nil, err
+		}
+		// Another backup may have had the number since the last listing. Then its end is there, or a later one that has let it be pruned.
+		isStale := slices.ContainsFunc(entries, func(e entry) bool { return e.number >= d.Number && !e.isUnfinished() })
+		if !isStale && again != nil {
+			return entries, nil
+		}
+		if err := d.store.Delete(ctx, name); err != nil {
+			return nil, err
+		}
+		if !isStale {
+			return nil, fmt.Errorf("%s lets an object be created twice, so backups could overwrite each other: use a server that obeys If-None-Match", d.store)
+		}
+	}
+}
+
+// NewFile gives a place for a file's pieces. The caller writes them, and sets its sum.
+func (d *Draft) NewFile(partition uint32, file *api.CopyFile) File {
+	return File{proto.CloneOf(file), partition, place{Stem: newStem(d.Number, partition, file.Name)}}
+}
+
+// WritePiece stores a part of a NewFile.
+func (d *Draft) WritePiece(ctx context.Context, f File, i int, data []byte) error {
+	return objects.Put(ctx, d.store, f.piece(i), data)
+}
+
+// ReadPiece gives back what WritePiece has stored.
+func (d *Draft) ReadPiece(ctx context.Context, f File, i int, into []byte) error {
+	return f.readPiece(ctx, d.store, i, 0, into)
+}
+
+// Held is a file of an Earlier backup.
+type Held struct {
+	File
+	By *Backup
+}
+
+// Share gives the draft a file that some Earlier hold, the newest first. It takes the very objects of one on its own side,
+// or else has the store copy those of another. So damage to an object spares all backups of one side.
+func (d *Draft) Share(ctx context.Context, holders []Held) (File, error) {
+	var unchanged []File
+	var reason error
+	for _, held := range holders {
+		if err := d.listed.checkUnchanged(d.store, held.File); err != nil {
+			reason = err
+		} else if held.By.side == d.side {
+			return held.File, nil
+		} else {
+			unchanged = append(unchanged, held.File)
+		}
+	}
+	if len(unchanged) == 0 {
+		return File{}, reason
+	}
+	to := d.NewFile(unchanged[0].Partition, unchanged[0].CopyFile)
+	return to, d.copy(ctx, unchanged[0], to)
+}
+
+func (d *Draft) copy(ctx context.Context, from, to File) error {
+	copier, canCopy := d.store.(objects.Copier)
+	if !canCopy {
+		i := -1
+		return from.stream(ctx, d.store, func(piece []byte) error {
+			i++
+			return d.WritePiece(ctx, to, i, piece)
+		})
+	}
+	for i := range from.Pieces() {
+		if err := copier.Copy(ctx, from.piece(i), to.piece(i)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// View reads files that have been written or shared.
+func (d *Draft) View(ctx context.Context, files []File) (*View, error) {
+	return newView(ctx, d.store, d.Number, files)
+}
+
+// Finish makes the backup whole. The manifest must list just these files.
+func (d *Draft) Finish(ctx context.Context, files []File, warn func(error)) error {
+	end := record{Number: d.Number, Side: d.side, Full: d.full, Files: map[uint32]map[string]place{}}
+	entries, err := listEntries(ctx, d.store)
+	if err != nil {
+		return err
+	}
+	if err := d.checkSuccession(ctx, entries); err != nil {
+		return err
+	}
+	listed, err := listFiles(ctx, d.store)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		tag, err := listed.tagOf(d.store, file)
+		if err == nil && file.Tag != "" {
+			err = listed.checkUnchanged(d.store, file)
+		}
+		if err != nil {
+			return err
+		}
+		if end.Files[file.Partition] == nil {
+			end.Files[file.Partition] = map[string]place{}
+		}
+		end.Files[file.Partition][file.Name] = place{file.Stem, tag}
+	}
+	if end.Manifest, err = api.EncodeJSON(d.manifest); err != nil {
+		return err
+	}
+	d.mayBeWhole = true
+	if err := objects.Put(ctx, d.store, nameOf(d.Number, ended), end.encode()); errors.Is(err, objects.ErrExists) {
+		return d.errAbandoned()
+	} else if err != nil {
+		return fmt.Errorf("%w, after: %w", &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true,
+			Message: fmt.Sprintf(`backup %d may be whole: see "keelson backup ls"`, d.Number)}, err)
+	}
+	if err := errors.Join(objects.Put(ctx, d.store, nameOf(d.Number, whole), []byte("\n")), d.store.Delete(ctx, nameOf(d.Number, begun))); err != nil {
+		warn(fmt.Errorf("the backup is whole, but: %w", err))
+	}
+	return nil
+}
+
+func (d *Draft) errAbandoned() error {
+	return fmt.Errorf("a prune has taken backup %d for abandoned, since it wrote nothing for too long", d.Number)
+}
+
+// Abandon deletes what a draft has written, unless it may be whole. It makes room first, since the store may be full.
+func (d *Draft) Abandon(ctx context.Context) error {
+	if d.mayBeWhole {
+		return nil
+	}
+	listed, err := listFiles(ctx, d.store)
+	if err != nil {
+		return err
+	}
+	var own []string
+	for name := range listed {
+		if writer, _ := parsePiece(name); writer == d.Number {
+			own = append(own, name)
+		}
+	}
+	if err := deleteAll(ctx, d.store, own); err != nil {
+		return err
+	}
+	return abandon(ctx, d.store, d.Number)
+}
+
+// Explain gives the reason behind a failure, if a prune has ended the draft and so deleted its objects.
+func (d *Draft) Explain(ctx context.Context, err error) error {
+	if errors.Is(err, archive.ErrDamaged) && d.store.Read(ctx, nameOf(d.Number, ended), 0, make([]byte, 1)) == nil {
+		return d.errAbandoned()
+	}
+	return err
+}
+
+// abandon ends a backup, unless it has ended. That record is never deleted, since the backup's command may only be frozen.
+func abandon(ctx context.Context, store objects.Store, number int) error {
+	if err := store.Create(ctx, nameOf(number, ended), record{Number: number}.encode()); err != nil && !errors.Is(err, objects.ErrExists) {
+		return err
+	}
+	return store.Delete(ctx, nameOf(number, begun))
+}

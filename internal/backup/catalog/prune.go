@@ -1,0 +1,222 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/backup/objects"
+)
+
+const (
+	// MinKeep leaves two backups that share no object.
+	MinKeep = 2
+	// DefaultAbandonAfter is far longer than a command waits for a node or a store, and than a store lets clocks differ.
+	DefaultAbandonAfter = time.Hour
+
+	deletesAtOnce = 16
+	// maxSurveys bounds how often a prune begins again because other commands have changed the records.
+	maxSurveys = 20
+)
+
+// Pruning says what to keep.
+type Pruning struct {
+	// Keep is the number of the newest backups that stay. Those whose objects are missing or changed do not count.
+	// More stay if it takes more to have one of each side.
+	Keep int
+	// AbandonAfter is how long an unfinished backup may have written nothing.
+	AbandonAfter time.Duration
+	Warn         func(error)
+}
+
+// Pruned is what a prune has done.
+type Pruned struct {
+	Kept, Deleted, Abandoned, Unfinished int
+	Bytes                                int64
+}
+
+// Check refuses what Run would.
+func (p Pruning) Check() error {
+	if p.Keep < MinKeep {
+		return fmt.Errorf("--keep is %d, and must be at least %d, so that one damaged object leaves a backup", p.Keep, MinKeep)
+	}
+	if p.AbandonAfter < 0 {
+		return fmt.Errorf("--abandon-after is %v, and must not be negative", p.AbandonAfter)
+	}
+	return nil
+}
+
+// Run deletes the records of old backups, and then all objects that no backup needs. It is safe to kill, and beside any other command.
+func (p Pruning) Run(ctx context.Context, store objects.Store) (done Pruned, err error) {
+	if err := p.Check(); err != nil {
+		return done, err
+	}
+	entries, err := listEntries(ctx, store)
+	if err != nil {
+		return done, err
+	}
+	// Only these may go. Their writers had claims before this listing, so the later survey has them all.
+	listed, err := listFiles(ctx, store)
+	if err != nil {
+		return done, err
+	}
+	if err := p.dropOld(ctx, store, entries, listed, &done); err != nil {
+		return done, err
+	}
+	// This needs room in the store, so a failure must not keep the rest from making some.
+	notAbandoned := p.abandonIdle(ctx, store, entries, listed, &done)
+	needed, err := survey(ctx, store)
+	if err != nil {
+		return done, err
+	}
+	var waste []string
+	for name, object := range listed {
+		if writer, stem := parsePiece(name); writer > needed.allUpTo && !needed.writers[writer] && !needed.stems[stem] {
+			waste, done.Bytes = append(waste, name), done.Bytes+object.Size
+		}
+	}
+	done.Unfinished = len(needed.writers)
+	return done, errors.Join(deleteAll(ctx, store, waste), notAbandoned)
+}
+
+func (p Pruning) dropOld(ctx context.Context, store objects.Store, entries []entry, listed listing, done *Pruned) error {
+	var old []int
+	sides := map[int]bool{}
+	for _, e := range entries {
+		b, err := e.read(ctx, store)
+		switch isDamaged := errors.Is(err, archive.ErrDamaged); {
+		case errors.Is(err, errPruned), b == nil && err == nil:
+			continue
+		case err != nil && !isDamaged:
+			return err
+		case done.Kept >= p.Keep && len(sides) == 2:
+			old = append(old, e.number)
+			continue
+		case !isDamaged:
+			err = b.checkUnchanged(listed)
+		}
+		if err != nil {
+			p.Warn(fmt.Errorf("backup %d stays, and does not count: %w", e.number, err))
+			continue
+		}
+		done.Kept, sides[b.side] = done.Kept+1, true
+	}
+	for _, number := range slices.Backward(old) {
+		// In this order, what a kill leaves is still a whole backup.
+		for _, kind := range []string{begun, whole, ended} {
+			if err := store.Delete(ctx, nameOf(number, kind)); err != nil {
+				return err
+			}
+		}
+		done.Deleted++
+	}
+	return nil
+}
+
+func (b *Backup) checkUnchanged(listed listing) error {
+	for file := range b.Files() {
+		if err := listed.checkUnchanged(b.store, file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p Pruning) abandonIdle(ctx context.Context, store objects.Store, entries []entry, listed listing, done *Pruned) error {
+	isRecent := func(object objects.Info) bool {
+		return p.AbandonAfter > 0 && time.Since(object.Written) < p.AbandonAfter
+	}
+	active := map[int]bool{}
+	for name, object := range listed {
+		if writer, _ := parsePiece(name); isRecent(object) {
+			active[writer] = true
+		}
+	}
+	for _, e := range entries {
+		if e.isUnfinished() && !active[e.number] && !isRecent(e.begun) {
+			if err := abandon(ctx, store, e.number); err != nil {
+				return err
+			}
+			done.Abandoned++
+		}
+	}
+	return nil
+}
+
+// needs are the objects that must stay.
+type needs struct {
+	stems map[string]bool
+	// writers are the unfinished backups, whose own objects are in no record yet.
+	writers map[int]bool
+	// allUpTo is the highest number whose record is damaged. It may need any object from before it.
+	allUpTo int
+}
+
+// survey gives the needs as they were at one instant. A file passes from a record to a claim and on to the next record,
+// so a look at each in turn could miss it.
+func survey(ctx context.Context, store objects.Store) (needs, error) {
+	entries, err := listEntries(ctx, store)
+	for range maxSurveys {
+		if err != nil {
+			return needs{}, err
+		}
+		found, unread := readNeeds(ctx, store, entries)
+		if unread != nil && !errors.Is(unread, errPruned) {
+			return needs{}, unread
+		}
+		before := entries
+		if entries, err = listEntries(ctx, store); err == nil && unread == nil && slices.EqualFunc(before, entries, entry.isAs) {
+			return found, nil
+		}
+	}
+	return needs{}, errors.Join(errors.New("other commands keep changing the backups: prune again"), err)
+}
+
+func (e entry) isAs(other entry) bool {
+	same := func(a, b objects.Info) bool { return a.Name == b.Name && a.Tag == b.Tag }
+	return e.number == other.number && same(e.begun, other.begun) && same(e.ended, other.ended) && same(e.whole, other.whole)
+}
+
+func readNeeds(ctx context.Context, store objects.Store, entries []entry) (needs, error) {
+	found := needs{stems: map[string]bool{}, writers: map[int]bool{}}
+	for _, e := range entries {
+		b, err := e.read(ctx, store)
+		if b != nil {
+			for file := range b.Files() {
+				found.stems[file.Stem] = true
+			}
+		} else if e.isUnfinished() {
+			var claim record
+			claim, err = readRecord(ctx, store, e.number, e.begun)
+			found.writers[e.number] = true
+			for _, stem := range claim.Shares {
+				found.stems[stem] = true
+			}
+		}
+		if errors.Is(err, archive.ErrDamaged) {
+			found.allUpTo = max(found.allUpTo, e.number)
+		} else if err != nil {
+			return needs{}, err
+		}
+	}
+	return found, nil
+}
+
+func deleteAll(ctx context.Context, store objects.Store, names []string) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(deletesAtOnce)
+	for _, name := range names {
+		all.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return store.Delete(ctx, name)
+		})
+	}
+	return all.Wait()
+}

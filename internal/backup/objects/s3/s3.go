@@ -1,0 +1,173 @@
+// Package s3 is an objects.Store in a bucket. Only the command line imports it, which keeps its library out of users' programs.
+package s3
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"keelson.dev/keelson/internal/backup/objects"
+	"keelson.dev/keelson/internal/client/driver"
+)
+
+const (
+	// firstPatience is short, since a store that has never answered is most likely at another address.
+	firstPatience = 2 * time.Second
+	// objectTime ends the transfer of an object that only trickles. The nodes hold on to a backup's files meanwhile.
+	objectTime = 10 * time.Minute
+)
+
+// Bucket is the objects under a prefix.
+type Bucket struct {
+	client       *minio.Core
+	name, prefix string
+	patience     time.Duration
+	hasAnswered  atomic.Bool
+}
+
+func (b *Bucket) String() string { return strings.TrimSuffix("s3://"+b.name+"/"+b.prefix, "/") }
+
+// Create is part of objects.Store. The server checks the bytes against their sum.
+func (b *Bucket) Create(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	defer cancel()
+	sum := md5.Sum(data)
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	return b.try(ctx, "write", name, func() error {
+		_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), base64.StdEncoding.EncodeToString(sum[:]), "", options)
+		return err
+	})
+}
+
+// Read is part of objects.Store.
+func (b *Bucket) Read(ctx context.Context, name string, offset int64, into []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(into))-1); err != nil {
+		return err
+	}
+	return b.try(ctx, "read", name, func() error {
+		body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if info.Size >= 0 && info.Size < int64(len(into)) {
+			return objects.ErrShort
+		}
+		_, err = io.ReadFull(body, into)
+		return err
+	})
+}
+
+// List is part of objects.Store.
+func (b *Bucket) List(ctx context.Context, group string) ([]objects.Info, error) {
+	var found []objects.Info
+	err := b.try(ctx, "list", group, func() error {
+		found = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + group + "/"}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			if !strings.HasSuffix(object.Key, "/") {
+				found = append(found, objects.Info{Name: strings.TrimPrefix(object.Key, b.prefix), Size: object.Size, Tag: object.ETag, Written: object.LastModified})
+			}
+		}
+		return ctx.Err() // The library ends a list early then, without an error.
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(found, func(a, b objects.Info) int { return strings.Compare(a.Name, b.Name) }) // Not every kind of bucket does.
+	return found, nil
+}
+
+// Delete is part of objects.Store.
+func (b *Bucket) Delete(ctx context.Context, name string) error {
+	err := b.try(ctx, "delete", name, func() error { return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}) })
+	if errors.Is(err, objects.ErrMissing) {
+		return nil
+	}
+	return err
+}
+
+// Copy is part of objects.Copier.
+func (b *Bucket) Copy(ctx context.Context, from, to string) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	defer cancel()
+	return b.try(ctx, "copy", from, func() error {
+		copied, err := b.client.CopyObject(ctx, b.name, b.prefix+from, b.name, b.prefix+to, nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})
+		if err == nil && copied.ETag == "" { // S3 reports a late failure in an answer whose status is OK.
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	})
+}
+
+// try repeats a request while its failure may pass, and names the object in the last one.
+func (b *Bucket) try(ctx context.Context, verb, name string, request func() error) error {
+	var pause driver.Backoff
+	for began := time.Now(); ; {
+		err := request()
+		if err == nil {
+			b.hasAnswered.Store(true)
+			return nil
+		}
+		patience := b.patience
+		if !b.hasAnswered.Load() {
+			patience = min(patience, firstPatience)
+		}
+		if !mayPass(err) || time.Since(began) > patience || pause.Wait(ctx) != nil {
+			return fmt.Errorf("%s %s/%s at %s: %w", verb, b, name, b.client.EndpointURL(), explain(err))
+		}
+	}
+}
+
+func mayPass(err error) bool {
+	if answer, ok := errors.AsType[minio.ErrorResponse](err); ok {
+		switch answer.StatusCode {
+		case http.StatusNotImplemented, http.StatusInsufficientStorage:
+			return false
+		case http.StatusRequestTimeout, http.StatusTooManyRequests:
+			return true
+		}
+		return answer.StatusCode >= 500 || slices.Contains([]string{"RequestTimeout", "ConditionalRequestConflict", "OperationAborted", "BadDigest"}, answer.Code)
+	}
+	return errors.As(err, new(net.Error)) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+}
+
+// explain gives the errors of package objects, and says what to do about the commonest others.
+func explain(err error) error {
+	answer, ok := errors.AsType[minio.ErrorResponse](err)
+	switch {
+	case !ok:
+		return err
+	case answer.Code == minio.NoSuchKey:
+		return objects.ErrMissing
+	case answer.StatusCode == http.StatusPreconditionFailed:
+		return objects.ErrExists
+	case answer.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		return objects.ErrShort
+	case answer.Code == minio.NoSuchBucket:
+		return errors.New("there is no such bucket: create it, or correct its name")
+	case answer.StatusCode == http.StatusForbidden, answer.StatusCode == http.StatusUnauthorized:
+		return fmt.Errorf("the store refuses, so check the credentials and their rights: %s: %w", answer.Code, err)
+	case answer.StatusCode >= 500:
+		return fmt.Errorf("the store has failed, and may be full: %s: %w", answer.Code, err)
+	}
+	return fmt.Errorf("%s: %w", answer.Code, err)
+}
