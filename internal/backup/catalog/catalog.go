@@ -220,8 +220,13 @@ func Open(ctx context.Context, store objects.Store, number int) (*Backup, error)
 
 // blame tells a prune from damage.
 func (b *Backup) blame(ctx context.Context, err error) error {
-	if errors.Is(err, archive.ErrDamaged) && errors.Is(b.store.Read(ctx, nameOf(b.Number, ended), 0, make([]byte, 1)), objects.ErrMissing) {
+	if errors.Is(err, archive.ErrDamaged) && errors.Is(findEnd(ctx, b.store, b.Number), objects.ErrMissing) {
 		return fmt.Errorf("backup %d: %w", b.Number, errPruned)
 	}
 	return err
+}
+
+// findEnd fails with objects.ErrMissing if a backup has not ended, or has been pruned.
+func findEnd(ctx context.Context, store objects.Store, number int) error {
+	return store.Read(ctx, nameOf(number, ended), 0, make([]byte, 1))
 }

@@ -349,6 +349,17 @@ func TestABackupDoesNotTakeTheNumberOfOneThatHasOvertakenIt(t *testing.T) {
 	}
 }
 
+func TestABackupThatIsPrunedAsItEndsLeavesNoTrace(t *testing.T) {
+	m := withFour(t)
+	check(t, take(m.with(func(verb, name string) error {
+		if verb == "create" && strings.HasSuffix(name, whole) {
+			check(t, take(m, "x"), take(m, "y"), errorOf(prune(m, 2, time.Hour)))
+		}
+		return nil
+	}), "old"))
+	requireSound(t, m)
+}
+
 func TestAnUnfinishedBackupIsAbandonedOnlyOnceItIsIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, taken := withFour(t), make(chan error)

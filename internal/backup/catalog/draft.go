@@ -257,10 +257,20 @@ func (d *Draft) Finish(ctx context.Context, files []File, warn func(error)) erro
 		return fmt.Errorf("%w, after: %w", &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true,
 			Message: fmt.Sprintf(`backup %d may be whole: see "keelson backup ls"`, d.Number)}, err)
 	}
-	if err := errors.Join(objects.Put(ctx, d.store, nameOf(d.Number, whole), []byte("\n")), d.store.Delete(ctx, nameOf(d.Number, begun))); err != nil {
+	if err := d.markWhole(ctx); err != nil {
 		warn(fmt.Errorf("the backup is whole, but: %w", err))
 	}
 	return nil
+}
+
+func (d *Draft) markWhole(ctx context.Context) error {
+	if err := objects.Put(ctx, d.store, nameOf(d.Number, whole), []byte("\n")); err != nil {
+		return err
+	}
+	if errors.Is(findEnd(ctx, d.store, d.Number), objects.ErrMissing) { // Later backups and a prune have overtaken this.
+		return d.store.Delete(ctx, nameOf(d.Number, whole))
+	}
+	return d.store.Delete(ctx, nameOf(d.Number, begun))
 }
 
 func (d *Draft) errAbandoned() error {
@@ -290,7 +300,7 @@ func (d *Draft) Abandon(ctx context.Context) error {
 
 // Explain gives the reason behind a failure, if a prune has ended the draft and so deleted its objects.
 func (d *Draft) Explain(ctx context.Context, err error) error {
-	if errors.Is(err, archive.ErrDamaged) && d.store.Read(ctx, nameOf(d.Number, ended), 0, make([]byte, 1)) == nil {
+	if errors.Is(err, archive.ErrDamaged) && findEnd(ctx, d.store, d.Number) == nil {
 		return d.errAbandoned()
 	}
 	return err

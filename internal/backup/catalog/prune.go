@@ -107,8 +107,8 @@ func (p Pruning) dropOld(ctx context.Context, store objects.Store, entries []ent
 		done.Kept, sides[b.side] = done.Kept+1, true
 	}
 	for _, number := range slices.Backward(old) {
-		// In this order, what a kill leaves is still a whole backup.
-		for _, kind := range []string{begun, whole, ended} {
+		// In this order, what a kill leaves is still a whole backup. One that is only just ending may mark itself meanwhile.
+		for _, kind := range []string{begun, whole, ended, whole} {
 			if err := store.Delete(ctx, nameOf(number, kind)); err != nil {
 				return err
 			}
