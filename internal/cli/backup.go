@@ -44,7 +44,7 @@ func (g *globals) backupCommand() *cobra.Command {
 			}
 			job.Full = full
 			taken, err := job.Take(s.ctx, rate*mebibyte)
-			if driver.Refusal(err).GetOutcomeUnknown() {
+			if errors.Is(err, catalog.ErrMayBeWhole) {
 				return err
 			} else if err != nil {
 				return fmt.Errorf("no backup was made: %w", err)
@@ -125,7 +125,7 @@ func (g *globals) restoreCommand() *cobra.Command {
 				return adviseOnDamage(job, fmt.Errorf("no cluster was founded: %w", err))
 			case errors.Is(err, archive.ErrDamaged):
 				return fmt.Errorf("%w\nNothing was written to any node", err)
-			case err != nil && client.Token != "":
+			case driver.Refusal(err) != nil && client.Token != "":
 				return fmt.Errorf("%w\nAn empty node knows no token: give the operator's --certs, and neither --token nor $KEELSON_TOKEN", err)
 			case err != nil:
 				return err

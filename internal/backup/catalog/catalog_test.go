@@ -18,7 +18,6 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/backup/objects"
-	"keelson.dev/keelson/internal/base/format"
 )
 
 // memory is a store in which each call first asks before, which may delay or fail it.
@@ -126,7 +125,7 @@ func takeAs(store objects.Store, layout *api.Layout, earlier int, names ...strin
 	ctx, id := context.Background(), rand.Uint64()
 	layout.Partitions = []*api.Partition{{Id: 1}}
 	c := &api.Copy{Backup: id, Partition: 1}
-	d, err := Begin(ctx, store, &api.Manifest{Format: format.Newest, Backup: id, Layout: layout, Copies: []*api.Copy{c}}, earlier, ignore)
+	d, err := Begin(ctx, store, &api.Manifest{Format: 12, Backup: id, Layout: layout, Copies: []*api.Copy{c}}, earlier, ignore)
 	if err != nil {
 		return nil, err
 	}
@@ -436,6 +435,42 @@ func TestAStoreThatOverwritesIsRefused(t *testing.T) {
 	if err := take(overwriting{newMemory()}, "a"); err == nil || !strings.Contains(err.Error(), "If-None-Match") {
 		t.Fatal(err)
 	}
+}
+
+// The store in testdata is never written again.
+func TestAStoreOfTheFirstVersionOpens(t *testing.T) {
+	store := objects.Folder("testdata/version-1")
+	var found []string
+	for b, err := range Backups(t.Context(), store) {
+		check(t, err)
+		for file := range b.Files() {
+			check(t, b.Read(t.Context(), file.Partition, file.CopyFile, func(data []byte) error {
+				found = append(found, fmt.Sprint(b.Number, b.side, " ", string(data)))
+				return nil
+			}))
+		}
+	}
+	if want := []string{"3 0 old", "3 0 new", "2 1 old", "1 0 old"}; !slices.Equal(found, want) || PieceBytes != 8<<20 {
+		t.Errorf("it has %q, in pieces of %d bytes", found, PieceBytes)
+	}
+}
+
+func TestABackupWhoseLastAnswerIsLostIsNotAbandoned(t *testing.T) {
+	m := withFour(t)
+	d, err := takeAs(answerless{m}, &api.Layout{ClusterId: "prod"}, 8, "new")
+	if !errors.Is(err, ErrMayBeWhole) {
+		t.Fatal(err)
+	}
+	check(t, d.Abandon(t.Context()), verify(m, 5))
+}
+
+type answerless struct{ memory }
+
+func (a answerless) Create(ctx context.Context, name string, data []byte) error {
+	if err := a.memory.Create(ctx, name, data); err != nil || !strings.HasSuffix(name, ended) {
+		return err
+	}
+	return errKilled
 }
 
 func signed(text string) []byte { return fmt.Appendf(nil, "%x\n%s", sha256.Sum256([]byte(text)), text) }

@@ -13,6 +13,9 @@ import (
 	"keelson.dev/keelson/internal/backup/objects"
 )
 
+// ErrMayBeWhole is the failure of the write that ends a backup, which the store may have kept.
+var ErrMayBeWhole = &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true, Message: `may be whole: see "keelson backup ls"`}
+
 // Draft is a backup on its way into a store. Any goroutine may write its files.
 type Draft struct {
 	Number int
@@ -254,8 +257,7 @@ func (d *Draft) Finish(ctx context.Context, files []File, warn func(error)) erro
 	if err := objects.Put(ctx, d.store, nameOf(d.Number, ended), end.encode()); errors.Is(err, objects.ErrExists) {
 		return d.errAbandoned()
 	} else if err != nil {
-		return fmt.Errorf("%w, after: %w", &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true,
-			Message: fmt.Sprintf(`backup %d may be whole: see "keelson backup ls"`, d.Number)}, err)
+		return fmt.Errorf("backup %d %w, after: %w", d.Number, ErrMayBeWhole, err)
 	}
 	if err := d.markWhole(ctx); err != nil {
 		warn(fmt.Errorf("the backup is whole, but: %w", err))
