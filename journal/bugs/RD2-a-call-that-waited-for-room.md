@@ -13,4 +13,7 @@ If it then died, the next would say of a call that had been made that it "was no
 
 **A relative.** A worker said `not_begun` only while it had a live job. With only a lost one, a call that was put off counted as begun. Lost jobs now stay in the list.
 
+**Left.** A call still counts as begun if its worker dies, or its run is paused or blocked, between the opening and the code. Home cannot
+tell that from a call that has started. The gap is one round trip, and in TypeScript also the wait for a slot.
+
 **Tests.** `TestACallThatHasWaitedForRoomIsNotMadeForALostJob`, `TestACallThatWaitsForRoomHasNotBegunIfItsWorkerSaysSo`.

@@ -51,5 +51,10 @@ An overdue run counts as stuck too. A call that hung used to reach five failures
 The prototype abandoned code whose clock a stall had ended, which would have left KN9 in place after a long outage of another partition. It also waited for the loser of a race, for ever.
 Neither the Go nor the TypeScript worker took note of a cancel during a call, since the call's end had always brought that news.
 
+On real processes with the whole five minutes, a call that ignored its context was waited for and recorded in each of the three SDKs, in one run.
+
+**Left.** TypeScript code that never gives the event loop back still counts as its worker's death at the time-out, the default one too. It holds up every
+other run of the process, and the worker could not even say so.
+
 **Tests.** The story `signals-in-races`, `TestALoserThatWaitedAgainListsItsSignal`, `TestAPoppedJobIsHeldUntilItIsAckedOrReleased`,
 `TestTheDefaultTimeOutAbandonsNoCall`, `TestAShortenedDefaultTimeOutAbandonsNoCallInPython`, `sdk/typescript/test/overdue.test.ts`.
