@@ -1,8 +1,13 @@
 // What only this SDK can get wrong. The conformance suite has the rest.
 
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { describe, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { rootCertificates } from "node:tls";
 import { inspect } from "node:util";
 import { runInNewContext } from "node:vm";
 import { bytes, checked, connect, counters, KeelsonError, keys, queue, streams, text, type Leased, type Tx } from "keelson";
@@ -12,12 +17,15 @@ const counts = counters("");
 const range = (count: number) => Array.from({ length: count }, (_, i) => i);
 
 describe("a client", { concurrency: true }, () => {
-  test("says why it cannot connect", async () => {
+  test("says why it cannot connect", async (t) => {
     await assert.rejects(connect({ addr: "http://host" }), { code: "invalid" });
     await assert.rejects(connect({ addr: "host:74200" }), { code: "invalid" });
     await assert.rejects(connect({ ca: "/no/such/file" }), /read the CA file/);
     await assert.rejects(connect({ addr: "127.0.0.1:1", signal: AbortSignal.timeout(200) }), { code: "unavailable" });
-    await assert.rejects(connect({ ca: import.meta.url.slice("file://".length) }), /does not speak TLS/);
+    const ca = join(tmpdir(), `${randomUUID()}.crt`);
+    await writeFile(ca, rootCertificates[0]!);
+    t.after(() => rm(ca));
+    await assert.rejects(connect({ ca }), /does not speak TLS/);
   });
 
   test("tells a request that never left from one that may have applied", async (t) => {
