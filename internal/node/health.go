@@ -116,7 +116,7 @@ func (n *Node) measure(ctx context.Context) *metrics.Node {
 		reading.ID, reading.Replicas = m.ID, make([]hosting.Vitals, len(replicas))
 		reading.Diverged, reading.Detours = m.Divergence() != "", m.Detours()
 		reading.DiskFailed = m.DiskFailure() != ""
-		reading.SharedSyncs = m.Replicas.SharedSyncs()
+		reading.SharedSyncs, reading.Stores = m.Replicas.SharedSyncs(), m.Replicas.StoreCounters()
 		for i, hosted := range replicas {
 			all.Go(func() { reading.Replicas[i] = hosted.Vitals(ctx) })
 		}

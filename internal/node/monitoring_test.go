@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/wire/trust"
@@ -130,6 +131,34 @@ func TestAnUndeliveredSignalShowsInTheMetrics(t *testing.T) {
 		cluster.Await(series, func() bool {
 			return strings.Contains(fetch(t, cluster.Addrs[0], "/metrics"), "\nkeelson_"+series+" 1\n")
 		})
+	}
+}
+
+func TestTheStoresOfAllPartitionsShareTheirSeries(t *testing.T) {
+	t.Parallel()
+	const keys = 20
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: 4, Configure: func(_ int, cfg *node.Config) {
+		cfg.Tune = func(r *replica.Config) { r.FlushBytes = 1 << 10 }
+	}})
+	c := connect(t, cluster.Addrs...)
+	for i := range keys {
+		c.put(fmt.Sprint("key", i), strings.Repeat("x", 100_000))
+	}
+	var text string
+	cluster.Await("the bytes of all keys to count as flushed", func() bool {
+		text = fetch(t, cluster.Addrs[0], "/metrics")
+		_, rest, _ := strings.Cut(text, "\nkeelson_store_flushed_bytes_total{table=\"keys\"} ")
+		var bytes float64
+		_, _ = fmt.Sscan(rest, &bytes)
+		return int(bytes)/100_000 == keys
+	})
+	for line := range strings.Lines(text) {
+		if strings.HasPrefix(line, "keelson_store_") && strings.Contains(line, "partition=") {
+			t.Errorf("each partition has its own %s", line)
+		}
+	}
+	if n := strings.Count(text, "\nkeelson_loop_disk_reads_total{partition="); n != 4+1 {
+		t.Errorf("%d loops have a series, of four and the directory's", n)
 	}
 }
 

@@ -43,7 +43,8 @@ type Status struct {
 	Mismatch string   // set while its state is known to differ from a peer's
 
 	LogBytes          int64
-	SnapshotFilesLeft int // of the one that it is fetching
+	LoopReads         uint64 // from disk, by the store that is open
+	SnapshotFilesLeft int    // of the one that it is fetching
 	// ReceivingSnapshot lasts from when it accepts an offer until it has installed the snapshot.
 	ReceivingSnapshot bool
 	// PreparingSnapshotsFor are the nodes whose snapshots it is taking or checking, and has yet to offer.
@@ -110,7 +111,7 @@ func (r *Replica) Status() Status {
 		s.LogBytes = r.log.BytesAfter(r.firstIndex() - 1)
 	}
 	if r.err == nil {
-		s.Digest = r.store.Digest()
+		s.Digest, s.LoopReads = r.store.Digest(), r.store.LoopReads()
 	}
 	if d := r.doubt; r.err == nil && d != nil && !d.lost && (!d.resumed || d.vouched) {
 		s.Awaited = r.awaited()

@@ -21,6 +21,7 @@ import (
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/lobby"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 const (
@@ -42,6 +43,7 @@ type Node struct {
 	Disk              *vfs.DiskUsage
 	DiskFailed        bool
 	SharedSyncs       uint64
+	Stores            *store.Counters
 	DroppedLogLines   uint64
 	CertificateExpiry time.Time
 }
@@ -92,6 +94,9 @@ func (n *Node) families() (all []*dto.MetricFamily) {
 		s.replica(&n.Replicas[i])
 	}
 	s.census(n.Replicas)
+	if n.Stores != nil {
+		s.stores(n.Stores)
+	}
 	for _, f := range s.families {
 		slices.SortFunc(f.Metric, func(a, b *dto.Metric) int {
 			return slices.CompareFunc(a.Label, b.Label, func(a, b *dto.LabelPair) int { return cmp.Compare(a.GetValue(), b.GetValue()) })

@@ -71,6 +71,7 @@ func (s series) replica(v *hosting.Vitals) {
 	s.gauge("replica_awaited_node", float64(firstOf(v.Awaited)), "A node that it must hear from before it can take part after a reboot, or 0.")
 	s.gauge("state_bytes", float64(v.StateBytes), "The size of its state on disk.")
 	s.gauge("log_bytes", float64(v.LogBytes), "The size of the log that it keeps.")
+	s.counter("loop_disk_reads_total", v.LoopReads, "Reads from disk for which its loop has waited.")
 	s.histogram("fsync_seconds", &v.Syncs, "How long a write and sync of its log takes.")
 
 	s.histogram("commit_seconds", &v.Commits, "How long the entries that it has led took, from proposed to applied.")

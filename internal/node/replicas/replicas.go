@@ -135,6 +135,7 @@ type Set struct {
 	rowCache   *store.RowCache
 	fileCache  *store.FileCache
 	storeTurns *store.Turns
+	counters   store.Counters
 	waiting    *hosting.WaitingBudget
 	scrubPace  scrub.Pace
 	log        sharedLog
@@ -168,6 +169,9 @@ func New(cfg Config) *Set {
 	s.startSharedLog()
 	return s
 }
+
+// StoreCounters are those of all replicas that the node has run.
+func (s *Set) StoreCounters() *store.Counters { return &s.counters }
 
 // Get gives nil unless the partition's replica runs here.
 func (s *Set) Get(partition uint32) *hosting.Hosted {
@@ -288,7 +292,7 @@ func (s *Set) configure(partition uint32) replica.Config {
 		Group: partition, Node: s.cfg.Node, FS: s.cfg.Folder.FS, Dir: s.cfg.Folder.ReplicaDir(partition), Logger: s.cfg.Logger,
 		Store: store.Options{
 			BlockCache: s.blockCache, RowCache: s.rowCache, FileCache: s.fileCache, Turns: s.storeTurns, SmallBytes: smallStoreBytes,
-			Logger: s.cfg.Logger.With("partition", partition),
+			Counters: &s.counters, Logger: s.cfg.Logger.With("partition", partition),
 		},
 
 		SharedLog:     s.log.Shared,

@@ -121,7 +121,7 @@ func (s *Store) want(name []byte, wanted fetched) (coming bool) {
 			return false
 		}
 		if l.next == nil {
-			l.next = &Fetch{store: s, lane: l}
+			l.next = &Fetch{store: s, lane: l, place: Beside}
 		}
 		row = &fetched{fetch: l.next, key: bytes.Clone(wanted.key), end: bytes.Clone(wanted.end), rows: wanted.rows}
 		row.table = s.table(row.key)
@@ -158,6 +158,9 @@ func (s *Store) readFiles(t *table, key []byte) (value []byte, ok bool) {
 		row = row.fetch.overtake(row)
 	}
 	if row != nil && row.fetch == nil && row.known {
+		if !row.used {
+			s.disk.counters.Tables[key[0]].Used.Add(1)
+		}
 		a.noteUse(row, s.share()/readShare)
 		return row.value, row.exists
 	}

@@ -242,3 +242,29 @@ func awaitCompactions(s *Store) {
 	for s.disk.scheduler.awaitCompaction() {
 	}
 }
+
+// BenchmarkReadsOfFiles has every block cached, so that what the store adds to a read weighs the most.
+func BenchmarkReadsOfFiles(b *testing.B) {
+	const rows = 100_000
+	s := NewMemory()
+	defer s.Close()
+	for i := range rows {
+		s.Put(numbered(i), make([]byte, 50))
+	}
+	f := s.Freeze()
+	must(f.Write())
+	s.Finish(f)
+	files := &s.table(numbered(0)).files
+	b.Run("get", func(b *testing.B) {
+		for n := uint64(0); b.Loop(); n++ {
+			files.get(numbered(int(scramble(n) % rows)))
+			files.takeDiskTime()
+		}
+	})
+	b.Run("scan of 100", func(b *testing.B) {
+		for n := uint64(0); b.Loop(); n++ {
+			from := int(scramble(n) % (rows - 100))
+			files.scan(numbered(from), numbered(from+100), func(_, _ []byte) bool { return true })
+		}
+	})
+}

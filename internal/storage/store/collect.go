@@ -231,6 +231,9 @@ func (d *disk) rewrite(ctx context.Context, old []*segmentFile, sift bool) error
 	}
 	d.segments.replacing.Unlock()
 	if err == nil {
+		if file != nil {
+			d.counters.Tables[file.table].CompactedBytes.Add(file.bytes)
+		}
 		d.segments.replace(old, file)
 		d.awaitCleaning()
 		d.measure()

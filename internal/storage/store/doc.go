@@ -22,5 +22,6 @@
 //	undoing, comparing    savepoint.go, digest.go
 //	Pebble                disk.go, anchor.go, tuning.go, scheduler.go, turns.go, room.go, bulk.go, pace.go
 //	when the disk fails   failure.go, guard.go, fs.go
+//	for operators         counters.go
 //	stores at rest        verify.go checks a checkpoint; survey.go reads one for a person
 package store

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -40,6 +38,7 @@ type Fetch struct {
 	store    *Store
 	lane     *lane
 	rows     []*fetched
+	place    Place
 	finished bool
 	// overtaken says that the loop has needed one of its rows too soon.
 	overtaken bool
@@ -87,7 +86,7 @@ func (f *Fetch) Read() {
 	var next atomic.Int64
 	readers := f.readers()
 	work := func() {
-		tables := fetchedTables{timer: readTimer{opened: time.Now()}}
+		tables := fetchedTables{timer: newReadTimer(f.place)}
 		defer tables.close()
 		for i := next.Add(1); i <= int64(len(f.rows)) && !s.closed.Load(); i = next.Add(1) {
 			f.rows[i-1].read(s.disk, &tables)
@@ -134,7 +133,7 @@ func (f *Fetch) Headway() int64 {
 // fetchedTables are those that one goroutine of a Fetch has open. Its next row often lies in the blocks that its last did.
 type fetchedTables struct {
 	open  []*files
-	timer readTimer
+	timer *readTimer
 }
 
 func (t *fetchedTables) of(d *disk, r *fetched) *files {
@@ -143,7 +142,7 @@ func (t *fetchedTables) of(d *disk, r *fetched) *files {
 			return f
 		}
 	}
-	f := newFiles(d, &t.timer, int(r.key[0]), r.shape)
+	f := newFiles(d, t.timer, int(r.key[0]), r.shape)
 	t.open = append(t.open, &f)
 	return &f
 }
@@ -178,13 +177,8 @@ func (r *fetched) read(d *disk, tables *fetchedTables) {
 
 // takeDiskTime is how long gets have spent in the file system since the last call. The rest of their time tells nothing
 // of the disk: on a busy machine, a get from memory often takes longer than one from a good disk.
-func (r *reader) takeDiskTime() (total time.Duration) {
-	for _, it := range [...]*pebble.Iterator{r.rows, r.segments.rows} {
-		if it != nil {
-			total += it.Stats().InternalStats.BlockReadDuration
-			it.ResetStats()
-		}
-	}
+func (f *files) takeDiskTime() (total time.Duration) {
+	total, f.diskTime = f.diskTime, 0
 	return total
 }
 
@@ -201,6 +195,9 @@ func (f *Fetch) handOver() {
 		a.noteRead(row.waited)
 		a.youngBytes += len(row.value)
 		row.fetch = nil
+		if row.end == nil {
+			f.store.disk.counters.Tables[row.key[0]].Fetched.Add(1)
+		}
 	}
 }
 
@@ -213,7 +210,7 @@ func (f *Fetch) overtake(first *fetched) *fetched {
 		f.overtaken = true
 		return first
 	}
-	a, own := &f.store.ahead, &Fetch{store: f.store, lane: f.lane}
+	a, own := &f.store.ahead, &Fetch{store: f.store, lane: f.lane, place: OnLoop}
 	rest := f.rows[slices.Index(f.rows, first):]
 	for _, row := range rest[:min(len(rest), overtakenRows)] {
 		if a.find(row.key) == row { // Otherwise a flush may have changed it.

@@ -25,15 +25,20 @@ type files struct {
 	// If the last scan was stopped at a row, ranges is still there, and it is the first from emptySince on.
 	stopped    bool
 	emptySince []byte
-	// pastSteps are those of the iterators that scans have closed.
+	// pastSteps are those that ranges does not tell of, since it was closed or its figures were reset.
 	pastSteps int
+	// diskTime is for takeDiskTime.
+	diskTime time.Duration
 }
 
-// readTimer adds up the time that a store's loop spends in Pebble. No answer depends on it.
+// readTimer adds up the time that a store's loop, or a reader beside it, spends in Pebble. No answer depends on it.
 type readTimer struct {
 	opened time.Time
 	total  time.Duration
+	place  Place
 }
+
+func newReadTimer(place Place) *readTimer { return &readTimer{opened: time.Now(), place: place} }
 
 func (t *readTimer) start() { t.total -= time.Since(t.opened) }
 func (t *readTimer) stop()  { t.total += time.Since(t.opened) }
@@ -74,6 +79,7 @@ func (f *files) get(key []byte) ([]byte, bool) {
 	defer f.endGet()
 	value, ok, err := f.reader.get(key)
 	must(err)
+	f.countGet(ok)
 	return bytes.Clone(value), ok
 }
 
@@ -86,13 +92,20 @@ func (f *files) scan(from, to []byte, visit visitor) bool {
 		must(err)
 	}
 	defer f.endScan()
-	it, b := f.ranges, &f.budget
+	it, b, counters, rows := f.ranges, &f.budget, f.counters(Scanned), uint64(0)
+	defer func() {
+		f.countStep(counters)
+		counters.Lookups.Add(1)
+		counters.Rows.Add(rows)
+	}()
 	b.to, b.limit = append(b.to[:0], to...), f.shape.appendLimit(b.limit[:0], to)
 	// Pebble may return a key past the limit, if it is already there. So may a locator.
 	visitInRange := func(key, value []byte) bool {
 		if bytes.Compare(key, b.end(to)) >= 0 {
 			return false
 		}
+		f.countStep(counters)
+		rows++
 		f.timer.stop()
 		f.stopped = !visit(key, value)
 		f.timer.start()

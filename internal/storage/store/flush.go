@@ -36,6 +36,8 @@ type part struct {
 	batchBytes int
 	// keyBytes is the part of that which is not values, for each kind of row.
 	keyBytes [appended]int
+	// deletions and bodyBytes are for the Counters.
+	deletions, bodyBytes int
 
 	cached      bool
 	builder     *filterBuilder
@@ -49,12 +51,19 @@ func (p *part) sort() {
 		warmKeysAhead(p.rows, i)
 		p.keyBytes[r.kind] += batchOverhead + int(r.keyLen)
 		p.batchBytes += batchOverhead + int(r.keyLen)
+		p.bodyBytes += len(r.body())
+		if !r.exists() {
+			p.deletions++
+		}
 		if !r.archived {
 			p.batchBytes += int(r.valueLen)
 		}
 	}
 	for _, rows := range p.series {
 		p.batchBytes += (1 + len(rows)/maxLocatedRows) * (batchOverhead + 2*int(rows[0].keyLen))
+		for _, r := range rows {
+			p.bodyBytes += len(r.body())
+		}
 	}
 	sortRows(p.rows)
 	p.rows, p.series = withAppended(p.rows, p.series), nil

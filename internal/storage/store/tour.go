@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"time"
 )
 
 // tourRows is how many rows of the files one step of a Tour passes. Close waits for that.
@@ -55,7 +54,7 @@ func (t *Tour) Step(visit func(key, value []byte)) (more bool) {
 		}
 	}
 	t.layered = nil
-	files, n := newFiles(s.disk, &readTimer{opened: time.Now()}, int(t.table), t.shape), 0
+	files, n := newFiles(s.disk, newReadTimer(Beside), int(t.table), t.shape), 0
 	defer func() { closeAll(files.takeIterators(nil)) }()
 	files.budget.rows, files.skipsArchived = tourRows, true
 	files.scan(t.from, files.end, func(key, value []byte) bool {
@@ -88,7 +87,7 @@ func (c *Scout) Pass(from []byte) (reached []byte) {
 	if s.closed.Load() {
 		return from
 	}
-	files := newFiles(s.disk, &readTimer{opened: time.Now()}, int(from[0]), noHistory)
+	files := newFiles(s.disk, newReadTimer(Beside), int(from[0]), noHistory)
 	defer func() { closeAll(files.takeIterators(nil)) }()
 	files.budget.rows = c.steps
 	files.scan(from, files.end, func(key, value []byte) bool {

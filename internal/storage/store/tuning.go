@@ -51,6 +51,7 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 		Logger:             d.guard,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.guard.fail,
+			CompactionEnd:   func(info pebble.CompactionInfo) { d.counters.countCompaction(info) },
 			FlushEnd:        d.noteFlushEnd,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.guard.fail(info.Details) },
 		},
