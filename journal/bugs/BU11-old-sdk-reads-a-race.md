@@ -6,4 +6,4 @@ A test of old SDKs found it. `runs.history` threw a `TypeError`.
 
 **Fix.** It hides them in histories too.
 
-**Test.** `TestAnOldClientCanReadTheHistoryOfARace`.
+**Test.** "an old client can read the history of a race" (a test until format 13).

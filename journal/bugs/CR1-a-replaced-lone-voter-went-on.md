@@ -22,6 +22,6 @@ of its disk and the cut, since nothing tells it of the copy.
 **A successor that waits** for those seconds was weighed, and saves nothing. The writes that the old process acknowledges meanwhile
 are on the old disk, whenever the successor begins. It would also delay every reboot, which a successor cannot tell from its own start.
 
-`TestAReplacedOneOfTwoNodesLosesNoWriteThatItTakesWhileCutOff` shows what is left, and is expected to fail.
+"a replaced one of two nodes loses no write that it takes while cut off" (a test until format 13) shows what is left, and is expected to fail.
 
 **Ended in format 13,** where [one replica means one node](../design/one-replica-one-node.md). The open test or check named above went with that shape.

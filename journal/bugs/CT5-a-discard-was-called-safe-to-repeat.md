@@ -6,4 +6,4 @@ Found by an independent test of the console. The repeat deleted a dead letter th
 
 **Fix.** Discards and redrives ask the operator to look again first.
 
-**Test.** `TestADiscardWithoutAnAnswerIsNotCalledSafeToRepeat`.
+**Test.** "a discard without an answer is not called safe to repeat" (a test until format 13).

@@ -8,4 +8,4 @@ An independent test of programs for the last release found it, with the text "12
 
 **Cost.** Until the raise, a TypeScript worker reads such a text as a number, as in the last release.
 
-**Test.** `TestAKeyedPushOfATextIsTheSameAsTheLastReleasesBeforeTheRaise`.
+**Test.** `TestAKeyedPushOfATextIsTheSameAsThatOfFormat9BeforeTheRaise`.

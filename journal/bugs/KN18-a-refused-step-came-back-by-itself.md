@@ -23,4 +23,4 @@ power cut. So sound groups would be held for a recovery. A fix needs the log's i
 
 **Test.** `TestALogWithOnlyTheEmptyEntryOfATermStandsBeforeIt`, `TestALogThatIsAllConfirmedIsHeldToo` and `TestARequestThatALeaderLogsAfterItWakesIsHeldToo`.
 
-`TestARefusedStepDoesNotComeBackOnOldDisksOfTheSameTerm` shows what is left, and is expected to fail.
+"a refused step does not come back on old disks of the same term" (a test until format 13) shows what is left, and is expected to fail.

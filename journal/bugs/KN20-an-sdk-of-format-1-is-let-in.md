@@ -6,4 +6,4 @@ Known from a review of the last release.
 
 **Fix.** From format 10 on, a client that states no revision is refused when it connects, and the raise closes its connections. That also ends the SDKs of format 5. The probe stays for the time before the raise.
 
-**Test.** `TestAfterTheRaiseAnSDKThatStatesNoRevisionIsRefused`.
+**Test.** `TestAnSDKThatStatesNoRevisionIsRefusedInEveryFormat`.

@@ -12,7 +12,7 @@ Two commands before the first read now meet [KN37](KN37-a-second-consume-hung.md
 
 **Left.** Another process that reads from the command's end of the socket takes that error too. Nothing here could test macOS. Behind a filter no fix is possible, since a filter that has passed a line on and one that has dropped it read alike.
 
-**Test.** `TestAGroupGoesOnAfterTheLastLineThatLeftASocket`, `TestALateReaderOfASocketSkipsNoRecord` and the two beside it. `TestAGroupGoesOnAfterTheLastLineThatLeftAFilter` is expected to fail.
+**Test.** "a group goes on after the last line that left a socket" (a test until format 13), "a late reader of a socket skips no record" (a test until format 13) and the two beside it. "a group goes on after the last line that left a filter" (a test until format 13) is expected to fail.
 
 **Cost (NX4).** An independent test of this fix found that 30,000 records took Node.js 16 s, against 0.5 s before. With a finer sleep they take 4.2 s on crowded cores. The rest is the wait for each line, which a pipe has too. `make open-checks` shows it, with 3.7 s against 0.18 s in one run.
 

@@ -11,4 +11,4 @@ Found by a reading of the manual. After a restore, a token that was revoked sinc
 **A node that refuses** all tokens once it has reached nobody for long was weighed. It would end the stale reads that a cut-off follower
 promises to good tokens, and stop the survivor of two nodes. The revoked token would still work until then.
 
-`TestANodeThatReachesNobodyRefusesARevokedToken` shows what is left, and is expected to fail.
+"a node that reaches nobody refuses a revoked token" (a test until format 13) shows what is left, and is expected to fail.

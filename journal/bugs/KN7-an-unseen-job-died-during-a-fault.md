@@ -10,4 +10,4 @@ A check of queues under faults found four such dead letters.
 TypeScript had the same limit of 5 s: see `sdk/typescript/test/long-outage.test.ts`.
 Python had both faults: see `test_a_job_whose_lease_runs_out_on_its_way_keeps_its_attempt` and `test_an_unseen_job_gets_its_attempt_back_after_an_outage`.
 
-`TestAnUnseenJobKeepsItsAttemptIfItsClientClosesInAnOutage` is expected to fail.
+"an unseen job keeps its attempt if its client closes in an outage" (a test until format 13) is expected to fail.

@@ -14,7 +14,7 @@ is noted like a signal, and its older copies conflict.
 **Left.** A hang-up that a proxy or a cut link keeps from the node goes unseen.
 
 **Test.** `TestAHandlerKnowsOfAHangUpThatTheServerHasYetToRead`, `TestAKeyedSignalIsNotSentForACallerWhoHasHungUp`,
-`TestATransactionDoesNotCommitAfterItsRepeatHasFailed` and `TestAFirstCopyDoesNotApplyAfterItsRepeatWasRefused`.
+`TestATransactionDoesNotCommitAfterItsRepeatHasFailed` and "a first copy does not apply after its repeat was refused" (a test until format 13).
 
 `TestAFirstCopyThatAProxyHeldDoesNotApplyAfterItsRepeatWasRefused` shows what is left, and is expected to fail.
 

@@ -10,4 +10,4 @@ it may have acked or passed on a job. Python uses Go's code.
 
 **By design.** If the run had made a call for its own job before such a join, later calls are not checked, since it may have left that job on purpose.
 
-**Tests.** `TestAJoinKeepsTheJobsOfTheForkingBranchBesideThoseOfItsArms`, `sdk/typescript/test/joined-jobs.test.ts`.
+**Tests.** "a join keeps the jobs of the forking branch beside those of its arms" (a test until format 13), `sdk/typescript/test/joined-jobs.test.ts`.

@@ -15,4 +15,4 @@ is down, which may be for good. In the second it saves nothing, since the writes
 write that only a client had heard of would stay unnoticed even so. That story is outside the assumption about a minority of disks.
 For a refused step, see [KN18](KN18-a-refused-step-came-back-by-itself.md).
 
-`TestOldDisksWaitForASilentPartitionThatKnowsOfALaterLeader` shows what is left, and is expected to fail.
+"old disks wait for a silent partition that knows of a later leader" (a test until format 13) shows what is left, and is expected to fail.

@@ -19,5 +19,5 @@ PR3 was [fixed in another way](PR3-GB10-a-parent-could-not-stop-its-child.md).
 **Left.** A busy parent can still work in the middle of a child that waits for another's signal, since nothing says whom a signal
 will come from. A parent that must work before it stops a working child hangs with it, as a limit of one demands.
 
-**Tests.** `TestAChildThatPollsForASignalHandsTheRoomBack`, `TestAChildThatWillGoOnByItselfKeepsTheRoom`,
+**Tests.** "a child that polls for a signal hands the room back" (a test until format 13), `TestAChildThatWillGoOnByItselfKeepsTheRoom`,
 `TestABusyParentsRoomGoesToTheChildThatItWaitsForAndThenBack`.

@@ -5,7 +5,7 @@
 | 32 bytes that were put came back as 33. `workflow await` did the same. | `printValue` added a newline everywhere, and a test expected it. | Only a terminal gets one. | `TestAValuePassesThroughPipesUnchanged` |
 | A script got 100 items of a list, and success. | The default of `--limit`. | Lists are whole, but for a table on a terminal. Failing instead would have broken scripts for no gain. | `TestAScriptGetsAWholeList` |
 | `--since=-5m` printed nothing. | It meant five minutes from now. | It is refused, in `workflow ls` too. | `TestANegativeAgeIsRefused` |
-| `stream consume` into `head -1` moved its group past 500 records. | A write succeeds once it is in the pipe's buffer. | See below. | `TestAGroupGoesOnAfterTheLastLineThatLeftThePipe` |
+| `stream consume` into `head -1` moved its group past 500 records. | A write succeeds once it is in the pipe's buffer. | See below. | "a group goes on after the last line that left the pipe" (a test until format 13) |
 
 Handling `EPIPE` is not enough for the last, since the lines are lost before the first error. A record now counts only once the pipe is empty, and the next is not written
 until then, so a reader's own buffer cannot swallow several. The pipe is shrunk to one page, which lets `poll` wait for that. A closed pipe ends the command quietly,

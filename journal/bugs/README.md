@@ -1,7 +1,7 @@
 # Bugs
 
 Each of these says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. An id is only a name, and a *lead* was first found by reading.
-Earlier bugs are in [one list](bugs.md), and those that are open are among the [known issues](../../docs/guarantees.md#known-issues).
+Earlier bugs are in [one list](bugs.md), and those that are open are among the [known issues](../../docs/known-issues.md).
 
 | bug | what went wrong |
 |---|---|
@@ -669,3 +669,12 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [CY1-a-removed-field-blocked-newer-go-code](CY1-a-removed-field-blocked-newer-go-code.md) | Go code that had removed a field of its input was blocked for good |
 | [CY5-a-keyed-push-of-a-text-across-releases](CY5-a-keyed-push-of-a-text-across-releases.md) | Before the raise, two releases of the Go SDK refused each other's keyed push of a text |
 | [SY1-SY2-regressions-of-getters-and-inputs](SY1-SY2-regressions-of-getters-and-inputs.md) | Faults in the fixes of CY3 and GO6 |
+| [PB1-PB2-a-node-depended-on-its-logs-reader](PB1-PB2-a-node-depended-on-its-logs-reader.md) | PB1, PB2: a node depended on its log's reader |
+| [PB3-settings-that-operators-meet](PB3-settings-that-operators-meet.md) | PB3, and three defaults that operators would meet |
+| [PB4-PB5-PB7-files-as-they-were-issued-and-saved](PB4-PB5-PB7-files-as-they-were-issued-and-saved.md) | PB4, PB5, PB7: some clients refused a CA, or JSON, that others took |
+| [PR4-a-borrower-keeps-the-room](PR4-a-borrower-keeps-the-room.md) | PR4: a busy parent worked in the middle of its child, under a limit of one |
+| [RD1-RD3-each-ending-had-its-own-idea-of-a-stray-call](RD1-RD3-each-ending-had-its-own-idea-of-a-stray-call.md) | RD1, RD3: a refund overtook a charge after a terminate or a fork |
+| [RD2-a-call-that-waited-for-room](RD2-a-call-that-waited-for-room.md) | RD2: a call that had waited for room was made for a job that another consumer had acked |
+| [RD4-a-deploy-blocked-a-failed-parent](RD4-a-deploy-blocked-a-failed-parent.md) | RD4: a deploy behind a version blocked a failed parent for good |
+| [a-terminate-erased-a-refund](a-terminate-erased-a-refund.md) | A terminate erased a refund that was owed, and a failed refund read as a clean cancel |
+| [the-console-took-more-than-it-showed](the-console-took-more-than-it-showed.md) | The console's actions took more than it had shown, and hid their outcomes |

@@ -9,4 +9,4 @@ An independent test of those fixes found them all.
 | SK4 | After a stop, first calls were made for lost jobs. | Opened calls were handed back as if they had begun. | The worker first says that they have not. | `TestAStoppingWorkerSaysWhichOpenedCallsHaveNotBegun` |
 | SK6 | `err == ErrNoJob` was false. | `PopFrom` wrapped it. | It no longer does. | `TestARequestThatCannotDecodeSaysWhetherItMayHaveApplied` |
 | SK7 | A codec that hung on a result held its run for ever. | Nothing bounded the time after the code's return. | After the time-out, or at least 30 s, the step is put off. | `TestAResultThatIsNeverEncodedStallsItsAttempt` |
-| SK8 | A call after a `Parallel` was made for a lost job. | The join took a branch's lapsed lease for an ack. | The join keeps it. | `TestAJoinDoesNotTakeALeaseThatHasRunOutForAnAck` |
+| SK8 | A call after a `Parallel` was made for a lost job. | The join took a branch's lapsed lease for an ack. | The join keeps it. | "a join does not take a lease that has run out for an ack" (a test until format 13) |

@@ -12,4 +12,4 @@ waits hands it over. Both go to the front of the gate's line first, so a limit o
 
 [Later finds](PR3-PR4-PR7-GB4-GB5-who-hands-the-room-back.md) changed which children hand it back. A parent remembers 64 of them.
 
-**Test.** `TestAChildThatOnlyWaitsHandsTheRoomBackToItsBusyParent`.
+**Test.** "a child that only waits hands the room back to its busy parent" (a test until format 13).

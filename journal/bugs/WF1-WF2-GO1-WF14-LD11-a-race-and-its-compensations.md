@@ -12,6 +12,6 @@ like one that is put off, so every released SDK understands it, and the other br
 **Tests.** `TestOnlyItsOwnRaceWaitsForALosersChild`, `TestInACanceledRunALoserWaitsForAllChildren`.
 
 **Left.** An SDK of format 9 cannot send a child's start again once that is open, so a held start still takes the run from it. A call beside it is
-cut short, and made again with the same key. `TestAnOlderWorkersCallOutlastsAHeldStartBesideIt` shows that, and passes with the present SDK.
+cut short, and made again with the same key. "an older workers call outlasts a held start beside it" (a test until format 13) shows that, and passes with the present SDK.
 The only other answer that such an SDK understands is `too_early`. That was not built: the run would keep its place in the worker while it waits, and
 enough such parents would leave none for their children.

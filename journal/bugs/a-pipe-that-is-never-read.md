@@ -15,7 +15,7 @@ A reader that takes only some of the lines gets all of them again. So does one w
 A second reading changed two things. A reader that kept the pipe open and never emptied it held the group's streams for ever, through a process that nobody knew of. The successor now leaves after an hour, before the lines.
 And the command now exits only once the successor is connected, so a successor that cannot start is reported, and those moments are one poll and one request.
 
-`TestAProgramThatWaitsForTheExitAndNeverReadsSkipsNoRecord` failed before. `TestAProgramMayReadItsRecordsAfterTheExit` now has a lease of an hour, so that only the successor can free the stream.
+"a program that waits for the exit and never reads skips no record" (a test until format 13) failed before. "a program may read its records after the exit" (a test until format 13) now has a lease of an hour, so that only the successor can free the stream.
 
 One program that worked with format 5 is broken: it waits for a second `consume` before it reads the first one's lines. That takes an hour, and repeats them. The changelog has the step. Three ways out were weighed, and none was built.
 

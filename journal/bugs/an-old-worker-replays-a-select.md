@@ -12,4 +12,4 @@
 An open select is renamed too, so its event cannot reach the worker later. A race's last steps are shown under a kind that the old SDKs know.
 A select that its timer or a cancel has ended still passes for a plain wait that ended so, as in the new SDKs.
 
-`TestAWorkerOfTheLastReleaseBlocksARunWithASelectOrARace` runs the real SDKs, and failed with both.
+"a worker of the last release blocks a run with a select or a race" (a test until format 13) runs the real SDKs, and failed with both.

@@ -9,6 +9,6 @@ retention is over.
 **Fix.** The fork's own row in `heirs` is asked too (`adoption.go`).
 
 **Left.** A fork forgets its source when it continues as new, so after that nothing leads to it. Nor does that row name the source's earlier generations.
-`TestTheRaiseReachesTheChildOfAForkThatHasContinuedAsNew` is expected to fail.
+"the raise reaches the child of a fork that has continued as new" (a test until format 13) is expected to fail.
 
 **Test.** `TestTheRaiseReachesTheChildOfAForkWhoseSourceIsGone`.

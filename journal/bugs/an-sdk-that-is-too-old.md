@@ -52,4 +52,4 @@ A right time in the first command proves an old SDK only if the client cannot ha
 | Judge only a command that comes within 200 ms of the greeting. | Chosen. Both SDKs of format 5 open a second link only at a sweep, and the first comes 250 ms after the greeting. |
 
 That closes both leftovers: leaders are named from the start, and connections share nothing. A delay can only let a client in.
-The cost is that an SDK of format 1 whose first write comes later is not refused. `TestAClientIsRefusedOnlyIfItCannotHaveLearnedTheTimeElsewhere` has the rule.
+The cost is that an SDK of format 1 whose first write comes later is not refused. "a client is refused only if it cannot have learned the time elsewhere" (a test until format 13) has the rule.

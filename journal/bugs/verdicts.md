@@ -19,7 +19,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 
 | item | what | verdict | evidence |
 |---|---|---|---|
-| KN1 | A race swallows its losers' signals | open | Mostly fixed. The rest [has no fix](KN1-TY4-signals-that-nobody-acted-on.md), since a loop that collects a batch has the same history: `TestALoserListsTheFirstOfTwoPayments`. |
+| KN1 | A race swallows its losers' signals | open | Mostly fixed. The rest [has no fix](KN1-TY4-signals-that-nobody-acted-on.md), since a loop that collects a batch has the same history: "a loser lists the first of two payments" (a test until format 13). |
 | KN2 | A used key with another payload is dropped | fixed | [It is refused](KN2-a-used-key-with-another-payload.md). |
 | KN3 | An old manifest hides a log's end | fixed | `TestAnOldManifestIsNoticed`. |
 | KN4 | `stream consume` skips records | open | [Fixed for local sockets on Linux](KN4-consume-into-a-socket.md). macOS was not tried. **Read:** there is no fix behind a filter, since one that drops a line looks like one that loses it. |
@@ -29,7 +29,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN8 | A schedule drops missed starts | fixed | [It makes up all](KN8-missed-starts.md). |
 | KN9 | A slow call is made twice | open | The late success is recorded, in a branch too. The second attempt still begins: a slow call looks like one that hangs, which must be tried again. |
 | KN10 | `MaxAttempts: 1` is not at most once | a feature | A call that is cut short is made again under its key, as promised. |
-| KN11 | New keys after a loss | open | Most such runs are paused. Three cases are left, of which `TestALoopFarBelowAReleasedRunIsPausedOverNewKeys` shows one. |
+| KN11 | New keys after a loss | open | Most such runs are paused. Three cases are left, of which "a loop far below a released run is paused over new keys" (a test until format 13) shows one. |
 | KN12 | A parent refunds while its child's fork pays | fixed | [The fork is adopted or paused](WF18-KN12-KN13-forks-outside-their-scope.md). |
 | KN13 | Older children outlive their parents | open | Fixed from the raise to 12, for a middle generation's children too. Before the raise [it has no fix](KN13-older-children-and-late-forks.md), and its check shows it. |
 | KN14 | Continue-as-new drops compensations | fixed | They are listed if the run fails or is canceled, and are still not done: `TestCompensationsThatAContinueDroppedAreListedIfTheRunFails`. |
@@ -38,11 +38,11 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN17 | A change without a version goes unnoticed | fixed | `TestAParentThatHasFailedAndCanceledItsChildGoesForwardNoMore`, and its check holds. |
 | KN18 | A refused step comes back | open | Two more causes are fixed, and its check held in eight runs of eight. [Its file](KN18-a-refused-step-came-back-by-itself.md) says what is left. |
 | KN19 | A TTL of 0 makes a key permanent | fixed | `TestATTLThatComesToZeroIsRefusedAndTheKeyStillExpires`. A put without a TTL still clears the expiry, as documented. |
-| KN20 | An SDK of format 1 is let in | fixed | From the raise to 12: `TestAfterTheRaiseAnSDKThatStatesNoRevisionIsRefused`. |
+| KN20 | An SDK of format 1 is let in | fixed | From the raise to 12: `TestAnSDKThatStatesNoRevisionIsRefusedInEveryFormat`. |
 | KN21 | Old bugs before the raise | open | Bounds still drop each other at format 5, as its check shows. **Read:** there that is the only way to remove one bound of a limit, so neither a merge nor a refusal is right for both meanings. The schedule is mended. |
 | KN22 | A key is read after its TTL and a sleep | fixed | `TestAKeyIsNotReadJustAfterASleepOfTheLeaderWithTheSlowClock`. |
 | KN23 | A deposed leader's numbers meet its successor's | fixed | From format 12 on, an entry has [a budget of numbers](KN23-a-deposed-leaders-numbers-could-meet-its-successors.md). |
-| KN24 | Shown times are far behind | no fix | **Read:** two clocks that disagree look the same in both stories. `TestLogTimeKeepsUpAfterAnOutageBesideASlowClock` shows it. A backup's time is fixed: `TestABackupThroughAWrongClockHasTheTrueTime`. |
+| KN24 | Shown times are far behind | no fix | **Read:** two clocks that disagree look the same in both stories. "log time keeps up after an outage beside a slow clock" (a test until format 13) shows it. A backup's time is fixed: `TestABackupThroughAWrongClockHasTheTrueTime`. |
 | KN25 | Collapse when state outgrows memory | open | [One cause is fixed](KN25-a-long-compaction-stalled-a-leader.md). Under that load, workers still lose leases. |
 | KN26 | Limits deadlock sound runs | open | Two limits and late limits are fixed. A wait for a signal is left: `TestAParentThatWaitsForItsHeldChildsSignalMakesRoom`. |
 | KN27 | Two kills quarantine a sound replica | open | It reopens by itself, at the latest after five minutes. A quarantined directory, and four kills in one entry, still need an operator. |
@@ -62,16 +62,16 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN41 | Workers lose leases or fill up | open | [Two copies of the SDK](KN41-two-copies-of-the-sdk.md) are fixed. In one run, a TypeScript worker that was stopped for 95% of 25 s lost no lease of 300 runs, but finished none meanwhile, where Go finished 200. With less time it loses leases, as its check shows. A job's lease of 2 s was not tried again. |
 | KN42 | One token takes the cluster down | a feature | Disks no longer fill to a halt. One namespace can get all writes refused, as its check shows, and that needs quotas. |
 | KN43 | Dependencies were never checked | open | The database of vulnerabilities could not be reached. |
-| KN44 | A revoked token works again | open | Fixed for [a restore and a node that starts](KN44-a-revoked-token-worked-again.md). No fix is known for a recovery without the revocation, or for a node that reaches nobody: `TestANodeThatReachesNobodyRefusesARevokedToken`. |
+| KN44 | A revoked token works again | open | Fixed for [a restore and a node that starts](KN44-a-revoked-token-worked-again.md). No fix is known for a recovery without the revocation, or for a node that reaches nobody: "a node that reaches nobody refuses a revoked token" (a test until format 13). |
 | KN45 | An operator's certificate cannot be revoked | a feature | It needs a new kind of revocation: `TestAnOperatorsCertificateCanBeRevoked`. |
 | KN46 | A stolen token's tokens survive it | a feature | It needs a new kind of revocation: `TestTheTokensThatAStolenTokenHasMadeEndWithIt`. |
 | KN47 | A codec accepts plain values | a feature | It needs a strict mode: `TestAClientWithACodecDoesNotBelieveAPlantedValue`. |
 | KN48 | Smaller leaks | a feature | **Read:** using the lease in a history needs the right to write, which can pop and ack anyway. `--token` and a node without `--certs` are each chosen, and the latter listens only on the loopback. A limit on handshakes would be new. |
 | KN49 | A backlog has no bound | a feature | Bounded backlogs were withdrawn. KN56 is the question of whether one ends. |
-| KN50 | A limit is not always a bound | open | Runs are counted again after a recovery or a vouch. Popped jobs are not, nor is earlier work: `TestALimitCountsTheRunsThatBeganBeforeIt`. |
-| KN51 | A call begins after a cancel | no fix | **Read:** a worker can stall after its last check, so only an order that waits for calls could close it. `TestNoCallActsAfterItsRunsTerminateHasReturned` shows it. |
+| KN50 | A limit is not always a bound | open | Runs are counted again after a recovery or a vouch. Popped jobs are not, nor is earlier work: "a limit counts the runs that began before it" (a test until format 13). |
+| KN51 | A call begins after a cancel | no fix | **Read:** a worker can stall after its last check, so only an order that waits for calls could close it. "no call acts after its runs terminate has returned" (a test until format 13) shows it. |
 | KN52 | Python's takeover takes ten seconds | refuted | With its node cut off, another worker went on after 3.3 to 4.2 s in three runs. A lone worker must first move, which took up to 5.0 s. |
-| KN53 | One clock holds up a channel | open | `TestAKeyThatMayHaveExpiredHoldsUpNoWriteToAnother`. No fix was tried, since setting the write aside breaks an outbox's order. |
+| KN53 | One clock holds up a channel | open | "a key that may have expired holds up no write to another" (a test until format 13). No fix was tried, since setting the write aside breaks an outbox's order. |
 | KN54 | One partition disturbs others on a link | refuted | In two runs on real processes, 24 writers to one key filled 20 Mbit/s for 20 s, and the other partitions kept their leaders. A few small writes took 2.4 s. |
 | KN55 | Smaller promises | open | [`cluster init`](KN55-a-founding-did-not-wait-for-its-nodes.md), [the alert](KN55-no-alert-for-a-node-without-a-target.md) and [a node that freezes in a backup's cut](L79-a-backup-waits-for-a-frozen-node.md) or [early in a transfer](KN55-a-source-that-freezes.md) are fixed. Priorities and a branch's span are left. |
 | KN56 | `cold.json` failed its audit | refuted | [Left to drain](../runs/cold-left-to-drain.md), the full load ended after 1,180 s and passed. |
@@ -245,7 +245,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | TS 10 | A swap encodes its value again | fixed | [It showed](a-typescript-swap-stored-a-later-value.md) after an injected conflict. |
 | TS 11 | Twins of GO6, GO14, GO17 and PT19 | open | [The first two showed](GO6-GO14-in-typescript-and-python.md), and are fixed but for the unknown fields of inner objects that are copied, and for SY6. GO17's was fixed before. **Read:** the cluster now knows a repeat with other escapes. |
 | TS 12 | Secured clusters, versions and recoveries | open | The conformance suite has tokens, mixed versions, restores and recoveries for TypeScript. A trial with a codec and with one route under lost replies was cut short, and has no verdict. |
-| US 1 | A codec that is turned on later | open | It showed as CB3, and is fixed in part: `TestAStartsRepeatIsKnownAfterACodecIsTurnedOn`. |
+| US 1 | A codec that is turned on later | open | It showed as CB3, and is fixed in part: "a starts repeat is known after a codec is turned on" (a test until format 13). |
 | US 2 | A delayed run's fork begins at once | fixed | For a paused source: `TestTheForkOfADelayedRunKeepsTheDelay`. A terminate ends the delay. |
 | US 3 | Later jobs see an `AsyncLocalStorage` | fixed | [It showed](typescript-endings-had-no-one-place.md). |
 | US 4 | TypeScript ignores unknown options | fixed | It showed as LD8. |

@@ -189,3 +189,11 @@ In about the order of the work.
 | [review-of-tests-for-format-10](review-of-tests-for-format-10.md) | A review of the old tests that changed for format 10 |
 | [review-of-tests-for-format-11](review-of-tests-for-format-11.md) | A review of the tests that changed for format 11 |
 | [review-of-tests-for-format-12](review-of-tests-for-format-12.md) | A review of the tests that changed for format 12 |
+| [buckets](buckets.md) | Backups in a bucket |
+| [consume-into-a-pipe](consume-into-a-pipe.md) | A pipe is no acknowledgment |
+| [format-13](format-13.md) | Format 13: gates that name their format, and no code for old SDKs |
+| [one-replica-one-node](one-replica-one-node.md) | One replica means one node |
+| [partly-read-values-in-typescript-and-python](partly-read-values-in-typescript-and-python.md) | Partly read values in TypeScript and Python |
+| [reading-in-part](reading-in-part.md) | Values that are read in part |
+| [refusals-and-keys](refusals-and-keys.md) | A refusal binds its key, or says that it does not |
+| [three-rules-for-steps](three-rules-for-steps.md) | Three rules in place of three guesses |

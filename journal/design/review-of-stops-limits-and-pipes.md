@@ -8,7 +8,7 @@ Each change was read for a bad order of events, which was then forced. Every tes
 |---|---|---|---|
 | Under a limit of one, a run that had started its successor and then waited for a payment let the successor run beside it. Format 5 kept them apart. | One flag on the run made every wait for a child a reason to stand aside. | The child's row, and the scope, say whether the wait is for a rival. | `TestAParentKeepsItsRoomWhileItWaitsForOtherChildren` |
 | Over a link of 200 ms, a stopped consumer returned with its job still leased. If the process then exits, that costs an attempt. Both SDKs. | The give-back had the 40 ms of an abandoned pop. The release that it replaced had a second. | It gets that second. | `TestAStoppedConsumerWaitsToGiveItsJobBackOverASlowLink`, `consumer-stop.test.ts` |
-| `stream consume --limit 2` into a command that died after 4 s without reading skipped both records. | Any reader that took 3 s was thought to wait for the exit. | Only a process above the command is, which `/proc` tells. | `TestAReaderThatIsSlowToStartAndThenDiesSkipsNoRecord` |
+| `stream consume --limit 2` into a command that died after 4 s without reading skipped both records. | Any reader that took 3 s was thought to wait for the exit. | Only a process above the command is, which `/proc` tells. | "a reader that is slow to start and then dies skips no record" (a test until format 13) |
 | With a codec, TypeScript's second payload under a signal's key was dropped. | It sent no digest. | It sends one. | `signal-keys.test.ts` |
 | A trace lacked a short sleep's span on a starved machine. | The timer fired while the yield was on its way. What is recorded under a hold counted as seen. | A yield with old news leaves the last event unseen. | `TestAWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace` |
 | A TypeScript handler that hung kept its job for five minutes, with a lease of 300 ms. | Every handler might block for that long. | It may for ten leases, which by default is the same for a job. | `TestATypeScriptProcessThatHangsAfterALongTurnLosesItsLeases`, unchanged |

@@ -65,7 +65,7 @@ unless a row says otherwise. New tests were not judged. The repairs are the revi
 | A field that older code carries keeps its place. | rightly changed | The same fields and values are demanded, byte for byte. |
 | The views' harness stamps the newest format. The story `lease` has other words, and the last audit waits for lapsed leases. | rightly changed | They tried only the unmended logic. That now rests on the guard of format 9 and on the tests that name a format. |
 | Four tests of leases that ran out discard the dead job. | as strict | An unseen job now comes back. Handing out the stale one still fails them. |
-| A child that only waits has no deadline. | as strict | The demands are the same. `TestAChildThatPollsForASignalHandsTheRoomBack` has the timed wait. |
+| A child that only waits has no deadline. | as strict | The demands are the same. "a child that polls for a signal hands the room back" (a test until format 13) has the timed wait. |
 | The mutant `split-overtakes-no-heir` has a new text. | as strict | It is the same fault. It was run, and `TestTheTermsOfANewHalfDoNotOvertakeTheOldOnesHeir` catches it. |
 | The test of a new leader's counted time starts all clocks a minute back. | as strict | The old cases keep their demands, and one is added. |
 | The open checks of FW7, IF8, KN17 to KN19, LG3, LG4, ND3, OP3, OP7, OP8, PT5, RC1, ST2, TY4 and TY5 are gone. | rightly changed | Each bug's file names a plain test. The checks were not run again for this review. |

@@ -35,7 +35,7 @@ These verdicts come from reading each change beside the test that it replaces. T
 | `mutants/tight.go` | Stricter. It adds two limits, and changes none. |
 | `TestATypeScriptMemberThatLeavesAfterALongTurnHoldsNoStream` | Stricter. The thread's sync now always comes late, and the test no longer goes on after 10 s without it. It fails if the member leaves without `renewalsEnded`. |
 | `TestATypeScriptMemberThatIsStoppedSavesItsPositionsThoughItsThreadCannotConnect` | As strict, with the same lease, patience and demand. It fails without the member's own sync before that wait. |
-| `TestOnlyAnSDKThatIsTooOldIsRefused` | Stricter for format 5, which now also writes at once. **Weaker for format 1**, as the promise now is. A client that reads for a second and then writes had to be refused, and is now let in. The first worker had to be refused, and now workers are tried until one is, while the others may play their runs. So it would pass if most of them got in. The gateway's own test has the rule of 200 ms, but nothing shows how often a real worker is that quick. |
+| "only an SDK that is too old is refused" (a test until format 13) | Stricter for format 5, which now also writes at once. **Weaker for format 1**, as the promise now is. A client that reads for a second and then writes had to be refused, and is now let in. The first worker had to be refused, and now workers are tried until one is, while the others may play their runs. So it would pass if most of them got in. The gateway's own test has the rule of 200 ms, but nothing shows how often a real worker is that quick. |
 | `TestAnOldHalfElectsThoughACopyOfItsStepsHomeIsClosed` | As strict about its bug: it fails if one closed copy has a veto again. Its set-up now rules out a disk that does not know its slots. With such a disk the old half waits for the closed copy, though all of its own replicas run. This test no longer meets that case, and does not show that the wait ends. |
 | `TestASignalThatDoesNotFitInTheHistoryIsKeptForTheNextGeneration` | As strict for the new rule. It still checks all 13 waits and the kept signal, and adds that no failure is recorded. The wait after the join is gone, since the branches no longer end. |
 | `TestWaitsLeaveRoomForACallThatIsUnderWayBesideThem` | It was weaker. It took any answer without an event for a withdrawn wait, and so could pass with a history that was not full. Now each wait must have its whole signal or be gone, and the first ones must have theirs. |

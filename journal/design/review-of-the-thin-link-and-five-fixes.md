@@ -5,7 +5,7 @@
 | test | verdict |
 |---|---|
 | `TestARunThatMeetsALimitIsCompensated` | As strict. It has the same 20 results of the largest size, the same error and compensation, and now also sees all children complete. The other order is covered by the tests of full histories. |
-| `TestAProgramMayReadItsRecordsAfterTheExit` | Stricter, since no lease can run out to free the stream. |
+| "a program may read its records after the exit" (a test until format 13) | Stricter, since no lease can run out to free the stream. |
 
 Only two other conformance tests fill a history, in `children_test.go` and `full_history_test.go`. Both see each wait open before its result is sent, so neither races the rule.
 

@@ -29,7 +29,7 @@ with 3,584,109 requests that succeeded, and then from one run at Tidewell's peak
 
 <!-- end of summary -->
 
-*Held* means that no record contradicts the part of the promise that the named checks judge, which is seldom all of it. A promise that a [known issue](../../docs/guarantees.md#known-issues) or another bug of that commit breaks is *broken*, though no run here may have met it.
+*Held* means that no record contradicts the part of the promise that the named checks judge, which is seldom all of it. A promise that a [known issue](../../docs/known-issues.md) or another bug of that commit breaks is *broken*, though no run here may have met it.
 *Operations* adds up the judgments of the checks, and *faults* are those of the runs in which they judged, where a drill counts as one. The checks are:
 
 - **A number with a letter:** that row of `make verify`. It ran plain and secured, with vouches, with old disks, with one clock an hour slow or fast, with failing disks, and with all its drills. Two of its runs had only drills.
@@ -174,7 +174,7 @@ with 3,584,109 requests that succeeded, and then from one run at Tidewell's peak
 | D110 | held | 96 | 3 | 9h |  |
 | D111 | held | 36 | 3 | 9i |  |
 | D112 | held | 21 | 3 | 12b |  |
-| D113 | held | 456 | 3 | 12d | Only connections and waiting requests. A flood of large puts [misses its aim](../../docs/guarantees.md#known-issues) for a node's memory. |
+| D113 | held | 456 | 3 | 12d | Only connections and waiting requests. A flood of large puts [misses its aim](../../docs/known-issues.md) for a node's memory. |
 | D114 | held | 45 | 3 | 12a |  |
 | D115 | **broken** | 393 | 1 | 12c | Z3 is open for a steady flow of jobs that nobody pops, each with a new route and fairness key. |
 | D116 | held | 1,298 | 1,256 | R |  |

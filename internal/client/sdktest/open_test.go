@@ -30,22 +30,6 @@ func TestATransactionEndsBesidePlainPuts(t *testing.T) {
 	}))
 }
 
-func TestNoCallActsAfterItsRunsTerminateHasReturned(t *testing.T) {
-	f, acted := newFixture(t, nodetest.Options{}), make(chan bool, 1)
-	worker := keelson.NewWorker(f.client)
-	courier.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
-		return "", run.Call("charge", func(ctx context.Context, _ string) error {
-			// This stands for a worker that is held up between its last check and the call's first act.
-			err := byRival(func() error { return f.client.TerminateRun(f.ctx, "r", "fraud") })
-			acted <- err == nil && ctx.Err() == nil
-			return nil
-		})
-	})
-	f.background(worker.Run)
-	f.ok(errorOf(courier.Start(f.ctx, f.client, "r", "")))
-	f.gives(false)(received(f, acted), nil)
-}
-
 func TestAClientWithACodecDoesNotBelieveAPlantedValue(t *testing.T) {
 	f := newFixture(t, inMemory)
 	owner := f.encoding(keyring(1))

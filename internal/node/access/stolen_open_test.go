@@ -4,28 +4,12 @@ package access_test
 
 import (
 	"testing"
-	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/wire/trust"
 )
-
-func TestANodeThatReachesNobodyRefusesARevokedToken(t *testing.T) {
-	var m moat
-	c := start(t, nodetest.Options{Nodes: 3, Configure: m.configure})
-	far := c.AddNode()
-	holder := c.token("stolen", api.Right_RIGHT_READ)
-	c.awaitAccepted(holder, far)
-	m.stop(true, true)
-	c.revoke("stolen")
-	for began := time.Now(); c.judged(holder, far) == accepted; time.Sleep(100 * time.Millisecond) {
-		if time.Since(began) > 5*time.Second {
-			t.Fatal("the node still accepts the revoked token")
-		}
-	}
-}
 
 // No request is meant for this, so the test tries the only revocation that takes a name.
 func TestAnOperatorsCertificateCanBeRevoked(t *testing.T) {

@@ -9,18 +9,6 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-func TestALoopFarBelowAReleasedRunIsPausedOverNewKeys(t *testing.T) {
-	c, _, h := afterLoss(t)
-	c.releaseRuns("")
-	for i := range 5 {
-		h = c.startAndTake(h, "0", in(site, fmt.Sprint("kid", i)))
-	}
-	h.step("0", commit("tidy"))
-	h.continueAsNew("")
-	c.takeAt(h.id()).step("0", opening("charge"))
-	c.wantNewKey(h.id(), true)
-}
-
 func TestAParentThatWaitsForItsHeldChildsSignalMakesRoom(t *testing.T) {
 	c, kid := newCluster(t), in(site, "kid")
 	c.limitKey("a", 1)
@@ -29,15 +17,6 @@ func TestAParentThatWaitsForItsHeldChildsSignalMakesRoom(t *testing.T) {
 	h.step("1", yielding(wait("ready", &api.Wait{Signal: "ready"})))
 	c.letHeldRunsTell()
 	c.wantStatus(kid, ready)
-}
-
-func TestALimitCountsTheRunsThatBeganBeforeIt(t *testing.T) {
-	c, next := newCluster(t), in(site, "next")
-	c.beginWithKey(in(home, "first"), "a")
-	c.limitKey("a", 1)
-	c.do(&api.Start{RunId: next, Workflow: flow, FairnessKey: "a"})
-	c.letHeldRunsTell()
-	c.wantStatus(next, waiting)
 }
 
 func TestParallelWaitsTakeLargeSignals(t *testing.T) {
@@ -50,19 +29,6 @@ func TestParallelWaitsTakeLargeSignals(t *testing.T) {
 		c.signal(h.id(), "s", largest)
 		want(t, "waits that have ended", int(c.describe(h.id()).Steps), i+1)
 	}
-}
-
-func TestOneResumeEndsTheDoubtOfAllJobsThatARunPushes(t *testing.T) {
-	c, w, h := afterLoss(t)
-	c.releaseRuns("")
-	pauses := 0
-	for i := range 3 {
-		h.step(fmt.Sprint(i), commit("order", add(in(home, "n")), &api.Push{Queue: jobs}))
-		if !w.take().step("0", opening("charge")).RetryNow {
-			pauses++
-		}
-	}
-	want(t, "more than one run is paused", pauses > 1, false)
 }
 
 func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
@@ -82,8 +48,4 @@ func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
 	}
 	parent.step("0.1/1", win())
 	c.wantFate(kid, "cancel")
-}
-
-func TestTheRaiseReachesTheChildOfAForkThatHasContinuedAsNew(t *testing.T) {
-	cancelOlderFork(t, func(_ *cluster, w *worker) { w.take().continueAsNew("") })
 }

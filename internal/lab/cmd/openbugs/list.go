@@ -13,7 +13,7 @@ import (
 
 const (
 	tag  = "open"
-	page = "docs/guarantees.md"
+	page = "docs/known-issues.md"
 )
 
 var (
@@ -65,9 +65,7 @@ func knownIssues(root fs.FS) (bugs []bug, err error) {
 	if err != nil {
 		return nil, err
 	}
-	_, section, _ := strings.Cut(string(text), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	for line := range strings.SplitSeq(section, "\n") {
+	for line := range strings.SplitSeq(string(text), "\n") {
 		if match := rowPattern.FindStringSubmatch(line); match != nil {
 			bugs = append(bugs, bug{test: match[1]})
 		} else if strings.HasPrefix(line, "| ") && !strings.HasPrefix(line, "| what you see |") {

@@ -1,6 +1,6 @@
 // Command openbugs runs the tests that show the bugs which are still open, and expects each to fail.
 //
-// The one list of open bugs is the table of known issues in docs/guarantees.md. Each row names a test, whose file begins with
+// The one list of open bugs is in the tables of docs/known-issues.md. Each row names a test, whose file begins with
 // "//go:build open", so that `go test` leaves it out. To close a bug, take out that line and the row.
 // A test of the TypeScript SDK is started by such a test in sdk/conformance.
 //

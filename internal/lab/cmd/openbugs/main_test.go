@@ -27,7 +27,7 @@ func TestAnIssueWithoutATestAndATestWithoutAnIssueAreRefused(t *testing.T) {
 		{"", "//go:build open\n" + test, "is not among"},
 		{"| It hangs. | |\n", "", "does not end with a test"},
 	} {
-		_, err := list(fstest.MapFS{page: {Data: []byte("# A\n## Known issues\n" + c.rows)}, "a/a_test.go": {Data: []byte(c.source)}})
+		_, err := list(fstest.MapFS{page: {Data: []byte("# Known issues\n" + c.rows)}, "a/a_test.go": {Data: []byte(c.source)}})
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q and %q gave %v, and not %q", c.rows, c.source, err, c.want)
 		}
