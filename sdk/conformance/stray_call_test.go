@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -23,7 +24,9 @@ func TestACallHasEndedBeforeItsRefundThoughItsWorkerHearsNothing(t *testing.T) {
 		var waits []func()
 		for name, fault := range faults { // They take their time side by side.
 			user := client{startSubject(t, sdk), t, newPlace(c)}
-			p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) (lose bool) { return false })
+			var cutOff atomic.Bool // It also loses the answers to waiting claims, which would tell of the lease's end.
+			p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) (lose bool) { return cutOff.Load() })
+			p.withhold.Store(new(func(*api.Command) bool { return cutOff.Load() }))
 			deaf := client{user.subject, t, with(user.options, "addr", p.addr)}.begin("work")
 			user.begin(`start {"run": "order", "steps": [
 				{"op": "compensate", "steps": [{"op": "call", "name": "refund"}]},
@@ -37,7 +40,7 @@ func TestACallHasEndedBeforeItsRefundThoughItsWorkerHearsNothing(t *testing.T) {
 				}
 				return nil
 			}))
-			p.withhold.Store(new(func(*api.Command) bool { return !fault.renews }))
+			cutOff.Store(!fault.renews)
 			user.begin(`terminate {"run": "payment"}`).value()
 			healthy := user.begin("work")
 			waits = append(waits, func() {
