@@ -3019,9 +3019,11 @@ type Scope struct {
 	// With a membership: the scope above has been told that there are remnants here or below.
 	ToldOfRemnants bool `protobuf:"varint,13,opt,name=told_of_remnants,json=toldOfRemnants,proto3" json:"told_of_remnants,omitempty"`
 	// The reasons for shares_limit, if they are counted. Those that are no rival members never end.
-	Rivals        uint32 `protobuf:"varint,14,opt,name=rivals,proto3" json:"rivals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rivals uint32 `protobuf:"varint,14,opt,name=rivals,proto3" json:"rivals,omitempty"`
+	// Its run was terminated, and so are the members with numbers below this one. It is set from format 13 on.
+	TerminatedBelow uint64 `protobuf:"varint,15,opt,name=terminated_below,json=terminatedBelow,proto3" json:"terminated_below,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Scope) Reset() {
@@ -3148,6 +3150,13 @@ func (x *Scope) GetToldOfRemnants() bool {
 func (x *Scope) GetRivals() uint32 {
 	if x != nil {
 		return x.Rivals
+	}
+	return 0
+}
+
+func (x *Scope) GetTerminatedBelow() uint64 {
+	if x != nil {
+		return x.TerminatedBelow
 	}
 	return 0
 }
@@ -4537,7 +4546,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"4\n" +
 	"\x04Room\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xdc\x03\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x87\x04\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x18\n" +
@@ -4555,7 +4564,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tcompleted\x18\v \x01(\bR\tcompleted\x12%\n" +
 	"\x0eremnants_below\x18\f \x01(\rR\rremnantsBelow\x12(\n" +
 	"\x10told_of_remnants\x18\r \x01(\bR\x0etoldOfRemnants\x12\x16\n" +
-	"\x06rivals\x18\x0e \x01(\rR\x06rivals\"6\n" +
+	"\x06rivals\x18\x0e \x01(\rR\x06rivals\x12)\n" +
+	"\x10terminated_below\x18\x0f \x01(\x04R\x0fterminatedBelow\"6\n" +
 	"\x04Race\x12\x16\n" +
 	"\x06winner\x18\x01 \x01(\tR\x06winner\x12\x16\n" +
 	"\x06losers\x18\x02 \x01(\rR\x06losers\"\x94\x04\n" +

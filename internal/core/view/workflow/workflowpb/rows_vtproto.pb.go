@@ -3180,6 +3180,11 @@ func (m *Scope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TerminatedBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TerminatedBelow))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Rivals != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rivals))
 		i--
@@ -5525,6 +5530,9 @@ func (m *Scope) SizeVT() (n int) {
 	}
 	if m.Rivals != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rivals))
+	}
+	if m.TerminatedBelow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TerminatedBelow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13812,6 +13820,25 @@ func (m *Scope) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rivals |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TerminatedBelow", wireType)
+			}
+			m.TerminatedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TerminatedBelow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -24247,6 +24274,25 @@ func (m *Scope) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rivals |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TerminatedBelow", wireType)
+			}
+			m.TerminatedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TerminatedBelow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
