@@ -217,6 +217,9 @@ func (r *run) save() {
 	r.reindex(&now)
 	r.reschedule(&now, r.nextDue())
 	r.requeue(now.lane)
+	if invariant.Costly {
+		r.check()
+	}
 	r.object.Edit()
 	sum := r.object.Value.keep(r.tx, &r.Run)
 	r.object.Value.keepIndexState(&now)

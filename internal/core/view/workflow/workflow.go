@@ -12,7 +12,8 @@
 //   - No compensation takes effect while the work that it undoes still can, unless an operator says so.
 //   - An update that was accepted gets exactly one outcome, at the latest when its run ends.
 //
-// Begin with run.go: every operation loads a run, changes it and saves it. object.go keeps it in between. Then:
+// Begin with run.go: every operation loads a run, changes it and saves it. object.go keeps it in between,
+// and check.go has the rules that each save must meet. Then:
 //
 //   - life.go starts and ends runs, control.go and fork.go have what operators do to them, and
 //     schedule.go starts them by the clock. reuse.go decides what happens to a start whose id is taken,
