@@ -121,7 +121,9 @@ func (r *run) letGo(s *scope) (some bool) {
 		if !isHeldBack(o) || r.wouldOvertake(s, o.Step.Place, o.Compensating) {
 			continue
 		}
-		o.Step.WakeAtMs, some = 0, true
+		if o.Step.WakeAtMs, some = 0, true; r.tx.HasFormat(13) {
+			r.endBackOff(o.Step)
+		}
 		// A wait that is decided on the way could add to the scope, of which the caller has a copy.
 		if o.Step.Kind == api.StepKind_STEP_KIND_JOIN && r.holderSendsOnce() &&
 			!slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.UndecidedUntilMs != 0 }) {

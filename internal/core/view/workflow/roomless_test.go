@@ -181,3 +181,25 @@ func TestAParentAsksForRoomForAStepThatItsWorkerHasLeft(t *testing.T) {
 		want(c.t, "the next worker may try the step", c.takeAt(parent.id()).mayTry("report"), true)
 	})
 }
+
+func TestALosersCompensationThatTheBarrierLetsGoStillWaitsForRoom(t *testing.T) {
+	c, kid, payment := newCluster(t), in(site, "kid"), in(third, "payment")
+	c.limitKey("a", 1)
+	parent := c.beginWithKey(in(home, "parent"), "a")
+	parent.startAndAwait(0, childWithKey(kid, "a"))
+	paying := c.startAndTake(parent, "0.1/0.0/0", payment)
+	parent.step("0.1/0.1/0", yielding(sleep(minute)))
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.pass(minute)
+	c.letHeldRunsTell()
+	parent = c.takeAt(parent.id())
+	parent.step("0.1/0.1/1", win())
+	parent.wantHeldBack("0.1/0.0/1", compensating(opening("refund")))
+	paying.finish("")
+	c.settle()
+	want(t, "the refund may begin while the child has the room", parent.await("0.1/0.0/1").GetStep().GetRetryNow(), false)
+	c.control(kid, terminate)
+	c.settle()
+	want(t, "the refund may begin with room", parent.await("0.1/0.0/1").GetStep().GetRetryNow(), true)
+}
