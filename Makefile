@@ -1,4 +1,4 @@
-.PHONY: build release chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format compile-tests test test-short race open-bugs open-checks stress test-programs lint vuln generate typescript help
+.PHONY: build release chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format compile-tests test test-short test-changed race open-bugs open-checks stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -6,9 +6,9 @@ export CGO_ENABLED ?= 0
 # With -trimpath, all checkouts share one build cache.
 export GOFLAGS += -trimpath
 # Tests make the costly checks of internal/base/invariant too.
-compile-tests test test-short race stress sim-seeds sim-heavy sim-replay mutants: GOFLAGS += -tags=keelson_invariants
+compile-tests test test-short test-changed race stress sim-seeds sim-heavy sim-replay mutants fuzz: GOFLAGS += -tags=keelson_invariants
 # Property tests draw the same cases each time, except under "make stress". 0 draws new ones.
-test test-short race: export RAPID_SEED ?= 1
+test test-short test-changed race: export RAPID_SEED ?= 1
 
 # Some tests use cgo. Debian's gcc only recommends the C library's headers, whose package also has gencat.
 C_COMPILER = gcc:gcc gencat:libc6-dev
@@ -28,17 +28,25 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 SUITE = go run ./internal/lab/cmd/suite
 # Programs that are built side by side would each compile the packages that they share, and
 # a test that waits for a build would use up its time.
+COMPILE_TESTS = go list -export -deps -test
 compile-tests: build
-	go list -export -deps -test ./... >/dev/null
+	$(COMPILE_TESTS) ./... >/dev/null
 
 test: compile-tests test-programs ## Run every test, after installing the programs that they drive
 	$(SUITE) ./...
 
 # These are the slowest tests of the packages that test-short runs.
 SLOW_TESTS = CommandsPrintWhatThePagesSay|RandomRuns|ARoundOfCostlyClients|ManyWideClaims|TestChaos|AtEvery(Step|Write)|InAJointTable|ThatCHasCalled
-test-short: compile-tests ## Run the quick tests of the core and the Go SDK, and a few seeds; it needs only Go
-	$(SUITE) -skip '$(SLOW_TESTS)' . ./internal/client/sdktest ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/core/partition ./internal/core/replica ./internal/core/view/... ./internal/storage/store ./internal/storage/raftlog
+SHORT_PACKAGES = . ./internal/client/sdktest ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/core/partition ./internal/core/replica ./internal/core/view/... ./internal/storage/store ./internal/storage/raftlog
+test-short: ## Run the quick tests of the core and the Go SDK, and a few seeds; it needs only Go
+	$(COMPILE_TESTS) $(SHORT_PACKAGES) >/dev/null
+	$(SUITE) -skip '$(SLOW_TESTS)' $(SHORT_PACKAGES)
 	$(MAKE) sim-seeds SIM_SEEDS=$$(getconf _NPROCESSORS_ONLN)
+
+SINCE ?= @{upstream}
+test-changed: test-programs ## Run the tests of the packages that differ from the branch SINCE, and of all that import those
+	packages=$$(go run ./tools/changed '$(SINCE)') && if [ -n "$$packages" ]; then \
+		$(COMPILE_TESTS) $$packages >/dev/null && $(SUITE) $$packages; fi
 
 # These fill histories by the megabyte. The detector slows that so much that, beside other tests, their workers lose leases.
 TOO_LARGE_FOR_RACE = TestAFullHistoryBlocksItsRunUntil|TestTheAdviceToContinueAsNewIsReplayed|TestParallelWaitsForSignalsThatOverrun
