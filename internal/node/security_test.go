@@ -312,7 +312,7 @@ func TestAClaimUnderAnotherRequestsNumberGetsThatOnesReply(t *testing.T) {
 	t.Parallel()
 	raw := dialRaw(t, nodetest.Start(t, nodetest.Options{}).Addrs[0])
 	id := &api.RequestId{Session: make([]byte, api.SessionBytes), Number: 1, FirstSentMs: time.Now().UnixMilli()}
-	for _, effect := range []*api.Effect{{Kind: &api.Effect_Put{Put: &api.Put{Key: "k"}}}, {Kind: &api.Effect_Claim{Claim: &api.Claim{}}}} {
+	for _, effect := range []*api.Effect{{Kind: &api.Effect_Put{Put: &api.Put{Key: "k"}}}, {Kind: &api.Effect_Claim{Claim: &api.Claim{OpensCalls: true}}}} {
 		cmd := &api.Command{Id: id, Namespace: ours, Slot: api.NameSlot(ours, "k"), Effects: []*api.Effect{effect}}
 		if reply := raw.ask(&api.Call{Tag: 1, Slot: cmd.Slot, Command: api.Encode(cmd)}); len(reply.Results) != 1 || reply.Results[0].GetPut() == nil {
 			t.Errorf("%v: %v", effect, reply)
