@@ -55,7 +55,7 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 			results = append(results, state.Borrow[api.Result](tx))
 			if err := apply(tx, effect, results[i]); err != nil {
 				failed = effect
-				return err
+				return workflow.ClashWithin(tx, err, effect, effects[:i], results)
 			}
 		}
 		return nil

@@ -50,10 +50,15 @@ func MismatchAdvice(tx *state.Tx, older string) string {
 	return "that first request was carried out, so if this is its repeat, send nothing more"
 }
 
+// UpdateAccepted takes the place of that advice for an update whose answer is not at hand.
+const UpdateAccepted = "that first update was accepted, and only a repeat with its very input gets its outcome"
+
 func errMismatch(tx *state.Tx, cmd *api.Command, first *viewpb.IdempotencyRecord) *api.Error {
 	advice := MismatchAdvice(tx, "use a new key")
 	if code := api.CodeOf(first.Reply); code != 0 && tx.HasFormat(13) {
 		advice = "that first request was refused as " + code.Name()
+	} else if tx.HasFormat(13) && len(cmd.Effects) == 1 && cmd.Effects[0].GetSignal().GetUpdateId() != "" {
+		advice = UpdateAccepted
 	}
 	return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key %q was used for a different request: %s", cmd.IdempotencyKey, advice)
 }

@@ -195,11 +195,8 @@ func TestAMismatchSaysWhatBecameOfTheFirstRequest(t *testing.T) {
 			t.Errorf("got %v, want %q", reply, words)
 		}
 	}
-	for _, s := range []*api.Signal{{RunId: h.id(), Name: "s", Key: "k"}, {RunId: h.id(), Name: "u", UpdateId: "u"}} {
-		c.do(s)
-		s.Payload = []byte("[]")
-		wantSaid(c.tryEffect(s), carriedOut)
-	}
+	c.do(&api.Signal{RunId: h.id(), Name: "s", Key: "k"})
+	wantSaid(c.tryEffect(&api.Signal{RunId: h.id(), Name: "s", Key: "k", Payload: []byte("[]")}), carriedOut)
 	wantSaid(c.tryEffect(&api.Start{RunId: h.id(), Workflow: flow, Input: []byte(api.SealedPrefix + " order"), InputDigest: make([]byte, 32)}), carriedOut)
 	add := func(key string, delta int64) *api.Reply {
 		return c.try(&api.Command{IdempotencyKey: key, Effects: effects(&api.Add{Key: "n", Delta: delta, Min: new(int64(0))})})
@@ -208,4 +205,57 @@ func TestAMismatchSaysWhatBecameOfTheFirstRequest(t *testing.T) {
 	wantSaid(add("applied", 2), carriedOut)
 	c.refused(add("refused", -5), api.Code_CODE_OUT_OF_BOUNDS)
 	wantSaid(add("refused", 2), "was refused as out_of_bounds")
+}
+
+func (c *cluster) wantAdvice(reply *api.Reply, code api.Code, words string) {
+	c.t.Helper()
+	if reply.Error.GetCode() != code || !strings.HasSuffix(reply.Error.Message, words) {
+		c.t.Errorf("got %v, want %v with %q", reply, code, words)
+	}
+}
+
+func TestAMismatchSaysThatAnUpdateWasCarriedOutOnlyOnceItWasAnswered(t *testing.T) {
+	const mismatch, accepted = api.Code_CODE_IDEMPOTENCY_MISMATCH, "was accepted, and only a repeat with its very input gets its outcome"
+	c, _, h := anotherStory(t)
+	send := func(id, payload, once string) *api.Reply {
+		return c.try(&api.Command{IdempotencyKey: once, Effects: effects(&api.Signal{RunId: h.id(), Name: "u", UpdateId: id, Payload: []byte(payload)})})
+	}
+	for _, id := range []string{"answered", "rejected", "taken"} {
+		c.ok(send(id, "[]", id))
+		c.wantAdvice(send(id, "null", ""), mismatch, accepted)
+	}
+	for _, at := range []string{"0", "1", "2"} {
+		h.step(at, signalOr("u", minute))
+	}
+	h.step("3", sending(commit("answer"),
+		&api.AnswerUpdate{Name: "u", UpdateId: "answered"},
+		&api.AnswerUpdate{Name: "u", UpdateId: "rejected", Failure: &api.Failure{Message: "no"}},
+	))
+	h.finish("")
+	c.pass(second)
+	c.wantAdvice(send("answered", "null", ""), mismatch, "was carried out, so if this is its repeat, send nothing more")
+	c.wantAdvice(send("rejected", "null", ""), mismatch, "was rejected by its run")
+	c.wantAdvice(send("rejected", "null", "rejected"), mismatch, accepted)
+	c.wantAdvice(send("taken", "null", ""), mismatch, "its outcome is unknown")
+}
+
+func TestAClashWithinATransactionSaysThatNothingWasCarriedOut(t *testing.T) {
+	const nothing = "none of them was carried out"
+	c, _, h := anotherStory(t)
+	signal := func(payload string) *api.Signal {
+		return &api.Signal{RunId: h.id(), Name: "s", Key: "k", Payload: []byte(payload)}
+	}
+	both := &api.Command{Effects: effects(signal("1"), signal("2"))}
+	c.wantAdvice(c.try(both), api.Code_CODE_IDEMPOTENCY_MISMATCH, nothing)
+	want(t, "the first is accepted afterwards", c.ok(c.tryEffect(signal("1"))).Results[0].GetSignal().Accepted, true)
+	c.wantAdvice(c.try(&api.Command{Effects: both.Effects}), api.Code_CODE_IDEMPOTENCY_MISMATCH, "send nothing more")
+
+	id := in(home, "twice")
+	second := &api.Start{RunId: id, Workflow: flow, Input: []byte("2")}
+	for _, starts := range [][]*api.Effect{
+		effects(&api.Start{RunId: id, Workflow: flow}, second),
+		effects(&api.Signal{RunId: id, Name: "s", Start: &api.Start{Workflow: flow}}, second),
+	} {
+		c.wantAdvice(c.try(&api.Command{Effects: starts}), api.Code_CODE_ALREADY_EXISTS, nothing)
+	}
 }

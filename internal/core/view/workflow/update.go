@@ -6,7 +6,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/invariant"
-	"keelson.dev/keelson/internal/core/view/session"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
@@ -56,7 +55,7 @@ func (r *run) judgeRepeat(s *api.Signal) (duplicate bool, _ *api.Error) {
 	differByCodec := r.tx.HasFormat(12) && (len(u.PayloadDigest) == 0) != (len(s.PayloadDigest) == 0)
 	if u.counts() && !differByCodec && !u.hasPayloadOf(s) {
 		return false, api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH, "run %q has had the update %q with the id %q and another payload: %s",
-			r.id, s.Name, s.UpdateId, session.MismatchAdvice(r.tx, "give each request an id of its own"))
+			r.id, s.Name, s.UpdateId, u.mismatchAdvice())
 	}
 	return u.counts(), nil
 }
