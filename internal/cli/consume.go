@@ -67,8 +67,8 @@ when it exits with 0. Its standard input is the record's data, or with --json th
 be printed. It also gets $KEELSON_STREAM, $KEELSON_OFFSET and $KEELSON_TIME. If it fails or is
 killed, consume fails too, and the group stays at that record. It may take any time, and cannot
 read from the terminal. After Ctrl-C or SIGTERM, or if its stream is to move to another member,
-it has 25s to finish. Then, or as soon as the lease is lost, it is ended with all that it has
-started, and the record stays.
+it has 25s to finish. Then, or as soon as the lease is lost or consume dies, it is ended with all
+that it has started, and the record stays.
 
 Positions are saved every second, so some records come again if consume is killed.`
 	cmd.Flags().StringVar(&command, "exec", "", "run this `command` for each record, and move the group only if it exits with 0")

@@ -161,3 +161,20 @@ func TestACommandThatIsEndedTakesItsProcessesAlongAndFails(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACommandDoesNotOutliveAConsumerThatDies(t *testing.T) {
+	addr := withEvents(t, "first")
+	for _, death := range []syscall.Signal{syscall.SIGHUP, syscall.SIGKILL} {
+		cmd := consumer(t, addr, "--lease", "3s", "--exec", `sleep 0.5; (echo begun; sleep 60; echo late) & wait`)
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		_, lines := started(t, cmd)
+		if err := syscall.Kill(-cmd.Process.Pid, death); err != nil {
+			t.Fatal(err)
+		}
+		if rest, _ := io.ReadAll(lines); len(rest) > 0 { // It returns once no process holds the pipe.
+			t.Errorf("after %v the command has gone on with %q", death, rest)
+		}
+		_ = cmd.Wait() // It was killed.
+	}
+	wantNext(t, addr, "first")
+}
