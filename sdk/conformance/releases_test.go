@@ -157,10 +157,8 @@ func upgradeUnderOldAndNewSDKs(t *testing.T, release process.Release) {
 		users = append(users, userOf(t, startSubject(t, sdk), c), userOf(t, startReleasedSubject(t, process.LastRelease, sdk), c))
 	}
 	lasting := len(users)
-	if release == process.Format9 { // These nodes serve no earlier SDK.
-		for sdk := range fullSDKs {
-			users = append(users, userOf(t, startReleasedSubject(t, release, sdk), c))
-		}
+	for sdk := range fullSDKs { // These nodes serve no earlier SDK.
+		users = append(users, userOf(t, startReleasedSubject(t, process.Format9, sdk), c))
 	}
 	for _, user := range users {
 		workers = append(workers, user.begin("work"))
@@ -270,6 +268,7 @@ func TestAWorkerOfFormat9EndsBeforeItTakesARun(t *testing.T) {
 		old := client{startReleasedSubject(t, process.Format9, sdk), t, user.options}
 		old.begin("work").want(`error {"code": "invalid", "message": "~this SDK is too old"}`)
 		user.begin(`history {"run": "r"}`).want(`[]`)
+		old.begin(`add {"key": "k", "by": 1}`).want("1") // Its client goes on.
 	})
 }
 
