@@ -38,15 +38,15 @@ func (w *trial) drain() {
 	w.endTurns()
 	w.checkLeft(func(table state.Table) bool {
 		ofRuns := state.WorkflowTables <= table && table < state.LimitTables || table >= state.MoreWorkflowTables
-		return !ofRuns && table != state.Deadlines && table != state.Outbox && table != state.Backlogs
+		return (!ofRuns || table == rows.Table("releases")) && table != state.Deadlines && table != state.Outbox && table != state.Backlogs
 	})
 	w.auditEffects()
 	w.endJobs()
 	w.pass(hoursMs)
 	w.settle()
 	lasting := strings.Fields("chores sessions replies inbox change-logs streams records limits limit-versions limit-messages-sent limit-messages-received limit-gap")
-	if w.recovered > 0 {
-		lasting = append(lasting, "gates")
+	if w.recovered > 0 { // Only such trials put keys, and release runs.
+		lasting = append(lasting, "gates", "keys", "releases")
 	}
 	schemas := view.Schemas()
 	isLasting := func(table state.Table) bool { return slices.Contains(lasting, schemas[table].Name) }

@@ -17,10 +17,12 @@ import (
 	"keelson.dev/keelson/internal/storage/store"
 )
 
+const usualSeeds, usualSteps = 10, 700
+
 var (
 	first      = flag.Uint64("first", 1, "the first seed")
-	seeds      = flag.Uint64("seeds", 6, "how many seeds to try; every third also recovers partitions from old copies")
-	steps      = flag.Int("steps", 700, "the rounds of commands for each seed")
+	seeds      = flag.Uint64("seeds", usualSeeds, "how many seeds to try; every third also recovers partitions from old copies, and four in ten run programs")
+	steps      = flag.Int("steps", usualSteps, "the rounds of commands for each seed")
 	largeBytes = flag.Int("large", 0, "the size up to which a third of the payloads go")
 	trace      = flag.Bool("trace", false, "print each command, reply and message, and check the rows after each round")
 )
@@ -47,7 +49,13 @@ func play(w *trial) (found string) {
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	playSeeds(t, func(w *trial) { w.judgesOrder = true })
+	unset := runFields(func(name string) bool { return name != onlyInFormat12 })
+	playSeeds(t, func(w *trial) { w.judgesOrder, w.unset = true, unset })
+	t.Cleanup(func() {
+		if !t.Failed() && *first == 1 && *seeds >= usualSeeds && *steps == usualSteps {
+			requireAllSet(t, unset)
+		}
+	})
 }
 
 func playSeeds(t *testing.T, prepare func(*trial)) {
@@ -60,6 +68,7 @@ func playSeeds(t *testing.T, prepare func(*trial)) {
 			if found := play(w); found != "" {
 				t.Fatalf("%.3000s\nTo see it: make fuzz FUZZ_SEED=%d FUZZ_SEEDS=1 FUZZ='-args -trace'", found, seed)
 			}
+			t.Log(w.tally)
 			if w.tally["COMMIT"]+w.tally["WAIT"] == 0 {
 				t.Errorf("no run has got anywhere: %v", w.tally)
 			}

@@ -23,10 +23,7 @@ func (w *trial) provokeOvertaking(p *partition) {
 		return
 	}
 	transfer := func(r rows.Run, compensating bool) {
-		home := w.owner(r.Key.Slot())
-		if c := w.commands.Transfer(r, compensating); w.commands.Prepare(&home.Partition, c) {
-			w.submit(home, c)
-		}
+		w.offer(w.owner(r.Key.Slot()), w.commands.Transfer(r, compensating))
 	}
 	r := generate.Pick(w.Dice, held...)
 	if transfer(r, false); r.IsChild && w.Run(r.Followers[0].RunId).Lease != 0 {
@@ -92,7 +89,8 @@ func (p *partition) tokensIn(stream string) (tokens []string) {
 func TestTheOrderOfEffectsIsFoundWrongInFormat9(t *testing.T) {
 	t.Parallel()
 	open := func(s *store.Store) view.StateMachine { return core.OpenViews(9, s, nil) }
-	for seed := range uint64(40) {
+	for i := range uint64(40) {
+		seed := (32 + i) % 40 // Few seeds find it, so one that has comes first.
 		w := newTrial(seed, open, open)
 		if w.commands.Format, w.judgesOrder = 9, true; w.commands.OnlyTame && strings.HasPrefix(play(w), "order: ") {
 			t.Log("seed", seed)

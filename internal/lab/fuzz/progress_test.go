@@ -38,6 +38,11 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		if r.ScheduledMs == 0 || r.EndedAtMs != 0 && (len(unread) > 0 || r.TakenUpdates != nil || r.Successor != nil || len(r.Permits) > 0) {
 			w.fail("ended", "%s: %v", r.ID, r.Run)
 		}
+		if r.Ending.GetStatus() == api.RunStatus_RUN_STATUS_TERMINATED && r.Undoing && w.hasOnlyNewestFormat() {
+			if w.tally["terminated while undoing"]++; r.OwedCompensation == 0 {
+				w.fail("owed", "%s was terminated in its compensations, and is not marked: %v", r.ID, r.Run)
+			}
+		}
 		return
 	}
 	var pending, remote bool
@@ -55,6 +60,9 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 			}
 		} else if due := cmp.Or(o.UndecidedUntilMs, s.WakeAtMs); due != 0 && (r.ScheduledMs == 0 || r.ScheduledMs > due) {
 			w.fail("timer", "%s", r.ID)
+		}
+		if r.Roomless && r.Lease != 0 && s.Kind == api.StepKind_STEP_KIND_CALL && !waits && w.hasOnlyNewestFormat() {
+			w.fail("limit", "%s has no room, and may make a call: %v", r.ID, s)
 		}
 		if waits && r.Cancel != nil && !o.Compensating {
 			w.fail("cancel", "%s is canceled and still waits: %v", r.ID, s)

@@ -33,6 +33,8 @@ type record struct {
 	overruled map[string]bool
 	// lostWrites has the commits that a recovery has taken from their sites.
 	lostWrites []string
+	// boundUntil has the keyed signals that were refused for good, and the time until which that surely holds.
+	boundUntil map[string]int64
 }
 
 type commit struct {
@@ -44,7 +46,7 @@ func newRecord() record {
 	return record{
 		answered: map[uint64][]byte{}, commits: map[string]commit{}, recorded: map[string]bool{}, accepted: map[string]bool{},
 		readAt: map[string]string{}, acked: map[string]bool{}, begun: map[string]bool{}, outcomes: map[string]*pb.Update{},
-		overruled: map[string]bool{}, readMs: map[string]int64{},
+		overruled: map[string]bool{}, readMs: map[string]int64{}, boundUntil: map[string]int64{},
 	}
 }
 
@@ -64,6 +66,9 @@ func (r *record) noteSent(c *api.Command) {
 
 // checkReply is for a command's first. hadRule says that the workflow x had a limit before it.
 func (w *trial) checkReply(c *api.Command, r *api.Reply, hadRule bool) {
+	if s := generate.KeyedSignal(c); s != nil && w.commands.OnlyTame && w.hasOnlyNewestFormat() {
+		w.checkBinding(s.Key, r.Error)
+	}
 	if r.Error != nil {
 		w.tally["refused"]++
 		return
@@ -106,13 +111,30 @@ func (w *trial) checkReply(c *api.Command, r *api.Reply, hadRule bool) {
 	}
 }
 
+// checkBinding demands that a key which was refused since its run had ended is refused again.
+func (w *trial) checkBinding(key string, refusal *api.Error) {
+	until, bound := w.boundUntil[key]
+	switch ended := refusal.GetCode() == api.Code_CODE_RUN_ENDED; {
+	case !bound && ended:
+		w.boundUntil[key] = w.now + keyRetentionMs
+	case w.now < until:
+		if w.tally["bound keys"]++; !ended {
+			w.fail("signal", "%s was refused for good, and a copy has got %v", key, refusal)
+		}
+	}
+}
+
 // observe notes what histories hold, before they are erased.
 func (w *trial) observe(p *partition) {
+	runs := p.Runs()
+	for _, r := range runs {
+		w.unset.note(r.Run)
+	}
 	if !w.commands.OnlyTame {
 		return
 	}
 	w.observeUpdates(p)
-	for _, r := range slices.Concat(p.Runs(), p.PastRuns()) {
+	for _, r := range slices.Concat(runs, p.PastRuns()) {
 		events := r.Events()
 		if len(events) != int(r.Steps) {
 			w.fail("steps", "%s has %d events and counts %d", r.ID, len(events), r.Steps)

@@ -10,8 +10,7 @@ import (
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 )
 
-// carry takes up to limit messages to one partition. It may forget to note their arrival, so that they come again.
-func (w *trial) carry(p, to *partition, limit int, forgetful bool) (carried bool) {
+func (p *partition) unsentTo(to *partition, limit int) *viewpb.RelayBatch {
 	batch := &viewpb.RelayBatch{Slot: to.From, SlotEnd: to.End}
 	p.machine.Unsent(0, func(m *viewpb.RelayMessage) bool {
 		if to.Owns(m.Slot) {
@@ -19,6 +18,12 @@ func (w *trial) carry(p, to *partition, limit int, forgetful bool) (carried bool
 		}
 		return len(batch.Messages) < limit
 	})
+	return batch
+}
+
+// carry takes up to limit messages to one partition. It may forget to note their arrival, so that they come again.
+func (w *trial) carry(p, to *partition, limit int, forgetful bool) (carried bool) {
+	batch := p.unsentTo(to, limit)
 	if len(batch.Messages) == 0 {
 		return false
 	}

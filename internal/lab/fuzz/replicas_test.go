@@ -109,6 +109,7 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 	}
 	w.tally["entries"]++
 	w.disturbTwin(p)
+	w.noteHolds()
 	if len(e.Commands)+len(e.Relayed)+len(e.Polls) > 0 {
 		w.observe(p)
 	}

@@ -4,12 +4,15 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 )
+
+const keyRetentionMs = 1000
 
 // newPart begins with the state of its parent, if it has one.
 func (w *trial) newPart(id, from, end uint32, parent *partition) {
@@ -21,7 +24,7 @@ func (w *trial) newPart(id, from, end uint32, parent *partition) {
 	}
 	w.load(p, inherited)
 	w.parts = append(w.parts, p)
-	settings := &api.Settings{WatchWindowMs: 1000, IdempotencyRetentionMs: 1000, RunRetentionMs: 3000}
+	settings := &api.Settings{WatchWindowMs: 1000, IdempotencyRetentionMs: keyRetentionMs, RunRetentionMs: 3000}
 	w.apply(p, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 1, Partition: id, Slot: from, SlotEnd: end, Settings: settings}})
 }
 
@@ -60,23 +63,29 @@ func (w *trial) loseEntries(p *partition) {
 	case p.copied == nil && w.OneIn(120):
 		p.copied = allRows(p.Store)
 	case p.copied != nil && w.OneIn(8):
-		w.note("recover %d", p.id)
-		w.recovered++
-		had := p.tokensIn(generate.SiteStream)
-		p.close()
-		w.load(p, p.copied)
-		kept := p.tokensIn(generate.SiteStream)
-		w.lostWrites = append(w.lostWrites, slices.DeleteFunc(had, func(token string) bool { return slices.Contains(kept, token) })...)
-		w.pass(1000) // A leap passes the lost numbers by the time.
-		for _, m := range []view.StateMachine{p.machine, p.twin} {
-			m.Leap(w.recovered*state.RecoveryLeap, 0, w.now)
-		}
-		p.flush()
-		p.copied, p.term = nil, p.term+1
-		w.tell(p)
+		w.recoverFrom(p, p.copied)
+	case w.commands.Format > format.Oldest && !w.commands.Programs && w.OneIn(60):
+		w.provokeDeposedSuccess(p)
 	case w.OneIn(2):
 		w.tell(p)
 	}
+}
+
+func (w *trial) recoverFrom(p *partition, copied [][2]string) {
+	w.note("recover %d", p.id)
+	w.recovered++
+	had := p.tokensIn(generate.SiteStream)
+	p.close()
+	w.load(p, copied)
+	kept := p.tokensIn(generate.SiteStream)
+	w.lostWrites = append(w.lostWrites, slices.DeleteFunc(had, func(token string) bool { return slices.Contains(kept, token) })...)
+	w.pass(1000) // A leap passes the lost numbers by the time.
+	for _, m := range []view.StateMachine{p.machine, p.twin} {
+		m.Leap(w.recovered*state.RecoveryLeap, 0, w.now)
+	}
+	p.flush()
+	p.copied, p.term = nil, p.term+1
+	w.tell(p)
 }
 
 func (w *trial) tell(p *partition) {

@@ -56,10 +56,20 @@ func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply
 		}
 		w.answered[c.Id.Number] = answers[i]
 		p.recent = append(p.recent[max(len(p.recent)-10, 0):], c)
-		w.commands.Learn(r)
+		if run, ofProgram := w.commands.Learn(c, r); ofProgram {
+			w.checkProgram(run, c, r)
+		}
 		w.checkReply(c, r, hadRule && len(cmds) == 1)
 	}
+	w.noteHolds() // for the calls that have just begun
 	return replies
+}
+
+// offer logs a command once, if a leader would let it through.
+func (w *trial) offer(p *partition, c *api.Command) {
+	if w.commands.Prepare(&p.Partition, c) {
+		w.submit(p, c)
+	}
 }
 
 // do logs one effect until it has a reply.

@@ -28,6 +28,9 @@ type trial struct {
 	raiseAt int
 	// judgesOrder is for a trial in which no compensation may overtake anything.
 	judgesOrder bool
+	// expected has the checks that do not end the trial, and whether each has found something.
+	expected map[string]bool
+	unset    *unsetFields
 
 	parts       []*partition
 	now, steady int64
@@ -35,6 +38,7 @@ type trial struct {
 	// tally counts what has succeeded, by kind.
 	tally map[string]int
 	record
+	family
 }
 
 const startMs = 1_800_000_000_000
@@ -43,9 +47,13 @@ func newTrial(seed uint64, open, openTwin func(*store.Store) view.StateMachine) 
 	w := &trial{
 		Dice: generate.NewDice(seed, 1), open: open, openTwin: openTwin, losesEntries: seed%3 == 0,
 		now: startMs, steady: 1000, tally: map[string]int{}, record: newRecord(), evictions: generate.NewDice(seed, 3),
+		family: newFamily(), unset: new(unsetFields),
 	}
 	w.commands = generate.New(generate.NewDice(seed, 2), w)
 	w.commands.LargeBytes = *largeBytes
+	if runsPrograms(seed) {
+		w.commands.Programs, w.commands.OnlyTame, w.commands.Hoards = true, true, seed%100 == 10
+	}
 	return w
 }
 
@@ -57,10 +65,13 @@ func (w *trial) Run(id string) rows.Run { return w.owner(api.NameSlot(rows.Names
 type breach string
 
 // voidAfterLoss are the checks of promises that a recovery from an old copy does not keep.
-var voidAfterLoss = []string{"repeat", "back", "limit", "signal", "effects", "gate count", "uid", "order"}
+var voidAfterLoss = []string{"repeat", "back", "limit", "signal", "effects", "gate count", "uid", "order",
+	overtookOwnCall, overtookChildsCall, overtookSourcesCall, countedAsBegun, leftPathOfFailure}
 
 func (w *trial) fail(check, format string, args ...any) {
-	if w.recovered == 0 || !slices.Contains(voidAfterLoss, check) {
+	if _, expected := w.expected[check]; expected {
+		w.expected[check] = true
+	} else if w.recovered == 0 || !slices.Contains(voidAfterLoss, check) {
 		panic(breach(check + ": " + fmt.Sprintf(format, args...)))
 	}
 }
@@ -83,6 +94,7 @@ func (w *trial) owner(slot uint32) *partition {
 func (w *trial) pass(ms int64) { w.now, w.steady = w.now+ms, w.steady+ms }
 
 func (w *trial) run() {
+	w.commands.Programs = w.commands.Programs && w.commands.Format >= 12
 	if w.OneIn(2) {
 		w.newPart(1, 0, api.Slots, nil)
 	} else {
@@ -100,6 +112,9 @@ func (w *trial) run() {
 			p = generate.Pick(w.Dice, w.parts...)
 		}
 		w.pass(generate.Pick[int64](w.Dice, 0, 0, 0, 1, 1, 1, 5, 5, 40, 40, 40, 300))
+		if w.commands.Programs { // They must outlast stray calls.
+			w.pass(w.Int64N(150))
+		}
 		if w.OneIn(200) {
 			w.now += 2000 // Log time catches up.
 			p.term++
@@ -111,7 +126,7 @@ func (w *trial) run() {
 			w.loseEntries(p)
 		}
 		w.submit(p, w.drawEntry(p)...)
-		if w.judgesOrder && w.commands.OnlyTame && w.OneIn(30) {
+		if w.judgesOrder && w.commands.OnlyTame && !w.commands.Programs && w.OneIn(30) {
 			w.provokeOvertaking(p)
 		}
 		if w.OneIn(lazy) {
@@ -142,7 +157,11 @@ func (w *trial) run() {
 func (w *trial) drawEntry(p *partition) []*api.Command {
 	cmds := p.wait
 	p.wait = nil
-	for wanted := len(cmds) + 1 + w.IntN(2)*w.IntN(5); len(cmds) < wanted; {
+	wanted := len(cmds) + 1 + w.IntN(2)*w.IntN(5)
+	if w.commands.Programs {
+		wanted++
+	}
+	for len(cmds) < wanted {
 		c := w.commands.Command(&p.Partition)
 		if to := w.owner(c.Slot); to != p {
 			to.wait = append(to.wait, c)

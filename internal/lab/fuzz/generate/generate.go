@@ -1,9 +1,11 @@
 // Package generate draws commands and queries for the views, and checks nothing.
 //
 // A tame command is drawn from the rows, so that steps are at valid places and runs get far. A wild one has random fields.
+// In a trial of programs, workers replay their runs' code as the SDKs do, and so the checks can say what home owes them.
 package generate
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +34,16 @@ type Generator struct {
 	LargeBytes int
 	// Format is the latest whose fields the commands may have.
 	Format uint32
+	// Programs has workers follow programs, which takes format 12. Hoards has one of those fill its history.
+	Programs, Hoards bool
+	// Calls are those that the programs have made.
+	Calls Calls
+
+	// underWay has, by the hold, the run as it was when its worker drew a command that has no reply yet.
+	underWay   map[string]rows.Run
+	hasLimited bool
+	// refused are keyed signals that have found their runs ended.
+	refused []*api.Signal
 
 	ids              []string
 	holds            []*api.Hold
@@ -45,7 +57,7 @@ var routes = []string{"a", "b", "c", "d", "e", "f"}
 
 // New draws a few run ids, so that commands often meet on them.
 func New(dice Dice, world World) *Generator {
-	g := &Generator{Dice: dice, World: world, OnlyTame: !dice.OneIn(3), Format: format.Newest}
+	g := &Generator{Dice: dice, World: world, OnlyTame: !dice.OneIn(3), Format: format.Newest, underWay: map[string]rows.Run{}}
 	for _, route := range routes[:2+g.IntN(5)] {
 		for i := range 1 + g.IntN(3) {
 			g.ids = append(g.ids, fmt.Sprintf("{%s}%d", route, i))
@@ -54,7 +66,9 @@ func New(dice Dice, world World) *Generator {
 	return g
 }
 
-func (g *Generator) route() string { return Pick(g.Dice, routes...) }
+// Route draws one of those that commands use.
+func (g *Generator) Route() string { return Pick(g.Dice, routes...) }
+
 func (g *Generator) runID() string { return Pick(g.Dice, g.ids...) }
 
 // BusySlot is that of one of the run ids.
@@ -64,22 +78,40 @@ func (g *Generator) BusySlot() uint32 { return api.NameSlot(rows.Namespace, g.ru
 func (g *Generator) Command(p *rows.Partition) *api.Command {
 	for {
 		var c *api.Command
-		if g.OnlyTame || !g.OneIn(3) {
+		switch {
+		case g.Programs:
+			c = g.programCommand(p)
+		case g.OnlyTame || !g.OneIn(3):
 			c = g.tameCommand(p)
-		} else {
+		default:
 			c = g.wildCommand()
 		}
-		if g.Prepare(p, c) && (p.Owns(c.Slot) || c.Step.GetAtSite()) {
-			return c
+		if !g.Prepare(p, c) || !p.Owns(c.Slot) && !c.Step.GetAtSite() {
+			continue
 		}
+		if hold := holdIn(c); hold != nil && g.Programs {
+			g.underWay[holdName(hold)] = g.World.Run(hold.RunId)
+		}
+		return c
 	}
 }
+
+// holdIn is nil unless the command is a worker's, about one run.
+func holdIn(c *api.Command) *api.Hold {
+	if c.Step != nil {
+		return c.Step.Hold
+	}
+	e := c.Effects[0]
+	return cmp.Or(e.GetYield().GetHold(), e.GetFinish().GetHold(), e.GetProbation().GetHold())
+}
+
+func holdName(hold *api.Hold) string { return fmt.Sprint(hold.GetRunId(), " ", hold.GetEpoch()) }
 
 // Prepare does what a client and a leader do before a command is logged, and tells whether they would let it through.
 func (g *Generator) Prepare(p *rows.Partition, c *api.Command) bool {
 	c.Namespace, c.Slot, c.WaitMs = rows.Namespace, p.From, 0
 	c.Id = &api.RequestId{Session: make([]byte, api.SessionBytes), Number: g.requests + 1, DoneBelow: g.requests - min(g.requests, 200), FirstSentMs: g.World.Now()}
-	if c.Address(g.route) != nil || c.Check() != nil || c.SizeVT() > api.MaxCommandBytes {
+	if c.Address(g.Route) != nil || c.Check() != nil || c.SizeVT() > api.MaxCommandBytes {
 		return false
 	}
 	if needs, err := commandShape.Needs(api.Encode(c)); err != nil || needs.Format > g.Format {
@@ -100,8 +132,11 @@ func (g *Generator) Query(p *rows.Partition) *api.Query {
 	return q
 }
 
-// Learn keeps the leases and the holds in a reply, for later commands.
-func (g *Generator) Learn(reply *api.Reply) {
+// Learn keeps what later commands need of a command's first reply. If a worker of programs has sent it, drawnFrom is its run at the time.
+func (g *Generator) Learn(c *api.Command, reply *api.Reply) (drawnFrom rows.Run, ofProgram bool) {
+	if s := KeyedSignal(c); s != nil && reply.Error.GetCode() == api.Code_CODE_RUN_ENDED {
+		g.refused = append(g.refused[max(len(g.refused)-3, 0):], s)
+	}
 	for _, result := range reply.Results {
 		for _, job := range result.GetPop().GetJobs() {
 			g.jobs = append(g.jobs[max(len(g.jobs)-6, 0):], job)
@@ -110,6 +145,26 @@ func (g *Generator) Learn(reply *api.Reply) {
 			g.holds = append(g.holds, run.Hold)
 		}
 	}
+	if !g.Programs {
+		return drawnFrom, false
+	}
+	hold := holdName(holdIn(c))
+	if drawnFrom, ofProgram = g.underWay[hold]; ofProgram && reply.GetStep().GetRetryNow() {
+		g.begin(drawnFrom, c.Step)
+	}
+	delete(g.underWay, hold)
+	return drawnFrom, ofProgram
+}
+
+// KeyedSignal is nil unless the command is just a signal with a key, and without a start.
+func KeyedSignal(c *api.Command) *api.Signal {
+	if c.Step != nil || len(c.Effects) != 1 {
+		return nil
+	}
+	if s := c.Effects[0].GetSignal(); s.GetKey() != "" && s.Start == nil {
+		return s
+	}
+	return nil
 }
 
 func effect(op proto.Message) *api.Effect {

@@ -53,5 +53,12 @@ func (g *Generator) bulk(p *rows.Partition) *api.Command {
 	if g.OneIn(2) {
 		bulk.Action, bulk.Signal = api.Bulk_ACTION_SIGNAL, Pick(g.Dice, "s", "t")
 	}
+	if g.Format >= 13 && g.OneIn(2) {
+		for range 3 {
+			if uid := g.World.Run(g.runID()).UID(); uid != "" {
+				bulk.Uids = append(bulk.Uids, uid)
+			}
+		}
+	}
 	return Lone(bulk)
 }

@@ -16,6 +16,11 @@ func (g *Generator) selects() bool { return g.Format > format.Oldest }
 
 // signalOrUpdate gives an update one of a few ids, so that many are repeats.
 func (g *Generator) signalOrUpdate() *api.Signal {
+	if n := len(g.refused); n > 0 && g.OneIn(3) { // Its sender tries once more, and its id may have another run by now.
+		s := g.refused[n-1]
+		g.refused = g.refused[:n-1]
+		return s
+	}
 	s := g.signal(g.runID())
 	if g.selects() && g.OneIn(2) {
 		s.UpdateId, s.Payload, s.Key, s.BeforeStart = fmt.Sprint(s.Name, g.IntN(12)), g.pad(UpdateToken), "", false

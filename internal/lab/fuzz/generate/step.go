@@ -18,9 +18,13 @@ const (
 	SentStream string = "sent"
 )
 
+func appendToken(route, stream, token string) []*api.Effect {
+	return []*api.Effect{effect(&api.Append{Stream: "{" + route + "}" + stream, Records: [][]byte{[]byte(token + " ")}})}
+}
+
 // step is what the holder of a run does next.
 func (g *Generator) step(r rows.Run) *api.Command {
-	hold := &api.Hold{RunId: r.ID, Epoch: r.Epoch}
+	hold := holdOf(r)
 	switch g.IntN(24) {
 	case 0:
 		return Lone(g.finish(hold))
@@ -96,7 +100,7 @@ func (g *Generator) step(r rows.Run) *api.Command {
 func (g *Generator) commit(r rows.Run, c *api.Command, visit *pb.Open) {
 	s := c.Step
 	s.Kind = api.StepKind_STEP_KIND_COMMIT
-	route := Pick(g.Dice, api.Route(r.ID), g.route())
+	route := Pick(g.Dice, api.Route(r.ID), g.Route())
 	if visit != nil {
 		s.AtSite = true
 		for _, other := range routes {
@@ -110,7 +114,7 @@ func (g *Generator) commit(r rows.Run, c *api.Command, visit *pb.Open) {
 	}
 	token := g.token("step")
 	s.Result = g.pad(token)
-	c.Effects = append(c.Effects, effect(&api.Append{Stream: "{" + route + "}" + SiteStream, Records: [][]byte{[]byte(token + " ")}}))
+	c.Effects = append(c.Effects, appendToken(route, SiteStream, token)...)
 	if g.OneIn(3) {
 		c.Conditions = append(c.Conditions, &api.Condition{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: "{" + route + "}k", Version: new(uint64(g.IntN(2)))}}})
 	}
@@ -142,14 +146,14 @@ func (g *Generator) commit(r rows.Run, c *api.Command, visit *pb.Open) {
 			case 2:
 				s.Sent = append(s.Sent, effect(g.start(g.runID())))
 			case 3:
-				s.Sent = append(s.Sent, effect(g.push(g.route())))
+				s.Sent = append(s.Sent, effect(g.push(g.Route())))
 			}
 		}
 		for _, tag := range g.tags(true) {
 			s.Sent = append(s.Sent, effect(tag))
 		}
 		s.Sent = append(s.Sent, g.answers(r, token)...)
-		s.Sent = append(s.Sent, effect(&api.Append{Stream: "{" + g.route() + "}" + SentStream, Records: [][]byte{[]byte(token + " ")}}))
+		s.Sent = append(s.Sent, appendToken(g.Route(), SentStream, token)...)
 	}
 }
 
@@ -181,11 +185,19 @@ func (g *Generator) wait(r rows.Run, s *api.Step) {
 // Transfer is the next step of a held run's main line: a commit at home whose outbox goes anywhere.
 func (g *Generator) Transfer(r rows.Run, compensating bool) *api.Command {
 	token := g.token("step")
-	appendTo := func(route, stream string) []*api.Effect {
-		return []*api.Effect{effect(&api.Append{Stream: "{" + route + "}" + stream, Records: [][]byte{[]byte(token + " ")}})}
-	}
-	return &api.Command{Effects: appendTo(api.Route(r.ID), SiteStream), Step: &api.Step{
-		Hold: &api.Hold{RunId: r.ID, Epoch: r.Epoch}, Place: &api.Place{Number: r.Next}, Name: "n", Kind: api.StepKind_STEP_KIND_COMMIT,
-		Compensating: compensating, Result: g.pad(token), Sent: appendTo(g.route(), SentStream),
+	return &api.Command{Effects: appendToken(api.Route(r.ID), SiteStream, token), Step: &api.Step{
+		Hold: holdOf(r), Place: &api.Place{Number: r.Next}, Name: "n", Kind: api.StepKind_STEP_KIND_COMMIT,
+		Compensating: compensating, Result: g.pad(token), Sent: appendToken(g.Route(), SentStream, token),
 	}}
+}
+
+// Swap is the next step of a held run's main line: a commit at a route that succeeds unless a new key has been put by then.
+func (g *Generator) Swap(r rows.Run, route string) (c *api.Command, key string) {
+	token := g.token("step")
+	key = "{" + route + "}" + token
+	return &api.Command{
+		Conditions: []*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: key, Version: new(uint64(0))}}}},
+		Effects:    appendToken(route, SiteStream, token),
+		Step:       &api.Step{Hold: holdOf(r), Place: &api.Place{Number: r.Next}, Name: "n", Kind: api.StepKind_STEP_KIND_COMMIT, Result: g.pad(token)},
+	}, key
 }

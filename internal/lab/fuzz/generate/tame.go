@@ -23,8 +23,7 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 	case len(leases) < 2 && g.OneIn(2):
 		return Lone(&api.Renew{LeaseMs: Pick[int64](g.Dice, 500, 4000, 20000), DozeMs: Pick[int64](g.Dice, 0, 3000), RouseMs: Pick[int64](g.Dice, 0, 400), CodeId: uint64(g.IntN(3))})
 	case n < 62 && len(leases) > 0:
-		version := uint32(g.IntN(3))
-		return Lone(&api.Claim{Lease: Pick(g.Dice, leases...), Limit: uint32(1 + g.IntN(4)), Sources: []*api.Claim_Source{{Workflow: "x", Queue: "x", Version: version}, {Workflow: "y", Version: version}}})
+		return g.claim(leases, g.Format >= 12 && g.OneIn(2))
 	case n < 64 && len(leases) > 0:
 		return Lone(&api.Renew{Lease: Pick(g.Dice, leases...), LeaseMs: 20000, GiveUp: g.OneIn(5), DozeMs: Pick[int64](g.Dice, 0, 3000)})
 	case n == 64 && g.Format >= api.SearchSince:
@@ -39,9 +38,9 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 		r := Pick(g.Dice, runs...)
 		return Lone(&api.Fork{RunId: r.ID, NewRunId: fmt.Sprintf("{%s}%d", api.Route(r.ID), g.IntN(5)), FromStep: r.Next - uint32(g.IntN(2)*g.IntN(int(r.Next)+1))})
 	case n < 90:
-		return Lone(g.push(g.route()))
+		return Lone(g.push(g.Route()))
 	case n < 93:
-		return Lone(&api.Pop{Queue: "y", Limit: uint32(g.IntN(3)), LeaseMs: Pick[int64](g.Dice, 20, 3000), Route: Pick(g.Dice, "", "", g.route())})
+		return Lone(&api.Pop{Queue: "y", Limit: uint32(g.IntN(3)), LeaseMs: Pick[int64](g.Dice, 20, 3000), Route: Pick(g.Dice, "", "", g.Route())})
 	case n < 97 && len(g.jobs) > 0:
 		lease := Pick(g.Dice, g.jobs...).Lease
 		return Lone(Pick[proto.Message](g.Dice, &api.Ack{Lease: lease}, &api.Ack{Lease: lease}, &api.Extend{Lease: lease, LeaseMs: 100}, &api.Release{Lease: lease, DelayMs: new(int64(g.IntN(2) * 10)), Unseen: g.OneIn(3)}))
@@ -53,9 +52,19 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 	return new(api.Command)
 }
 
+func (g *Generator) claim(leases []uint64, opensCalls bool) *api.Command {
+	version := uint32(g.IntN(3))
+	return Lone(&api.Claim{
+		Lease: Pick(g.Dice, leases...), Limit: uint32(1 + g.IntN(4)), OpensCalls: opensCalls,
+		Sources: []*api.Claim_Source{{Workflow: "x", Queue: "x", Version: version}, {Workflow: "y", Version: version}},
+	})
+}
+
 func (g *Generator) start(id string) *api.Start {
 	s := &api.Start{RunId: id, Workflow: Pick(g.Dice, "x", "x", "x", "y"), Input: Pick(g.Dice, nil, nil, g.pad("in")), FairnessKey: Pick(g.Dice, "", "k", "l")}
-	s.Tags = g.tags(false)
+	if s.Tags = g.tags(false); g.Programs {
+		s.Input = g.pad(g.token(rootInput))
+	}
 	if g.OneIn(6) {
 		s.DelayMs = Pick[int64](g.Dice, 5, 900)
 	}

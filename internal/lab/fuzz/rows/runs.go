@@ -53,15 +53,32 @@ func (p *Partition) runsIn(table string) (all []Run) {
 
 // Events is the run's history.
 func (r Run) Events() []*api.Event {
-	var data []byte
-	for i := r.History.GetFirst(); i < r.History.GetEnd(); i++ {
-		chunk, ok := r.Home.Store.Get(Key("chunks").Uint(r.History.Number).Uint(uint64(i)).In(r.Key.Slot()))
+	var a api.Activation
+	Must(a.UnmarshalVTUnsafe(r.read(r.History)))
+	return a.History
+}
+
+// InputBytes is the run's input.
+func (r Run) InputBytes() []byte { return r.read(r.Input) }
+
+// OpenAt is nil if no step is open at the place.
+func (r Run) OpenAt(place *api.Place) *pb.Open {
+	for _, o := range r.Open {
+		if o.Step.Place.Branch == place.Branch && o.Step.Place.Number == place.Number {
+			return o
+		}
+	}
+	return nil
+}
+
+func (r Run) read(t *pb.Tape) (data []byte) {
+	data = make([]byte, 0, int(t.GetChunkBytes())+len(t.GetTail()))
+	for i := t.GetFirst(); i < t.GetEnd(); i++ {
+		chunk, ok := r.Home.Store.Get(Key("chunks").Uint(t.Number).Uint(uint64(i)).In(r.Key.Slot()))
 		if !ok {
-			panic("a chunk of a history is missing")
+			panic("a chunk of a tape is missing")
 		}
 		data = append(data, chunk...)
 	}
-	var a api.Activation
-	Must(a.UnmarshalVTUnsafe(append(data, r.History.GetTail()...)))
-	return a.History
+	return append(data, t.GetTail()...)
 }
