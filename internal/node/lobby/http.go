@@ -43,9 +43,9 @@ const (
 	// frame. net/http keeps both for each connection, and would allow a mebibyte of each.
 	windowBytes = 128 << 10
 	frameBytes  = 16 << 10
-	// maxStreams bounds the requests on one HTTP/2 connection. A gRPC channel has only one, and queues any further calls behind those
-	// that wait. The memory of each is counted, so this can be far more than net/http's 250.
-	maxStreams = 10_000
+	// callBytes is about what a small call takes in all. A connection carries between leastCalls and mostCalls at once.
+	callBytes             = 2 * requestBytes
+	leastCalls, mostCalls = 250, 10_000
 )
 
 var (
@@ -63,7 +63,7 @@ type (
 func (l *Lobby) Watch(server *http.Server) {
 	server.HTTP2 = &http.HTTP2Config{
 		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: frameBytes,
-		MaxConcurrentStreams: maxStreams,
+		MaxConcurrentStreams: l.callsPerConnection(),
 	}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		s := socketOf(conn)
@@ -95,6 +95,10 @@ func (l *Lobby) Watch(server *http.Server) {
 		next.ServeHTTP(countedWriter{w, request}, r)
 	})
 }
+
+// callsPerConnection is as many as one guest has the memory for. A gRPC channel has one connection, and queues any further calls.
+// With fewer, waits would hold those up. With more, the calls would fill the pool by arriving, and none could read its body.
+func (l *Lobby) callsPerConnection() int { return min(max(l.most()/callBytes, leastCalls), mostCalls) }
 
 func sizeOfHeaders(r *http.Request) int {
 	const perValue = 64
