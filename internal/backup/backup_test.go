@@ -246,9 +246,15 @@ func (d distant) Write(data []byte) (int, error) {
 // Each writer goes round and round some keys, and so links their partitions in a way that the cluster cannot see.
 func TestBackupsAtTheSameTimeEachHoldAPrefixOfWhatAClientDid(t *testing.T) {
 	t.Parallel()
+	t.Run("lone replicas in format 12", func(t *testing.T) { requirePrefixesInBackups(t, 1) })
+	t.Run("three replicas", func(t *testing.T) { requirePrefixesInBackups(t, 3) })
+}
+
+// requirePrefixesInBackups gives each of three partitions nodes of its own.
+func requirePrefixesInBackups(t *testing.T, replicas int) {
 	const writers, keys = 8, 6
 	// The first node makes the cuts, and its orders reach the others late.
-	old := start(t, nodetest.Options{Nodes: 3, Partitions: 3, Replicas: 1, Configure: func(i int, cfg *node.Config) {
+	old := start(t, nodetest.Options{Nodes: 3 * replicas, Partitions: 3, Replicas: replicas, Configure: func(i int, cfg *node.Config) {
 		cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 			if err == nil && i == 0 {
@@ -258,7 +264,7 @@ func TestBackupsAtTheSameTimeEachHoldAPrefixOfWhatAClientDid(t *testing.T) {
 		}
 	}})
 	counters, name := keelson.NewCounters(""), func(writer, key int) string { return fmt.Sprint(writer, "/", key) }
-	client, err := keelson.Connect(t.Context(), keelson.Options{Addr: old.Addrs[1]})
+	client, err := keelson.Connect(t.Context(), keelson.Options{Addr: old.Addrs[replicas]})
 	old.check(err)
 	defer client.Close()
 	writing, stop := context.WithCancel(t.Context())

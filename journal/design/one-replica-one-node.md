@@ -40,4 +40,4 @@ with one replica on several nodes in format 12, which keeps the guards under tes
 
 **Older reproductions that the rule ends.** LG2, LG3, OP4, OP7 and OP9 are about that shape. On a build changed to found clusters in format 12, the last four held.
 LG2 could not begin, since it waits for the balancer to spread a drained cluster again. LD12, LD14, PT24, PT29 and RD4 use the shape only to stop one partition.
-RD4 held when it was ported to six nodes with three replicas. The other four were not ported.
+All five held when they were [ported to three replicas](../runs/tests-replaced-for-format-13-nodes.md).

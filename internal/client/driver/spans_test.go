@@ -219,14 +219,16 @@ func TestABusyPartitionDoesNotStarveTheOthers(t *testing.T) {
 
 func TestPopsGoOnWhileAPartitionIsDown(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 2, Partitions: 2, Replicas: 1})
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 6, Partitions: 2})
 	c := connect(t, nil, cluster.Addrs[0])
 	for partition := range uint32(2) {
 		c.doAll(10, func(int) *api.Command { return push(&api.Push{Queue: "q", Route: routeIn(c.Layout(), partition+1)}) })
 	}
 	pop := &api.Pop{Queue: "q", LeaseMs: time.Hour.Milliseconds()}
 	must(c.Pop(c.ctx, "", pop, time.Hour))(t)
-	cluster.Stop(1)
+	for _, id := range cluster.Layout.Partition(2).Nodes {
+		cluster.Stop(int(id) - 1)
+	}
 	for _, wait := range []time.Duration{time.Hour, time.Hour, time.Hour, 0} {
 		if jobs := must(c.Pop(c.ctx, "", pop, wait))(t); len(jobs) != 1 {
 			t.Fatalf("popped %v", jobs)
