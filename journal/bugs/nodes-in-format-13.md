@@ -26,6 +26,8 @@ With the limit of 10,000, a connection also lost all of 9,900 waits, or of 2,000
 for memory fill the connection's window, so those that have memory never get their bytes. The calls fail as `overloaded`, or lose their connection.
 The SDKs have links of their own. A limit cannot tell waits from bodies. Reading the waiting bodies ahead was not tried: it needs an account
 outside the pool, and bodies of unknown length could still fill the pool with their first parts.
+Waits can still cost their connection too, since a pop takes 8 KiB more for each partition that it asks. With two partitions, 3,070 waiting reads
+of a stream were carried, and 2,000 pops before the fix, but not 3,070 pops.
 
 ## What held
 
