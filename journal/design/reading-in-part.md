@@ -35,7 +35,8 @@ bytes. Without one, exactly those with an unknown field are refused.
 - **A `Rest` that would not work is refused:** one without its tag, one that is embedded and so takes over the struct's encoding, and one that holds the name of a field.
 - **A missing required field** blocks a run by the path of a misuse, so that neither a step's last attempt nor code that replaces the error can record it. A signal that lacks one is set
   aside like any other that does not decode, or each sender could stop the run.
-- **An input with `passed_on`** has fields of a first input in it, so it counts as one. Format 13's views say so themselves. The Go worker does it for format 12, and for thin clients.
+- **An input with `passed_on`** has fields of a first input in it, so it counts as one. Each SDK decides that. At first the views hid its version,
+  which [made older SDKs lose fields](../bugs/values-in-format-13.md).
 
 ## What is left
 

@@ -90,6 +90,11 @@ func (b *Branch) InputVersion() *uint32 {
 	return b.run.InputVersion
 }
 
+// InputOrigin gives the activation's own words on who has made the input, for a thin client to judge.
+func (b *Branch) InputOrigin() (version *uint32, passedOn []byte) {
+	return b.run.InputVersion, b.run.PassedOn
+}
+
 // Canceled tells whether the run is known to have been canceled. It can differ at a replay.
 func (b *Branch) Canceled() bool { return b.run.canceled.Load() }
 

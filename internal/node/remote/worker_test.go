@@ -210,3 +210,23 @@ func TestAMessageThatBreaksTheProtocolOnlyBlocksItsRun(t *testing.T) {
 		})
 	}
 }
+
+// An SDK that passes on fields would otherwise take newer code's input for a first one, and drop a part of it.
+func TestAProcessIsToldWhoMadeAnInputAndWhichFieldsWerePassedOn(t *testing.T) {
+	t.Parallel()
+	p := startProcess(t, 1<<30)
+	p.start("r")
+	var next *api.RemoteBranch
+	p.serveUntil(func() bool { return next != nil }, func(tag uint64, message *api.ToWorker) {
+		if begin := message.GetBegin(); string(begin.GetInput()) == "next" {
+			next = begin
+			p.say(tag, finish())
+		} else if begin != nil {
+			again := &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("next")}, PassedOn: []byte("name")}
+			p.say(tag, &api.FromWorker{Kind: &api.FromWorker_Finish{Finish: again}})
+		}
+	})
+	if next.InputVersion == nil || string(next.PassedOn) != "name" {
+		t.Errorf("the next generation began with %v", next)
+	}
+}

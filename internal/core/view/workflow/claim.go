@@ -363,7 +363,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		if !r.repeatsLostSteps() { // A claim that was lost may have seen more.
 			a.SeenByNewer = r.SeenByNewer
 		}
-		a.InputVersion, a.PassedOn = r.inputMaker()
+		a.InputVersion, a.PassedOn = r.InputVersion, r.PassedOnFields
 		// A revoked hold is handed over too, since only its worker can yield it. The opening of a call then tells of the pause.
 		a.OpenCallsFirst = r.repeatsLostSteps() || r.KeysMayBeNew || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts() ||
 			r.Revoked && tx.HasFormat(12) || r.Roomless

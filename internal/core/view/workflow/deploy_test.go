@@ -249,28 +249,17 @@ func TestAnInputHasTheVersionOfTheHolderThatMadeIt(t *testing.T) {
 	}
 }
 
-func TestAnInputWithFieldsThatWerePassedOnIsAFirstInputFromFormat13(t *testing.T) {
+// An SDK that passes on fields would otherwise take newer code's input for a first one, and drop a part of it.
+func TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn(t *testing.T) {
 	for version := range uint32(3) {
 		c := newCluster(t)
-		newest := c.at.Format
-		c.at.Format = 12
 		h := c.deployed(1, 0).begin("r")
 		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassedOn: []byte("name")})
 		w := c.deployed(version, 0)
 		h = w.take()
-		forked := w.forkOf(h, 0)
-		for _, a := range []*api.Activation{h.Activation, forked.Activation} {
+		for _, a := range []*api.Activation{h.Activation, w.forkOf(h, 0).Activation} {
 			want(t, "the input's version", a.GetInputVersion(), 1)
 			want(t, "the passed-on fields", string(a.PassedOn), "name")
 		}
-		c.at.Format = newest
-		forked.handBack()
-		h = w.take()
-		want(t, "a stored input has a version or names", h.InputVersion != nil || h.PassedOn != nil, false)
-		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassedOn: []byte("name")})
-		h = w.take()
-		want(t, "a new input has a version or names", h.InputVersion != nil || h.PassedOn != nil, false)
-		h.continueAsNew("own")
-		want(t, "the version of the code's own input", *w.take().InputVersion, version)
 	}
 }

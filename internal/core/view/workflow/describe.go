@@ -119,9 +119,8 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 	if size := r.activationBytes(); size > maxActivationBytes {
 		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q has %d bytes, and one answer holds %d", r.id, size, maxActivationBytes)
 	}
-	version, passedOn := r.inputMaker()
 	return &api.HistoryResult{
 		Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), Events: r.events(),
-		InputVersion: version, PassedOn: passedOn,
+		InputVersion: r.InputVersion, PassedOn: r.PassedOnFields,
 	}, nil
 }

@@ -60,15 +60,6 @@ func (r *run) versionAt(place *api.Place) uint32 {
 	return r.Version
 }
 
-// inputMaker gives the version of the code that has made the run's input, or nil for a first input. An input into which an SDK has
-// carried the fields of a first one counts as such, since no version has made those. Format 12 leaves that to the SDKs, and names the fields.
-func (r *run) inputMaker() (version *uint32, passedOn []byte) {
-	if r.tx.HasFormat(13) && len(r.PassedOnFields) > 0 {
-		return nil, nil
-	}
-	return r.InputVersion, r.PassedOnFields
-}
-
 // inheritVersion makes a fork need what the events that it has copied may need.
 func (r *run) inheritVersion(source *run, events []*api.Event) {
 	r.InputVersion, r.PassedOnFields = source.InputVersion, source.PassedOnFields
