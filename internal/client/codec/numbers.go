@@ -144,19 +144,32 @@ func significantDigits(number string) string {
 	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
 }
 
-// roundsNumber tells whether again, which a type has made of stored, has the nearest float64 in place of a longer number.
+// roundsNumber tells whether again, which a type has made of stored, has the nearest float of either size in place of a longer number.
 func roundsNumber(stored, again []byte) bool {
-	if !hasFineNumber(stored) {
-		return false
-	}
 	kept := numbersIn(again)
 	for number := range numbersIn(stored) {
+		if kept[number] {
+			continue
+		}
 		f, _ := strconv.ParseFloat(number, 64) // One that is out of range is not written.
-		if rounded, _ := json.Marshal(f); !kept[number] && kept[string(rounded)] && !spellsFloat(number, 64) {
+		wide, _ := json.Marshal(f)
+		narrow, _ := json.Marshal(float32(f))
+		if kept[string(wide)] && !spellsFloat(number, 64) || !kept[string(wide)] && kept[string(narrow)] && !spellsFloat(number, 32) {
 			return true
 		}
 	}
 	return false
+}
+
+// roundsBigFloat tells whether t is a big.Float, and stored is a text with more digits than that is read with.
+func roundsBigFloat(t reflect.Type, stored, again []byte) bool {
+	var f big.Float
+	if t != reflect.TypeFor[big.Float]() || unmarshalJSON(stored, &f) != nil {
+		return false
+	}
+	digitsOf := func(text []byte) string { return significantDigits(string(bytes.Trim(text, "\" \t\r\n+"))) }
+	digits := digitsOf(stored)
+	return digits != digitsOf(again) && digits != significantDigits(f.Text('e', len(digits)-1))
 }
 
 // numbersIn gives the numbers of some JSON, as they are spelled.

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/json"
+	"math/big"
 	"reflect"
 	"slices"
 	"time"
@@ -11,7 +12,7 @@ import (
 type census struct {
 	// ownForm is set if a part encodes itself, and textKeys if a map's keys do.
 	ownForm, textKeys, interfaces bool
-	// ownParts is set if a part that encodes itself is more than one text, as an enum is.
+	// ownParts is set if a part that encodes itself is more than one text, as an enum is, or may round it.
 	ownParts bool
 	// structs is set for those that JSON writes field by field, and readKeys for a map whose keys are not just taken as they are.
 	structs, rests, readKeys bool
@@ -36,7 +37,7 @@ func (c *census) count(t reflect.Type, seen map[reflect.Type]bool) {
 	case !plain:
 		isTime := t == reflect.TypeFor[time.Time]()
 		c.ownForm = c.ownForm || !isTime
-		c.ownParts = c.ownParts || !isTime && (hidesFields(t) || decodesItself(t) || writesOwnJSON(reflect.PointerTo(t)))
+		c.ownParts = c.ownParts || !isTime && (t == reflect.TypeFor[big.Float]() || hidesFields(t) || decodesItself(t) || writesOwnJSON(reflect.PointerTo(t)))
 	case kind == reflect.Float32, kind == reflect.Float64:
 		c.floats, c.narrowFloats = true, c.narrowFloats || kind == reflect.Float32
 	case kind == reflect.Map:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"math/big"
 	"reflect"
 	"strings"
 	"testing"
@@ -125,6 +126,23 @@ func TestATypeThatDecodesItselfKnowsWhatItDeclaresOrWritesBack(t *testing.T) {
 		wantPut(t, stored, []defaulted{}, want)
 	}
 	wantPut(t, `{"a":{"b":false,"c":1.2345678901234567890123}}`, map[string]json.RawMessage{}, `{}`)
+}
+
+type weighed struct{ Tons float32 }
+
+func (w *weighed) UnmarshalJSON(data []byte) error {
+	type plain weighed
+	return json.Unmarshal(data, (*plain)(w))
+}
+
+func TestATypeThatDecodesItselfDoesNotRoundToAFloat32(t *testing.T) {
+	wantPut(t, `[{"Tons":1234567.891}]`, []weighed{}, "value[]")
+	wantPut(t, `[{"Tons":0.10},{"Tons":0.10000000149011612}]`, []weighed{}, `[]`)
+}
+
+func TestABigFloatDoesNotRoundALongerText(t *testing.T) {
+	wantPut(t, `["1234567890.12345678901234567890123"]`, []*big.Float{}, "value[]")
+	wantPut(t, `["0.10","-12345678901.25","1.2345678901234567891e+09","0.0","+Inf"]`, []*big.Float{}, `[]`)
 }
 
 func TestANumberThatWouldBeRoundedIsNotWrittenBack(t *testing.T) {

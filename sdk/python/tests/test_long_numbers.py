@@ -21,6 +21,14 @@ def read(values, number):
     return values.decode(f'{{"rate":{number}}}'.encode()).rate
 
 
+def test_a_long_number_does_not_make_a_value_the_next_type_of_its_union():
+    unpaid = pydantic.create_model("Unpaid", note=(str, ""))
+    for hint, stored in (model(float) | unpaid, '{"rate":%s}'), (dict[str, model(float)] | dict[str, unpaid], '{"a":{"rate":%s}}'):
+        assert "Loan" in repr(Values(hint).decode((stored % "1.5").encode()))
+        with pytest.raises(keelson.DecodeError, match="cannot hold"):
+            Values(hint).decode((stored % "1.00000000000000000001").encode())
+
+
 def test_a_model_reads_every_spelling_of_a_float_and_no_number_beside_one():
     rng, values = random.Random(1), Values(model(float))
     for _ in range(1500):

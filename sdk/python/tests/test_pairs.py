@@ -114,6 +114,33 @@ def test_a_default_does_not_pass_for_a_field_that_a_model_has_not_read():
     assert unread(pydantic.create_model("Plan", months=(int, 0)), '{"Months":5}') == ["Months"]
 
 
+def test_nor_does_that_of_a_dataclass_which_pydantic_reads():
+    plan = dataclasses.make_dataclass("Plan", [("months", int, 1)])
+    plans = pydantic.create_model("Plans", all=(list[plan], ...))
+    assert unread(plans, '{"all":[{"Months":5}]}') == ["all.Months"]
+    assert unread(plans, '{"all":[{"months":1},{"months":5},{}]}') == []
+    assert unread(pydantic.dataclasses.dataclass(plan), '{"Months":0}') == ["Months"]
+    either = pydantic.Field(1, validation_alias=pydantic.AliasChoices("months", "Months"))
+    assert unread(list[pydantic.create_model("Plan", months=(int, either))], '[{"Months":1},{"Months":5}]') == []
+
+
+def test_a_value_that_is_read_as_none_is_lost_unless_it_is_empty():
+    known = typing.Annotated[str | None, pydantic.AfterValidator(lambda text: text if text == "open" else None)]
+    order = pydantic.create_model("Order", state=(known, None))
+    assert [unread(order, f'{{"state":"{state}"}}') for state in ("open", "", "frozen")] == [[], [], ["state"]]
+
+
+@pytest.mark.parametrize("name", ["legs.toll", "legs[].toll", "*[].toll"])
+def test_rows_may_become_alike_by_a_default_or_by_dropping(name):
+    leg = dataclasses.make_dataclass("Leg", [("to", str), ("tons", int, 1)])
+    assert unread(list[leg], '[{"to":"a"},{"to":"a","tons":1}]') == []
+    assert Values(list[leg]).unread_parts(b'[{"to":"a","toll":2}]', ["[].toll"]) == []
+    legs = Values(dict[str, list[leg]])
+    stored = b'{"legs":[{"to":"a","tons":1,"toll":2},{"to":"b"},{"to":"a","tons":1}]}'
+    assert [part.path for part in legs.unread_parts(stored)] == ["legs.toll"]
+    assert legs.unread_parts(stored, [name]) == []
+
+
 class Loose(pydantic.BaseModel, extra="allow", frozen=True):
     months: int
 

@@ -35,7 +35,7 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: read
   if (keepsAll(codec)) return undefined;
   let stored: string, again: string, before: unknown, after: unknown;
   try {
-    [stored, again] = [textOf(data), textOf(codec.encode(codec.decode(data)))];
+    [stored, again] = [textOf(data), writtenBack(codec, codec.decode(data))];
     if (stored === again) return undefined;
     [before, after] = [JSON.parse(stored), JSON.parse(again || "null")];
   } catch {
@@ -49,6 +49,25 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: read
   }
   const number = roundedNumber(stored, again);
   if (number) return { kind: "number", part: number, advice: "the codec would round that, so have it written as a string" };
+}
+
+/** A codec may refuse a value until the code has changed it, as one with a default of Infinity. The value then shows what was read. */
+function writtenBack<T>(codec: Codec<T>, value: T): string {
+  try {
+    return textOf(codec.encode(value));
+  } catch {
+    try {
+      return JSON.stringify(value, (_, part: unknown) => asJson(part));
+    } catch {
+      return ""; // Nothing is known to come back.
+    }
+  }
+}
+
+function asJson(part: unknown): unknown {
+  if (part instanceof Set) return [...part];
+  if (part instanceof Map) return Object.fromEntries(part);
+  return typeof part === "bigint" || (typeof part === "number" && !Number.isFinite(part)) ? String(part) : part;
 }
 
 const isObject = (value: unknown): value is Record<string, unknown> => typeof value === "object" && value !== null;
@@ -74,15 +93,18 @@ function fieldsOf(old: Record<string, unknown>, kept: unknown, path: string): Pa
   ]);
 }
 
-/** A codec may sort an array, or write a set. So the elements that come back whole are left out, and the others are paired in order. */
+/**
+ * A codec may sort an array, or write a set. So the elements that come back whole are left out, and the others are paired in order.
+ * Each accounts for only one of those that are written, since another may have become like it.
+ */
 function elementsOf(old: unknown[], kept: unknown, path: string): Pair[] {
-  const [before, after] = [old, Array.isArray(kept) ? kept : [kept]].map((elements) => elements.map((each) => [each, formOf(each)]));
-  const only = (these: unknown[][], those: unknown[][]): unknown[] => {
-    const forms = new Set(those.map(([, form]) => form));
-    return these.filter(([each, form]) => each !== null && !forms.has(form)).map(([each]) => each);
-  };
-  const changed = only(after!, before!);
-  return only(before!, after!).map((each, index) => [each, changed[index], `${path}[]`]);
+  const written: unknown[] = Array.isArray(kept) ? kept : [kept];
+  const [before, after] = [old.map(formOf), written.map(formOf)];
+  const [forms, moved] = [new Set(after), new Map<string, number>()];
+  const count = (form: string, by: number) => moved.set(form, (moved.get(form) ?? 0) + by).get(form)!;
+  for (const [at, form] of before.entries()) if (form !== after[at]) count(form, 1);
+  const changed = written.filter((each, at) => each !== null && after[at] !== before[at] && count(after[at]!, -1) < 0);
+  return old.filter((each, at) => each !== null && !forms.has(before[at]!)).map((each, index) => [each, changed[index], `${path}[]`]);
 }
 
 /** Values that differ only in the order of their fields, or in fields that are null, have one form. */

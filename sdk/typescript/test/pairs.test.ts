@@ -90,6 +90,20 @@ test("a default of one row does not hide the loss of its namesake in another", (
   assert.equal(dropped(union, '[{"kind":"cash","fee":1},{"kind":"card"}]', ["[].fee"]), undefined);
 });
 
+test("rows may become alike by a default, or by dropping a field", () => {
+  const parse = (rows: any[]) => rows.map(({ to, tons = 1 }) => ({ to, tons }));
+  assert.equal(dropped(parse, '[{"to":"a"},{"to":"a","tons":1}]'), undefined);
+  const stored = '[{"to":"a","tons":1,"toll":2},{"to":"b"},{"to":"a","tons":1}]';
+  assert.equal(dropped(parse, stored), '"[].toll"');
+  assert.equal(dropped(parse, stored, ["[].toll"]), undefined);
+});
+
+test("a value that cannot be stored as it was read is checked too", () => {
+  const parse = ({ tags, ids, n, low = Infinity }: any) => ({ tags: new Set(tags), ids: new Map(Object.entries(ids)), n: BigInt(n), low });
+  assert.equal(dropped(parse, '{"tags":["a"],"ids":{"a":1},"n":1}'), undefined);
+  assert.equal(dropped(parse, '{"tags":["a"],"ids":{"a":1},"n":1,"discount":20}'), '"discount"');
+});
+
 const logger = { warn() {}, error() {} };
 const [strict, loose] = [checked(parseRows), checked((rows) => rows as { n: number }[])];
 const counting = (options: object) =>

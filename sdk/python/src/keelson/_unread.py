@@ -32,7 +32,22 @@ class Unread(NamedTuple):
         return cls("number", path, "the type would round that, so store it as a string, or if it may be rounded, name it in dropping")
 
     def is_among(self, patterns: Collection[str]) -> bool:
-        return any(fnmatchcase(self.path, pattern) for pattern in ([patterns] if isinstance(patterns, str) else patterns))
+        """A path here has no "[]" for a list's items, which a name may have as in the other SDKs."""
+        names = [patterns] if isinstance(patterns, str) else patterns
+        return any(fnmatchcase(self.path, name.removeprefix("[].").replace("[]", "")) for name in names)
+
+
+class _Default(str):
+    """The name of a field that has its default, and so may not have been read at all."""
+
+
+def with_defaults_marked(whole: Any, given: Any) -> Any:
+    """`given` is `whole` without the fields that have their defaults."""
+    if isinstance(whole, dict) and isinstance(given, dict):
+        return {name if name in given else _Default(name): with_defaults_marked(part, given.get(name)) for name, part in whole.items()}
+    if isinstance(whole, list) and isinstance(given, list) and len(whole) == len(given):
+        return list(map(with_defaults_marked, whole, given))
+    return whole
 
 
 def missing(old: Any, kept: Any, path: str = "") -> Iterator[str]:
@@ -42,21 +57,34 @@ def missing(old: Any, kept: Any, path: str = "") -> Iterator[str]:
         respelled = {_meaning(name): name for name in kept if name not in old}
         for name, part in old.items():
             at = f"{path}.{name}" if path else name
-            if (label := name if name in kept else respelled.pop(_meaning(name), None)) is not None:
+            label = name if name in kept else respelled.pop(_meaning(name), None)
+            if label is not None and not (isinstance(label, _Default) and _form(part) != _form(kept[label])):
                 yield from missing(part, kept[label], at)
             elif part is not None:
                 yield at
     elif isinstance(old, list):
-        # A type may sort a list, or be a set. So the items that come back whole are left out, and the others are paired in order.
-        kept = [kept] * len(old) if kept is OPAQUE else kept if isinstance(kept, list) else [kept]
-        before, after = ([(item, _form(item)) for item in items if item is not None] for items in (old, kept))
-        whole = {form for _, form in before} & {form for _, form in after}
-        changed = [item for item, form in before if form not in whole]
-        others = [item for item, form in after if form not in whole]
+        changed, others = _changed_items(old, [kept] * len(old) if kept is OPAQUE else kept if isinstance(kept, list) else [kept])
         for part, other in zip(changed, others, strict=False):
             yield from missing(part, other, path)
         if len(changed) > len(others):
             yield path
+    elif old and kept is None:  # Many types take an empty text for none.
+        yield path
+
+
+def _changed_items(old: list[Any], kept: list[Any]) -> tuple[list[Any], list[Any]]:
+    """A type may sort a list, or be a set. So the items that come back whole are left out, and the others can be paired in order.
+
+    Each accounts for only one of those that are kept, since another may have become like it.
+    """
+    before, after = dict(enumerate(map(_form, old))), dict(enumerate(map(_form, kept)))
+    forms, moved, others = set(after.values()), Counter(form for at, form in before.items() if form != after.get(at)), []
+    for at, form in after.items():
+        if form is not None and form != before.get(at):
+            moved[form] -= 1
+            if moved[form] < 0:
+                others.append(kept[at])
+    return [old[at] for at, form in before.items() if form is not None and form not in forms], others
 
 
 def _meaning(name: str) -> object:

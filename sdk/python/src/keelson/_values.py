@@ -19,7 +19,7 @@ from decimal import Decimal
 from typing import Any, Generic, NamedTuple, TypeVar
 from uuid import UUID
 
-from ._unread import OPAQUE, Unread, is_spelling_of_float, may_have_long_number, missing, rounded
+from ._unread import OPAQUE, Unread, is_spelling_of_float, may_have_long_number, missing, rounded, with_defaults_marked
 from .errors import DecodeError, Misuse, UnheldNumber, invalid
 from .payload import check_plain
 from .scope import Pending
@@ -192,6 +192,10 @@ def _within(name: object, convert: Callable[[Any], Any], value: Any) -> Any:
         return convert(value)
     except (TypeError, ValueError) as error:
         raise ValueError(f"{name}: {error}") from error
+
+
+def _is_for_a_number(error: BaseException | None) -> bool:
+    return error is not None and (isinstance(error, UnheldNumber) or _is_for_a_number(error.__cause__))
 
 
 def _construct(make: Callable[..., T], /, *args: Any, **fields: Any) -> T:
@@ -370,9 +374,13 @@ class _Planner:
         adapter = TypeAdapter(hint)
 
         def dump(value: Any) -> Any:
-            # To a survey, a default must not pass for a stored field that the model has not read.
-            data = adapter.dump_json(value, by_alias=True, round_trip=True, exclude_unset=_survey.get() is not None, warnings=False)
-            return _read_back(value, _from_json(data.decode()), load)
+            def written(**options: Any) -> Any:
+                return _from_json(adapter.dump_json(value, by_alias=True, round_trip=True, warnings=False, **options).decode())
+
+            if _survey.get() is None:
+                return _read_back(value, written(), load)
+            # A default must not pass for a stored field that has not been read. A dataclass does not know which of its fields were set.
+            return with_defaults_marked(written(exclude_unset=True), written(exclude_unset=True, exclude_defaults=True))
 
         def load(data: Any) -> Any:
             value = _construct(adapter.validate_json, text := _to_json(data))
@@ -405,8 +413,9 @@ class _Planner:
             for option in sorted(options, key=lambda option: option is not _SCALARS.get(_kind_of(data)))[:-1] if len(options) > 1 else ():
                 try:
                     return load_as(option, data)
-                except _MISFITS:
-                    continue
+                except _MISFITS as error:
+                    if _is_for_a_number(error):  # The value is of this type, and the next might read it as something else.
+                        raise
             return load_as(options[-1], data)
 
         def dump(value: Any) -> Any:
