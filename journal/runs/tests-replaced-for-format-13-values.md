@@ -6,8 +6,8 @@ It judged the deleted Go files, `pairs.test.ts` and `test_pairs.py` by their lis
 | tests | verdict |
 |---|---|
 | `TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn` | **Restored.** The rule does not end it, and its replacement demanded [a loss](../bugs/values-in-format-13.md) for older SDKs. |
-| `moves_test.go`, `passed_on_test.go` and `replaced_struct_test.go`; the tests of carrying and of `passed_on` in `pairs.test.ts` and `test_pairs.py` | Confirmed. They demand carrying, or a refusal that depends on the edit. `unknown_test.go`, `rest_test.go` and the conformance suite demand the refusal whatever is put. The timed test of a large map timed deleted code. |
-| `TestOlderCodeWritesWhatNewerCodeWouldOrIsRefused` | Confirmed, and stricter: three edits, no refusal with a `Rest`, and one for every unknown field without. |
+| Go's three deleted files, on moves, passed-on fields and replaced structs; the tests of carrying and of `passed_on` in `pairs.test.ts` and `test_pairs.py` | Confirmed. They demand carrying, or a refusal that depends on the edit. `unknown_test.go`, `rest_test.go` and the conformance suite demand the refusal whatever is put. The timed test of a large map timed deleted code. |
+| The forerunner of `TestOlderCodeWritesWhatNewerCodeWouldWithARestAndIsRefusedWithout` | Confirmed, and stricter: three edits, no refusal with a `Rest`, and one for every unknown field without. |
 | `TestOlderCodeErasesNoFieldOfAKey`, `continued_input_test.go`, `rollback_input_test.go` | Confirmed. Only inner fields and inputs went from carried to refused. The rows for a key's top level are unchanged. |
 | `spellings.test.ts`, `options.test.ts` | Confirmed. The read is refused now, and `long-numbers.test.ts` has both old cases with a codec that rounds. |
 | `test_a_put_does_not_round_a_number_that_it_has_read`, `test_a_float_that_is_spelled_with_17_digits_is_not_rounded` | Confirmed. The lost part refused an assignment, which is an edit. Untouched digits and 17-digit spellings are still asserted. |
