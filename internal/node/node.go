@@ -87,6 +87,9 @@ type Config struct {
 	Receipts func(gateway.Sender) gateway.Sender
 	// Tune changes each replica's configuration, to make snapshots frequent, say.
 	Tune func(*replica.Config)
+	// CachesSharedBy leaves the replicas as much of the caches, and of the memory for changes, as one of so many busy ones would
+	// have. So a test of one partition can stand for a node with several. 0 means 1.
+	CachesSharedBy int
 }
 
 // Node belongs to no cluster until it is founded or joins one.

@@ -57,6 +57,8 @@ type Options struct {
 	Network delay.Network
 	// MemoryMB is the memory that each node is told it has. 0 leaves them to find out.
 	MemoryMB int
+	// CachesSharedBy is node.Config's. Unless it is 0, the nodes are faultynode too.
+	CachesSharedBy int
 	// Secure turns on TLS and tokens.
 	Secure bool
 }
@@ -69,7 +71,9 @@ func (o Options) Zone(node int) string {
 	return o.Zones[node%len(o.Zones)]
 }
 
-func (o Options) needsFaultyNode() bool { return o.Faulty || o.Network != delay.Network{} }
+func (o Options) needsFaultyNode() bool {
+	return o.Faulty || o.CachesSharedBy > 0 || o.Network != delay.Network{}
+}
 
 // Cluster is safe for concurrent use.
 type Cluster struct {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -99,6 +100,9 @@ func (n *Node) spawn() error {
 	}
 	if !c.opts.needsFaultyNode() {
 		return n.Process.Start(cmp.Or(n.Program, c.program), append([]string{"node"}, args...)...)
+	}
+	if c.opts.CachesSharedBy > 0 {
+		args = append(args, "--caches-shared-by", strconv.Itoa(c.opts.CachesSharedBy))
 	}
 	if c.opts.ShortLog {
 		args = append(args, "--short-log")

@@ -31,15 +31,17 @@ type WaitingBudget struct {
 	changed, flushing, log atomic.Int64
 	writes                 admission
 	memory                 resources.Memory
+	// absent are the busy replicas that a test pretends the node has besides.
+	absent int
 	// logWrites counts those that the replicas have begun.
 	logWrites atomic.Uint64
 	// replicas counts those that are open, and logsOnDisk the bytes of their logs.
 	replicas, logsOnDisk atomic.Int64
 }
 
-// NewWaitingBudget is for a node with that memory.
-func NewWaitingBudget(memory resources.Memory) *WaitingBudget {
-	return &WaitingBudget{memory: memory, writes: admission{memory: memory}}
+// NewWaitingBudget is for a node with that memory. sharedBy is node.Config.CachesSharedBy.
+func NewWaitingBudget(memory resources.Memory, sharedBy int) *WaitingBudget {
+	return &WaitingBudget{memory: memory, absent: max(sharedBy-1, 0), writes: admission{memory: memory}}
 }
 
 // holdings are what one replica has of a WaitingBudget.
@@ -54,10 +56,12 @@ func (l *loop) limitHoldings() {
 	b := l.cfg.Waiting
 	l.partition.LimitWaiting(b.memory.Scale(nodeWaitingBytes) - int(b.parked.Load()) + l.holdings.parked)
 	l.partition.LimitQueue(b.memory.Scale(nodeQueuedBytes) - int(b.queued.Load()))
-	changed := int(b.changed.Load())
+	changed, flushing := int(b.changed.Load()), int(b.flushing.Load())
+	changed += b.absent * changed
+	flushing += b.absent * flushing
 	l.partition.LimitBuffers(replica.BufferLimits{
 		FlushAt: b.memory.Scale(nodeChangedBytes) + b.memory.ScaleSpare(spareChangedBytes) - changed,
-		HoldAt:  b.memory.Scale(nodeUnflushedBytes) + b.memory.ScaleSpare(spareUnflushedBytes) - changed - int(b.flushing.Load()),
+		HoldAt:  b.memory.Scale(nodeUnflushedBytes) + b.memory.ScaleSpare(spareUnflushedBytes) - changed - flushing,
 		Log:     b.memory.Scale(nodeLogBytes) - int(b.log.Load()),
 	})
 }

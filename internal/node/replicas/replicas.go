@@ -69,6 +69,13 @@ type Machine struct {
 	Tune       func(*replica.Config)
 	ScrubEvery time.Duration
 	Logger     *slog.Logger
+
+	CachesSharedBy int
+}
+
+// cacheBytes is the size of a cache that is stated for resources.StandardMemory.
+func (m *Machine) cacheBytes(standard int) int {
+	return m.Memory.Scale(standard) / max(m.CachesSharedBy, 1)
 }
 
 // Layouts is the node's copy of the layout.
@@ -158,8 +165,8 @@ type Set struct {
 // New starts no replica yet.
 func New(cfg Config) *Set {
 	s := &Set{
-		cfg: cfg, waiting: hosting.NewWaitingBudget(cfg.Memory),
-		blockCache: pebble.NewCache(int64(cfg.Memory.Scale(blockCacheBytes))), rowCache: store.NewRowCache(cfg.Memory.Scale(rowCacheBytes)),
+		cfg: cfg, waiting: hosting.NewWaitingBudget(cfg.Memory, cfg.CachesSharedBy),
+		blockCache: pebble.NewCache(int64(cfg.cacheBytes(blockCacheBytes))), rowCache: store.NewRowCache(cfg.cacheBytes(rowCacheBytes)),
 		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
 		recalled: map[uint32]bool{},
 		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.

@@ -25,7 +25,9 @@ import (
 func main() {
 	var control, conditions, place string
 	var shortLog bool
+	var sharers int
 	cmd := cli.NodeCommand(func(cfg *node.Config) error {
+		cfg.CachesSharedBy = sharers
 		if shortLog {
 			cfg.Tune = shortenLog
 		}
@@ -47,6 +49,7 @@ func main() {
 	// This makes snapshots and truncations frequent, and showed a crash in 2 of 8 runs that takes a backlog of 640 MB without
 	// it. It is off because no real node runs so. Turn it on in fault tests, and never to measure. See journal/bugs/bugs.md.
 	cmd.Flags().BoolVar(&shortLog, "short-log", false, "flush often and keep little log")
+	cmd.Flags().IntVar(&sharers, "caches-shared-by", 0, "give the replicas the caches that one of so many busy ones would have")
 	// A node that was killed as it heard of its removal refuses to start, and that is no crash.
 	if err := cmd.Execute(); err != nil && !errors.Is(err, node.ErrRemoved) {
 		os.Exit(1)
