@@ -1,4 +1,4 @@
-.PHONY: build release chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format compile-tests test test-short test-changed race open-bugs open-checks stress test-programs lint vuln generate typescript help
+.PHONY: build release cold chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format compile-tests test test-short test-changed race open-bugs open-checks stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -14,7 +14,7 @@ test test-short test-changed race: export RAPID_SEED ?= 1
 C_COMPILER = gcc:gcc gencat:libc6-dev
 
 build: ## Write the programs to bin/
-	go build -o bin/ ./cmd/... ./internal/lab/cmd/faultynode
+	go build -o bin/ ./cmd/... ./internal/lab/cmd/faultynode ./internal/lab/cmd/coldfill
 
 release: ## Write the packages of the checked-out commit to release/: programs for Linux and macOS, the SDKs, and checksums
 	tools/python >/dev/null
@@ -76,6 +76,10 @@ test-programs: typescript
 	tools/python
 	tools/python --newest
 	tools/seaweedfs
+
+COLD ?= fifth stall faults
+cold: build ## Run the scaled workloads whose state is larger than the caches, and count their reads (COLD has their names, COLD_FLAGS more flags)
+	for name in $(COLD); do bin/tidewell bench workloads/cold-$$name.json --nodes 3 --partitions 1 --drain 5m $(COLD_FLAGS) || exit; done
 
 CHAOS_SECONDS ?= 300
 CHAOS_SEED ?= 0

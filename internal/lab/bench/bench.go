@@ -22,6 +22,7 @@ import (
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/lab/bench/audit"
 	"keelson.dev/keelson/internal/lab/bench/figures"
+	"keelson.dev/keelson/internal/lab/bench/fill"
 	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/wire/trust"
@@ -88,6 +89,8 @@ type run struct {
 
 	costs      []figures.Cost
 	stored     []int64
+	stores     []figures.StoreCounts
+	filled     *figures.Fill
 	footprints []figures.Footprint
 	logs       figures.Logs
 	slow       figures.SlowEntries
@@ -121,7 +124,7 @@ func Run(ctx context.Context, opts Options) (result *figures.Result, err error) 
 }
 
 func (r *run) setUp(ctx context.Context) (err error) {
-	if err := errors.Join(r.checkFaults(), r.checkPowerCut(), r.checkNetwork(), r.checkMemory(), r.divideCores()); err != nil {
+	if err := errors.Join(r.checkFaults(), r.checkPowerCut(), r.checkNetwork(), r.checkCold(), r.divideCores()); err != nil {
 		return err
 	}
 	if r.folder, err = os.MkdirTemp(r.Dir, "tidewell-"); err != nil {
@@ -152,27 +155,20 @@ func (r *run) setUp(ctx context.Context) (err error) {
 }
 
 func (r *run) reachCluster(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
 	addr, src := r.Addr, &r.source
 	src.Namespace = api.DefaultNamespace
 	if addr != "" {
 		src.Namespace = "tidewell-" + strconv.FormatInt(time.Now().UnixMilli(), 36)
 		r.say("Using the namespace %s of the cluster at %s.", src.Namespace, addr)
 	} else {
-		r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
-		opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure}
-		opts.Faulty, opts.Zones, opts.Network = needsFaultyNodes(r.Workload) || r.PowerCut, Zones, r.network()
-		opts.LeaderZones, opts.MemoryMB = r.LeaderZones, r.Workload.NodeMemoryMB
-		if r.cluster, err = cluster.Start(ctx, opts); err != nil {
-			return err
-		}
-		if err := r.awaitTwoLeaders(ctx); err != nil {
+		if err := r.startCluster(ctx); err != nil {
 			return err
 		}
 		src.CheckLogs = func() error { return cluster.CheckLogs(r.cluster.All()) }
 		addr, r.credentials = strings.Join(r.cluster.Addrs(), ","), r.cluster.Credentials
 	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
 	if r.reach, err = r.credentials.Client(); err != nil {
 		return err
 	}
@@ -183,6 +179,26 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 		return err
 	}
 	return r.setRetention(ctx)
+}
+
+func (r *run) startCluster(ctx context.Context) (err error) {
+	r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
+	opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure}
+	opts.Faulty, opts.Zones, opts.Network = needsFaultyNodes(r.Workload) || r.PowerCut, Zones, r.network()
+	opts.LeaderZones, opts.MemoryMB, opts.CachesSharedBy = r.LeaderZones, r.Workload.NodeMemoryMB, r.Workload.CachesSharedBy
+	founding, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if r.cluster, err = cluster.Start(founding, opts); err != nil {
+		return err
+	}
+	if r.Workload.Filled() {
+		if r.filled, err = fill.Cluster(ctx, r.cluster, r.schedule, r.say); err != nil {
+			return err
+		}
+	}
+	settling, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return r.awaitTwoLeaders(settling)
 }
 
 func (r *run) setRetention(ctx context.Context) error {
@@ -224,10 +240,11 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 		home := func(truck int) uint32 { return r.homes[truck] }
 		result = figures.Compute(figures.Run{
 			Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Faults: r.faults, Workers: r.crew.workerNames(),
-			Costs: r.costs, Stored: r.stored, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
+			Costs: r.costs, Stored: r.stored, Stores: r.stores, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
 		})
 	}
 	result.Partitions, result.Logs, result.Slow = len(r.source.Driver.Layout().DataPartitions()), r.logs, r.slow
+	result.Fill = r.filled
 	return result, nil
 }
 

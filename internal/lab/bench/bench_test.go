@@ -257,7 +257,7 @@ func TestTheAuditFindsWhatIsPlanted(t *testing.T) {
 	check(errorOf(tidewell.Capacity.Add(ctx, client, tidewell.Truck(workload.TruckName(b.Trucks()[0])), -b.Pallets)))
 	expect("each truck's capacity")
 
-	for r.source.Gateway.Charge(ctx, "another-key", workload.BookingName(paid)) != nil {
+	for r.source.Gateway.Charge(ctx, "another-key", r.Workload.BookingName(paid)) != nil {
 		check(ctx.Err())
 	}
 	expect("charged once")

@@ -18,9 +18,9 @@ const (
 	settleTimeout = 2 * time.Minute
 )
 
-func (r *run) checkMemory() error {
-	if r.Workload.NodeMemoryMB > 0 && r.Addr != "" {
-		return errors.New("node_memory_mb needs nodes that the benchmark starts itself: leave out --addr, or that field")
+func (r *run) checkCold() error {
+	if w := r.Workload; r.Addr != "" && (w.NodeMemoryMB > 0 || w.CachesSharedBy > 0 || w.Filled()) {
+		return errors.New("node_memory_mb, caches_shared_by, ended and sleeping.cloned need nodes that the benchmark starts itself: leave out --addr, or those fields")
 	}
 	return nil
 }
@@ -55,7 +55,7 @@ func (r *run) auditMemory() {
 
 // awaitSleepers returns when each sleeper has reached its wait, or found a truck full.
 func (c *crew) awaitSleepers(ctx context.Context) error {
-	all, settled := c.run.Workload.Sleeping.Count, 0
+	all, settled := c.run.Workload.Sleeping.Count, c.run.Workload.Clones()
 	for moved := time.Now(); settled < all; {
 		before, began := settled, time.Now()
 		err := c.await(ctx, func() bool {

@@ -62,6 +62,7 @@ func (r *run) startCrew(ctx context.Context) (*crew, error) {
 		return nil, err
 	}
 	c := &crew{run: r, listener: listener, seats: map[string]*seat{}, observed: audit.Observed{Timeline: timeline.New(r.schedule)}}
+	c.counts.taken = r.Workload.Clones()
 	defer func() { go c.accept(ctx) }() // once the local parts are known
 	if r.Listen != "" {
 		r.say("Waiting at %s for a gateway, a generator and %d workers.", listener.Addr(), r.Workload.Workers)

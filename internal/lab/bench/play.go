@@ -42,6 +42,7 @@ func (r *run) play(ctx context.Context) error {
 		func() error { return r.watchFootprint(ctx) },
 		func() error { return r.watchLogs(ctx) },
 		func() error { return r.watchStored(ctx) },
+		func() error { return r.watchStores(ctx) },
 		func() error { return r.injectFaults(ctx) },
 		func() error { return r.profile(ctx) },
 		func() error { return r.audit.OutrunRetention(ctx, r.source, drained) },

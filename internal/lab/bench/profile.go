@@ -34,7 +34,11 @@ func (r *run) profile(ctx context.Context) error {
 	r.crew.order(part.Order{Profile: length})
 	err := parallel.Each(r.source.Driver.Layout().Nodes, func(n *api.Node) error {
 		url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", trust.URL(n.Addr), length/time.Second)
-		return r.download(ctx, url, "node"+fmt.Sprint(n.Id))
+		profile, err := r.download(ctx, url)
+		if err != nil {
+			return err
+		}
+		return r.saveProfile("node"+fmt.Sprint(n.Id), profile)
 	})
 	if err != nil {
 		r.say("Some nodes have no profile: %v", err)
@@ -42,21 +46,21 @@ func (r *run) profile(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) download(ctx context.Context, url, name string) error {
+func (r *run) download(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := r.reach.HTTP(0).Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
+	body, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode != http.StatusOK {
-		return errors.Join(fmt.Errorf("%s: %s", url, response.Status), err)
+		return nil, errors.Join(fmt.Errorf("%s: %s", url, response.Status), err)
 	}
-	return r.saveProfile(name, profile)
+	return body, nil
 }
 
 func (r *run) saveProfile(name string, profile []byte) error {

@@ -176,7 +176,7 @@ func (c *crew) count(o timeline.Observation) {
 	if o.Kind == timeline.Waiting && sleeper {
 		c.counts.asleep++
 	}
-	if o.Kind != timeline.Acked && o.Kind != timeline.Found {
+	if o.Kind != timeline.Acked && o.Kind != timeline.Found || int(o.Number) < c.run.Workload.Clones() && o.Step < timeline.Wait {
 		return
 	}
 	c.counts.steps++

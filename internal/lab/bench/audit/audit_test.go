@@ -77,7 +77,7 @@ func newStory(t *testing.T, sleepers int) *story {
 func (s *story) play(i int) {
 	b := s.Booking(i)
 	receipt, wake := tidewell.Receipt{Status: tidewell.Paid, Reserved: 1}, b.Deadline
-	payment := gateway.Entry{Key: "key" + workload.BookingName(i), Reference: workload.BookingName(i), Outcome: gateway.Charged}
+	payment := gateway.Entry{Key: "key" + s.BookingName(i), Reference: s.BookingName(i), Outcome: gateway.Charged}
 	if b.Signaled {
 		receipt.Carrier, wake = part.Carrier, b.SignalAt
 		s.observe(timeline.Signaled, 0, i, wake)
@@ -243,13 +243,26 @@ func TestEachLieAboutASleeperIsCaught(t *testing.T) {
 		"it holds no room":            {capacityAdds, func(s *story) { s.free += s.Booking(s.asleep).Pallets }},
 		"it slept through its signal": {oneBooking, func(s *story) { s.receipts[s.carried].Status = 0 }},
 		"it has called the gateway": {chargedOnce, func(s *story) {
-			s.payments = append(s.payments, gateway.Entry{Key: "key", Reference: workload.BookingName(s.asleep)})
+			s.payments = append(s.payments, gateway.Entry{Key: "key", Reference: s.BookingName(s.asleep)})
 		}},
 	} {
 		s := newStory(t, sleepers)
 		lie.tell(s)
 		if a := s.audit(); a.breaches[lie.promise] == nil {
 			t.Errorf("that %s did not break %q. The verdict: %s", name, lie.promise, a.Verdict())
+		}
+	}
+}
+
+func TestAClonedSleeperMayNotTakeItsFirstStepsAgain(t *testing.T) {
+	s := newStory(t, 0)
+	path, clone := []timeline.Step{timeline.Take, timeline.Reserve, timeline.Announce}, &workload.Booking{Cloned: true}
+	found, started, committed := new(timeline.Booking), new(timeline.Booking), new(timeline.Booking)
+	found.Acked[timeline.Reserve], started.Started[timeline.Reserve], committed.Commits[timeline.Announce] = 5, 5, 1
+	for seen, passes := range map[*timeline.Booking]bool{found: true, started: false, committed: false} {
+		a := New(s.Schedule)
+		if a.judgeSteps(0, clone, path, seen); (a.Verdict() == "ok") != passes {
+			t.Errorf("with %+v: %s", seen, a.Verdict())
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) e
 // Judge reads the rest of the evidence, after AwaitEnds, and checks it all. An error means that
 // there can be no Verdict.
 func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error {
-	reads := []func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger, a.readReplicas}
+	reads := []func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger, a.readReplicas, a.countRuns}
 	err := parallel.Each(reads, func(read func(context.Context, Source) error) error { return read(ctx, src) })
 	if err == nil {
 		a.judge(observed)
@@ -118,6 +118,9 @@ func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, consis
 	settled := make([]int64, len(partitions))
 	err := parallel.Count(len(partitions), readWidth, func(i int) error {
 		p, list := partitions[i], &api.ListRuns{CreatedAfterMs: a.settledMs, CreatedBeforeMs: beforeMs, Limit: api.MaxPage}
+		if a.schedule.Ended > 0 { // countRuns finds any stray run of another workflow.
+			list.Workflow = workload.BookingWorkflow
+		}
 		for {
 			query := &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Consistency: consistency, Kind: &api.Query_ListRuns{ListRuns: list}}
 			reply, err := src.Driver.Ask(ctx, query)
@@ -144,6 +147,21 @@ func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, consis
 		a.settledMs = max(a.settledMs, slices.Min(settled))
 	}
 	return err
+}
+
+// countRuns stands in for a list of the ended runs.
+func (a *Audit) countRuns(ctx context.Context, src Source) error {
+	if a.schedule.Ended == 0 {
+		return nil
+	}
+	runs, err := src.Client.CountRuns(ctx)
+	if err != nil {
+		return fmt.Errorf("count the runs: %w", err)
+	}
+	if runs != a.schedule.Len()+a.schedule.Ended {
+		a.breach(endedStay, "it has %d, after %d bookings and %d ended runs", runs, a.schedule.Len(), a.schedule.Ended)
+	}
+	return nil
 }
 
 func (a *Audit) readStreams(ctx context.Context, src Source) error {

@@ -19,7 +19,7 @@ func TestRunsAreListedDuringASplit(t *testing.T) {
 	}
 	defer d.Close()
 	ctx := stalling{t.Context(), sync.OnceFunc(func() { cluster.Split(1) })}
-	if err := new(Audit).readRuns(ctx, Source{Driver: d}, 0, api.Consistency_CONSISTENCY_LINEARIZABLE); err != nil {
+	if err := New(newStory(t, 0).Schedule).readRuns(ctx, Source{Driver: d}, 0, api.Consistency_CONSISTENCY_LINEARIZABLE); err != nil {
 		t.Fatal(err)
 	}
 	if n := len(d.Layout().DataPartitions()); n != 2 {

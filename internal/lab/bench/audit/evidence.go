@@ -35,7 +35,7 @@ type stream struct {
 
 func (a *Audit) runID(booking int) string {
 	b := a.schedule.Booking(booking)
-	return tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))
+	return tidewell.RunID(workload.TruckName(b.Trucks()[0]), a.schedule.BookingName(booking))
 }
 
 // noteRun may hear of a run many times, and before it has ended.

@@ -49,8 +49,10 @@ func (a *Audit) judge(o Observed) {
 		}
 		receipt, _ := a.Outcome(i)
 		path := timeline.Path(&b, receipt, room[:])
-		steps += len(path)
-		a.judgeSteps(i, path, seen)
+		if !b.Cloned || !asleep {
+			steps += len(path)
+		}
+		a.judgeSteps(i, &b, path, seen)
 		unobserved += a.judgeUnobserved(i, &b, path, o)
 		a.judgeManifest(i, seen)
 		a.judgeEffects(i, &b, e)
@@ -76,12 +78,14 @@ func (a *Audit) judgeTrucks(held []int64, unsettled map[int]bool) {
 	}
 }
 
-func (a *Audit) judgeSteps(booking int, path []timeline.Step, seen *timeline.Booking) {
+func (a *Audit) judgeSteps(booking int, b *workload.Booking, path []timeline.Step, seen *timeline.Booking) {
 	for step, name := range timeline.StepNames {
 		started, acked, onPath := seen.Started[step], seen.Acked[step], slices.Contains(path, timeline.Step(step))
 		switch {
 		case acked != 0 && !onPath:
 			a.breach(stepsOnce, "booking %d took the step %s, which its outcome does not allow", booking, name)
+		case b.Cloned && timeline.Step(step) < timeline.Wait && (started != 0 || seen.Commits[step] > 0):
+			a.breach(stepsOnce, "booking %d took the step %s, which it had taken before it was cloned", booking, name)
 		case seen.Commits[step] > 1:
 			a.breach(stepsOnce, "booking %d committed %s %d times", booking, name, seen.Commits[step])
 		case acked != 0 && started > acked:

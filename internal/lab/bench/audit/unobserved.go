@@ -26,6 +26,9 @@ func (a *Audit) judgeUnobserved(booking int, b *workload.Booking, path []timelin
 			from = acked[step].Duration()
 			continue
 		}
+		if b.Cloned && step < timeline.Wait {
+			continue
+		}
 		unobserved++
 		if step == timeline.Wait && a.bookings[booking].carried {
 			from = max(from, b.SignalAt)

@@ -25,6 +25,8 @@ func benchCommand() *cobra.Command {
 		workers int
 		command string
 		network string
+		ended   int
+		cloned  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "bench FILE",
@@ -42,6 +44,13 @@ func benchCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if opts.Workload, err = readWorkload(args[0], rate, workers, network); err != nil {
+				return err
+			}
+			if cmd.Flags().Changed("ended") {
+				opts.Workload.Ended = ended
+			}
+			opts.Workload.Sleeping.Cloned = opts.Workload.Sleeping.Cloned || cloned
+			if err := opts.Workload.Check(); err != nil {
 				return err
 			}
 			opts.Progress, opts.WorkerCommand = cmd.OutOrStdout(), strings.Fields(command)
@@ -81,6 +90,10 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&out, "json", "", "a file for the full result")
 	flags.Float64Var(&rate, "rate", 0, "bookings a second in every phase, in place of the file's")
 	flags.IntVar(&workers, "workers", 0, "worker processes, in place of the file's")
+	flags.IntVar(&ended, "ended", 0, "ended runs that the cluster begins with, in place of the file's")
+	// This saves most of the set-up. It is off since the nodes then begin with empty caches, which the file has not asked for. Turn it
+	// on for daily work. See journal/design/cold-instruments.md.
+	flags.BoolVar(&cloned, "clone-sleepers", false, "write the file's sleeping bookings straight into the stores, as sleeping.cloned does")
 	flags.StringVar(&network, "network", "", `delays in place of all of the file's, such as '{"zone_round_trip_ms": 2}'`)
 	flags.StringSliceVar(&opts.LeaderZones, "leader-zones", nil, "the zones in which partitions are led, of a, b and c (default: all alike)")
 	flags.StringVar(&opts.GeneratorZone, "generator-zone", "",

@@ -26,6 +26,8 @@ type Run struct {
 	Costs []Cost
 	// Stored has the bytes of one copy of the state at the same times, if they are known.
 	Stored []int64
+	// Stores has what the nodes' stores have counted in each phase, if that is known.
+	Stores []StoreCounts
 	// Faults have their times, and nothing yet of what came of them.
 	Faults     []Fault
 	Footprints []Footprint
@@ -171,7 +173,7 @@ func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt ti
 			readyKnown = false
 			continue
 		}
-		t.at(acked.Duration(), func(w *window) { w.steps++ })
+		t.at(acked.Duration(), func(w *window) { w.addStep(b, step) })
 		took, waitingSince := acked.Duration()-ready, acked.Duration()
 		switch step {
 		case timeline.Take, timeline.Reserve:
@@ -231,11 +233,16 @@ func (t *tally) result() *Result {
 			if t.Stored != nil {
 				w.stored += t.Stored[i+1] - t.Stored[i]
 			}
+			if t.Stores != nil {
+				w.replicas = t.Replicas
+				w.stores.Add(t.Stores[i])
+			}
 		}
 		start, seconds := t.Schedule.PhaseStart(i).Seconds(), float64(p.Seconds)
 		r.Phases = append(r.Phases, Phase{
 			Audit: r.Audit, Start: start, Seconds: seconds, Measure: p.Measure,
 			Health: t.aftermath(start, start+seconds), Figures: t.phases[i].figures(),
+			Slowest: t.slowest(start, start+seconds), SlowUntil: t.slowUntil(start, start+seconds),
 		})
 	}
 	r.Figures = t.measured.figures()

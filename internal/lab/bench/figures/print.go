@@ -18,14 +18,15 @@ func (r *Result) PrintPhases(w io.Writer) {
 		}
 		return *value
 	}
-	const row = "%8v %9v %16v %16v %18v %17v %10v %10v\n"
-	fmt.Fprintf(w, row, "from, s", "steps/s", "reserve p99, ms", "healthy after, s", "unhealthy seconds",
+	const row = "%8v %9v %13v %16v %19v %16v %18v %17v %10v %10v\n"
+	fmt.Fprintf(w, row, "from, s", "steps/s", "slowest 10 s", "reserve p99, ms", "over 100 ms until", "healthy after, s", "unhealthy seconds",
 		"CPU s/1000 steps", "memory MB", "folder MB")
 	for _, p := range r.Phases {
-		fmt.Fprintf(w, row, p.Start, int(p.StepsPerS), p.TimeToReserve.P99, p.Health.HealthyAfter, p.Health.UnhealthySeconds,
+		fmt.Fprintf(w, row, p.Start, int(p.StepsPerS), int(p.Slowest), p.TimeToReserve.P99, p.SlowUntil, p.Health.HealthyAfter, p.Health.UnhealthySeconds,
 			known(p.CPU.Nodes), known(p.NodeRSSMax), known(p.NodeFolderMax))
 	}
 	fmt.Fprintln(w)
+	r.printDisk(w)
 }
 
 // PrintHeadlines writes tables of the faults and waves, and then one figure on each line,
@@ -56,6 +57,11 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 	optional("disk_bytes_per_step", f.DiskBytesPerStep)
 	optional("disk_bytes_per_payload_byte", f.DiskBytesPerPayloadByte)
 	optional("stored_bytes_per_booking", f.StoredBytesPerBooking)
+	if d := f.Disk; d != nil {
+		line("reads_per_wake_up", d.ReadsPerWakeUp)
+		line("reads_per_new_booking", d.ReadsPerNewBooking)
+		line("loop_reads_per_s_max", d.LoopReadsPerSMax)
+	}
 	line("stolen_share", f.StolenShare)
 	line("longest_gap_ms", f.LongestGap)
 	line("generator_lag_p99_ms", f.GeneratorLag.P99)

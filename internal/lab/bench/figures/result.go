@@ -15,6 +15,7 @@ type Result struct {
 	Partitions int         `json:"partitions"`
 	Logs       Logs        `json:"logs"`
 	Slow       SlowEntries `json:"slow_entries"`
+	Fill       *Fill       `json:"fill,omitempty"`
 	Phases     []Phase     `json:"phases,omitempty"`
 	Seconds    []Second    `json:"seconds,omitempty"`
 	Footprints []Footprint `json:"footprints,omitempty"`
@@ -68,6 +69,8 @@ type Figures struct {
 	// StoredBytesPerBooking is the growth of one copy of the state on disk, without the log, for each booking that ended.
 	// It is null if nothing was flushed meanwhile.
 	StoredBytesPerBooking *float64 `json:"stored_bytes_per_booking"`
+	// Disk is null if the nodes do not count their reads.
+	Disk *Disk `json:"disk"`
 	// StolenShare is the part of the benchmark's machine that its host took.
 	StolenShare float64 `json:"stolen_share"`
 }
@@ -79,6 +82,10 @@ type Phase struct {
 	Seconds float64    `json:"seconds"`
 	Measure bool       `json:"measure"`
 	Health  *Aftermath `json:"health"`
+	// Slowest is the steps a second of its worst ten seconds in a row, or of all of it if it is shorter.
+	Slowest float64 `json:"slowest_10_s_steps_per_s"`
+	// SlowUntil counts from its start to the end of its last second whose p99 to reserve was over 100 ms.
+	SlowUntil float64 `json:"over_100_ms_until_s"`
 	*Figures
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 )
 
 // stepKinds name the steps in the results. Both legs are given back by the same kind.
@@ -31,11 +32,23 @@ type window struct {
 	payloadBytes float64 // on all replicas together
 	ended        [tidewell.Declined + 1]int
 	finished     int // by when they ended, where ended is by when they were due
+	taken, woken int // new bookings and sleepers, by when that step was acknowledged
 	inFlight     int
 	gap          time.Duration
 
 	nodeCPU, workerCPU, harnessCPU, stolen time.Duration
 	nodeRSS, folderMB, written, stored     int64
+	stores                                 StoreCounts
+	replicas                               int
+}
+
+func (w *window) addStep(b *workload.Booking, step timeline.Step) {
+	w.steps++
+	if step == timeline.Take {
+		w.taken++
+	} else if step == timeline.Wait && b.Sleeper {
+		w.woken++
+	}
 }
 
 func (w *window) load() Load {
@@ -84,6 +97,7 @@ func (w *window) figures() *Figures {
 		f.DiskBytesPerStep = new(math.Round(ratio(float64(w.written), float64(w.steps))))
 		f.DiskBytesPerPayloadByte = new(ratio(float64(w.written), w.payloadBytes))
 	}
+	f.Disk = w.disk()
 	if w.folderMB > 0 {
 		f.NodeFolderMax = new(float64(w.folderMB))
 	}

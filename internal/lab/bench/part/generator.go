@@ -62,6 +62,9 @@ func (g *generator) prepare(ctx context.Context) error {
 		}
 	}
 	slices.Sort(g.signals)
+	if g.Clones() > 0 { // The fill has made the trucks and the sleepers.
+		return g.pushLeasedJobs(ctx)
+	}
 	err := parallel.Count(g.Trucks, setUpWidth, func(truck int) error {
 		return tidewell.Capacity.Create(ctx, g.shippers, tidewell.Truck(workload.TruckName(truck)), g.TruckPallets)
 	})
@@ -104,7 +107,7 @@ func (g *generator) run(ctx context.Context) error {
 func OrderOf(s *workload.Schedule, start time.Time, booking int) tidewell.Order {
 	b := s.Booking(booking)
 	order := tidewell.Order{
-		ID: workload.BookingName(booking), Shipper: workload.ShipperName(b.Shipper),
+		ID: s.BookingName(booking), Shipper: workload.ShipperName(b.Shipper),
 		Pallets: b.Pallets, Deadline: start.Add(b.Deadline), Manifest: s.Cargo(booking),
 	}
 	for _, truck := range b.Trucks() {
@@ -174,7 +177,7 @@ func (g *generator) signalAll(ctx context.Context) {
 
 func (g *generator) signal(ctx context.Context, booking int) {
 	b := g.Booking(booking)
-	run := tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))
+	run := tidewell.RunID(workload.TruckName(b.Trucks()[0]), g.BookingName(booking))
 	if !g.answered(ctx, IgnoreLate(tidewell.Accept(ctx, g.carriers, run, Carrier)), "the signal", booking) {
 		return
 	}

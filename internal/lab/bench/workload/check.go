@@ -20,6 +20,7 @@ const (
 	maxEvents     = 255
 	maxHelpers    = 10_000 // workers, or stream readers
 	maxDelayMs    = 10_000
+	maxSharers    = 1000
 	maxLoss       = 0.9
 	// These are the least that a node accepts, and more than a machine has.
 	minMemoryMB, maxMemoryMB = 512, 1 << 24
@@ -69,7 +70,12 @@ func (w *Workload) Check() error {
 		within("network.read_ms", float64(w.Network.Read), 0, maxDelayMs),
 		within("sleeping.count", w.Sleeping.Count, 0, maxBookings),
 		within("sleeping.wakes_per_s times the seconds of all phases", w.Sleeping.WakesPerS*w.Length().Seconds(), 0, float64(w.Sleeping.Count)),
+		within("ended", w.Ended, 0, maxBookings),
+		within("caches_shared_by", w.CachesSharedBy, 0, maxSharers),
 		within("the seconds of all phases", w.Length().Seconds(), 0.001, longest),
+	}
+	if w.Filled() && w.Retention != 0 {
+		errs = append(errs, errors.New("retention_s cannot be combined with ended or sleeping.cloned, whose runs would all expire at once"))
 	}
 	if w.NodeMemoryMB != 0 {
 		errs = append(errs, within("node_memory_mb", w.NodeMemoryMB, minMemoryMB, maxMemoryMB))

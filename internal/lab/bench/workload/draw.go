@@ -18,6 +18,8 @@ const (
 	forEvents
 	forStaleRead
 	forFault
+	forEnded
+	forWake
 )
 
 // dice make the draws for one numbered thing. They cost no allocation.

@@ -18,7 +18,7 @@ const sleepersTimeout = 7 * 24 * time.Hour
 // generator and the audit each work it out, and share nothing. Times count from the first phase.
 type Schedule struct {
 	*Workload
-	arrivals []time.Duration
+	arrivals []time.Duration // of those that follow the sleepers
 	phases   []phaseDraws
 }
 
@@ -37,6 +37,7 @@ type Booking struct {
 	Events   int
 
 	Sleeper      bool // it was placed before the first phase, and its Arrival is 0
+	Cloned       bool // it is a Sleeper whose steps before the wait no worker of the benchmark has taken
 	Signaled     bool
 	RepeatPush   bool
 	RepeatSignal bool
@@ -53,7 +54,7 @@ func (b *Booking) SleepsOn() bool { return b.Sleeper && !b.Signaled }
 
 // Schedule draws the arrivals.
 func (w *Workload) Schedule() *Schedule {
-	s := &Schedule{Workload: w, arrivals: make([]time.Duration, w.Sleeping.Count)}
+	s := &Schedule{Workload: w}
 	made := map[[2]float64]zipf{}
 	table := func(population int, skew float64) zipf {
 		key := [2]float64{float64(population), skew}
@@ -68,21 +69,29 @@ func (w *Workload) Schedule() *Schedule {
 		for at := gap(); p.BookingsPerS > 0 && at < p.Seconds; at += gap() {
 			s.arrivals = append(s.arrivals, start+at.Duration())
 		}
-		s.phases = append(s.phases, phaseDraws{len(s.arrivals), table(w.Trucks, p.TruckSkew), table(w.Shippers, p.ShipperSkew)})
+		s.phases = append(s.phases, phaseDraws{s.Len(), table(w.Trucks, p.TruckSkew), table(w.Shippers, p.ShipperSkew)})
 	}
 	return s
 }
 
 // Len is the number of bookings. They count from 0, in the order in which they arrive, so the sleepers come first.
-func (s *Schedule) Len() int { return len(s.arrivals) }
+func (s *Schedule) Len() int { return s.Sleeping.Count + len(s.arrivals) }
 
 // Arrival is when a booking is due.
-func (s *Schedule) Arrival(booking int) time.Duration { return s.arrivals[booking] }
+func (s *Schedule) Arrival(booking int) time.Duration {
+	if booking < s.Sleeping.Count {
+		return 0
+	}
+	return s.arrivals[booking-s.Sleeping.Count]
+}
 
 // ArrivedBy is how many bookings are due before a time.
 func (s *Schedule) ArrivedBy(t time.Duration) int {
+	if t <= 0 {
+		return 0
+	}
 	n, _ := slices.BinarySearch(s.arrivals, t)
-	return n
+	return s.Sleeping.Count + n
 }
 
 // phaseOf is the phase in which a booking arrives.
@@ -106,9 +115,9 @@ func (w *Workload) PhaseAt(t time.Duration) (phase int) {
 
 // Booking draws one booking.
 func (s *Schedule) Booking(booking int) Booking {
-	d, phase := s.dice(forBooking, booking), s.phaseOf(booking)
+	d, phase := s.dice(forBooking, s.pattern(booking)), s.phaseOf(booking)
 	from, shift := s.phases[phase], s.Phases[phase].HotShift
-	b := Booking{Arrival: s.arrivals[booking], legs: 1}
+	b := Booking{Arrival: s.Arrival(booking), legs: 1}
 	b.trucks[0] = from.trucks.draw(&d, shift)
 	b.Shipper = from.shippers.draw(&d, shift)
 	b.Pallets = int64(d.whole(Range{1, 4}))
@@ -120,11 +129,16 @@ func (s *Schedule) Booking(booking int) Booking {
 	}
 	if booking < s.Sleeping.Count {
 		b.Sleeper, b.Deadline, b.RepeatPush = true, sleepersTimeout, false
+		if b.Cloned = s.Sleeping.Cloned; b.Cloned { // Each wakes by itself.
+			d = s.dice(forWake, booking)
+		}
 		length := s.Length().Seconds()
 		b.Signaled, b.SignalAt = d.chance(s.Sleeping.WakesPerS*length/float64(s.Sleeping.Count)), d.seconds(Range{0, length})
 	}
-	events := s.dice(forEvents, booking)
-	b.Events = events.whole(s.Events)
+	if s.pattern(booking) == booking { // A copy has no records in a stream.
+		events := s.dice(forEvents, booking)
+		b.Events = events.whole(s.Events)
+	}
 	return b
 }
 
@@ -138,7 +152,12 @@ func roundUp(t, unit time.Duration) time.Duration {
 // Cargo is the random part of a booking's job.
 func (w *Workload) Cargo(booking int) []byte {
 	d := w.dice(forCargo, booking)
-	return d.bytes(d.whole(w.JobBytes))
+	size := d.whole(w.JobBytes)
+	if pattern := w.pattern(booking); pattern != booking {
+		like := w.dice(forCargo, pattern)
+		size = like.whole(w.JobBytes)
+	}
+	return d.bytes(size)
 }
 
 // EventsOf are the records that a booking appends to its shipper's stream.

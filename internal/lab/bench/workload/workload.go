@@ -39,14 +39,17 @@ type Workload struct {
 	Sleeping struct {
 		Count     int     `json:"count"`
 		WakesPerS float64 `json:"wakes_per_s"`
+		Cloned    bool    `json:"cloned"`
 	} `json:"sleeping"`
-	NodeMemoryMB int     `json:"node_memory_mb"`
-	Workers      int     `json:"workers"`
-	Retention    Seconds `json:"retention_s"`
-	Gateway      Gateway `json:"gateway"`
-	Network      Network `json:"network"`
-	Phases       []Phase `json:"phases"`
-	Faults       []Fault `json:"faults"`
+	Ended          int     `json:"ended"`
+	NodeMemoryMB   int     `json:"node_memory_mb"`
+	CachesSharedBy int     `json:"caches_shared_by"`
+	Workers        int     `json:"workers"`
+	Retention      Seconds `json:"retention_s"`
+	Gateway        Gateway `json:"gateway"`
+	Network        Network `json:"network"`
+	Phases         []Phase `json:"phases"`
+	Faults         []Fault `json:"faults"`
 }
 
 // Gateway is how the payment gateway behaves.

@@ -53,6 +53,8 @@ func TestBadFilesAreRefused(t *testing.T) {
 		`{"sleeping": {"count": 100, "wakes_per_s": 1}}`:           `sleeping.wakes_per_s`,
 		`{"node_memory_mb": 100}`:                                  `node_memory_mb is 100`,
 		`{"network": {"read_ms": -1}}`:                             `network.read_ms is -1`,
+		`{"ended": 1, "retention_s": 60}`:                          `cannot be combined`,
+		`{"caches_shared_by": -1}`:                                 `caches_shared_by is -1`,
 		`{"truks": 1}`:                                             `unknown field "truks"`,
 		`{"phases": [{"seconds": 1, "rate": 1}]}`:                  `unknown field "rate"`,
 		`{"faults": [{"do": "kill", "who": "leader", "by": 1}]}`:   `unknown field "by"`,

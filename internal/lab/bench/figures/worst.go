@@ -1,0 +1,45 @@
+package figures
+
+import "math"
+
+const (
+	// slowestSeconds is the length of a phase's worst stretch.
+	slowestSeconds = 10
+	// slowReserve is in milliseconds, at p99.
+	slowReserve = 100
+)
+
+// wholeSeconds are those that lie between two times. Those after the run's last step are empty.
+func (t *tally) wholeSeconds(from, to float64) (seconds []*window) {
+	for second := int(math.Ceil(from)); second < int(to); second++ {
+		if second < len(t.seconds) {
+			seconds = append(seconds, t.seconds[second])
+		} else {
+			seconds = append(seconds, new(window))
+		}
+	}
+	return seconds
+}
+
+func (t *tally) slowest(from, to float64) float64 {
+	seconds := t.wholeSeconds(from, to)
+	span, steps, fewest := min(len(seconds), slowestSeconds), 0, 0
+	for i, w := range seconds {
+		if steps += w.steps; i >= span {
+			steps -= seconds[i-span].steps
+		}
+		if i < span || steps < fewest {
+			fewest = steps
+		}
+	}
+	return ratio(float64(fewest), float64(span))
+}
+
+func (t *tally) slowUntil(from, to float64) (until float64) {
+	for i, w := range t.wholeSeconds(from, to) {
+		if w.latencies[timeToReserve].Latency().P99 > slowReserve {
+			until = round(math.Ceil(from) + float64(i+1) - from)
+		}
+	}
+	return until
+}
