@@ -66,7 +66,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		r.inheritStrayCallsInFormat12(source)
 	}
 	if tx.HasFormat(13) {
-		r.inheritStrayCalls(source.callsActUntil())
+		r.inheritStrayCalls(source.legacy())
 	}
 	if tx.HasFormat(12) && !r.IsChild {
 		r.seekAdoption(source)

@@ -14,7 +14,8 @@ import (
 //
 //   - what the step has sent, until the relay has delivered it;
 //   - a call that a worker may have been making when it lost the run, until that worker must have given it up (stray_call.go);
-//   - the remnants of a run whose end it has waited for, and which is no member, such as a detached child.
+//   - the remnants of a run whose end it has waited for, and which is no member, such as a detached child;
+//   - the remnants of the run whose place it has taken, as a fork or under the same id.
 //
 // It is a member of the run's scope, so whatever waits for children waits for it too, in this run and in all above.
 // It obeys no order. It stands on the agenda, and leaves when it is found to be over.
@@ -71,16 +72,20 @@ func remnantDue(tx *state.Tx, row state.Key) {
 	remnant, again := new(pb.Member), int64(0)
 	parts := row.Parts()
 	m := &pb.Membership{Slot: row.Slot(), Scope: parts.Uint(), Number: parts.Uint()}
-	if tx.Load(row, remnant); remnant.Aftermath != nil && !relay.HasUnsent(tx, remnant.FirstMessage, remnant.LastMessage) {
+	if tx.Load(row, remnant); remnant.Aftermath != nil && !isInherited(remnant) && !relay.HasUnsent(tx, remnant.FirstMessage, remnant.LastMessage) {
 		// It asks until it is told to leave, so a recovery may lose a question or an answer.
 		post(tx, remnant.Aftermath.Slot, noticeMessage(&pb.Notice{Membership: m, Kind: &pb.Notice_Aftermath{Aftermath: remnant.Aftermath}}, nil))
 		remnant.FirstMessage, remnant.LastMessage = tx.Last(), tx.Last()
 		tx.Save(row, remnant)
 	}
-	if remnant.Call != nil {
+	nextLook := tx.Now + min(max((tx.Now-remnant.SinceMs)/4, firstLookMs), longestLookMs)
+	switch {
+	case isInherited(remnant):
+		again = inheritedUntil(tx, remnant, nextLook)
+	case remnant.Call != nil:
 		again = endOf(tx, remnant.Call)
-	} else if relay.HasUnsent(tx, remnant.FirstMessage, remnant.LastMessage) {
-		again = tx.Now + min(max((tx.Now-remnant.SinceMs)/4, firstLookMs), longestLookMs)
+	case relay.HasUnsent(tx, remnant.FirstMessage, remnant.LastMessage):
+		again = nextLook
 	}
 	if again > tx.Now {
 		tx.Reschedule(state.Deadlines, row, 0, again)
@@ -106,9 +111,20 @@ func (r *run) aftermath() *pb.Aftermath {
 	return a
 }
 
-// isOver leaves out runs that are still going. Those may need the room of the run that asks, and could not tell it so.
+// isOver leaves out runs that are to go on. Those may need the room of the run that asks, and could not tell it so.
 func isOver(tx *state.Tx, a *pb.Aftermath) bool {
-	return !relay.HasUnsent(tx, a.FirstMessage, a.LastMessage) && (a.Scope == 0 || !loadScope(tx, a.Slot, a.Scope).hasRemnants())
+	return !relay.HasUnsent(tx, a.FirstMessage, a.LastMessage) && (a.Scope == 0 || !loadScope(tx, a.Slot, a.Scope).mayStillAct())
+}
+
+func (s *scope) mayStillAct() bool { return s.hasRemnants() || s.hasTerminatedMembers() }
+
+// hasTerminatedMembers counts each until it has left, since it tells of its remnants only once the order has arrived.
+func (s *scope) hasTerminatedMembers() bool {
+	if s.TerminatedBelow == 0 || s.Members == s.Remnants {
+		return false
+	}
+	keys, gaveUpAt := s.tx.Keys(s.members(), s.members().Uint(s.TerminatedBelow), 1)
+	return len(keys) > 0 || gaveUpAt != nil
 }
 
 func (s *scope) hasRemnants() bool { return s.Remnants+s.RemnantsBelow > 0 }

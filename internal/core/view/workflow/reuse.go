@@ -214,7 +214,7 @@ func (r *run) unusedOrigin(origin []byte) []byte {
 
 // begin starts a run under an id that is free, or whose run has ended.
 func (r *run) begin(next *pb.PendingStart) {
-	origin, strayCalls := next.Origin, r.callsActUntil()
+	origin, left := next.Origin, r.legacy()
 	if r.ended() {
 		origin = r.unusedOrigin(origin)
 		r.retire()
@@ -223,7 +223,7 @@ func (r *run) begin(next *pb.PendingStart) {
 	r.inheritDoubt(state.Either(next.Repetition, r.tx.RepeatedIf(next.LossSeen < r.tx.LastLoss())))
 	r.catchUp(next)
 	if r.tx.HasFormat(13) {
-		r.inheritStrayCalls(strayCalls)
+		r.inheritStrayCalls(left)
 	}
 }
 

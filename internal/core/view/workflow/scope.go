@@ -118,6 +118,9 @@ func (r *run) stopChildren(order api.Failure_Kind, reason string) {
 	if r.tx.HasFormat(12) && order == api.Failure_KIND_CANCELED {
 		r.ChildrenCanceledAt = cmp.Or(r.ChildrenCanceledAt, r.tx.Last())
 	}
+	if r.tx.HasFormat(13) && order == api.Failure_KIND_TERMINATED {
+		s.TerminatedBelow = r.tx.Last() + 1
+	}
 	s.Reason = reason
 	s.save()
 	r.outbox = append(r.outbox, s.orders(&pb.MoreOrders{Order: order, From: s.members(), End: r.tx.Next()})...)

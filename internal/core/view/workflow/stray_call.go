@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
@@ -64,10 +65,38 @@ func (r *run) enlistStrayCall(branch string, compensating bool) {
 	}
 }
 
-// inheritStrayCalls is for a run that has just begun in another's place. Its compensations may undo what that one's call does.
-func (r *run) inheritStrayCalls(until *pb.Grace) {
-	if until != nil && endOf(r.tx, until) > r.tx.Now {
-		r.StrayCalls = until
+// legacy is what may still act of a run whose place another is taking: its own call, and what is in its scope.
+type legacy struct {
+	call  *pb.Grace
+	scope uint64
+}
+
+func (r *run) legacy() legacy { return legacy{r.callsActUntil(), r.Scope} }
+
+// inheritStrayCalls is for a run that has just begun in another's place, and so in its slot. Its compensations may undo what the calls
+// of that one do, or those of its terminated children, or of the run whose place that one had taken.
+func (r *run) inheritStrayCalls(left legacy) {
+	if left.call != nil && endOf(r.tx, left.call) > r.tx.Now {
+		r.StrayCalls = left.call
 		r.enlistStrayCall("", false)
 	}
+	if below := (&pb.Aftermath{Slot: r.slot, Scope: left.scope}); !isOver(r.tx, below) {
+		calls := new(pb.Grace)
+		calls.UntilMs, calls.Doubt = r.tx.Delay(strayCallMs)
+		r.addRemnant(&pb.Member{Aftermath: below, Call: calls})
+	}
+}
+
+func isInherited(remnant *pb.Member) bool { return remnant.Aftermath != nil && remnant.Call != nil }
+
+// inheritedUntil says when to look at the other run's scope again, or gives a past time. It waits for no remnants that have come later
+// than the run, since the run's own are among them if a member of that scope has started it.
+func inheritedUntil(tx *state.Tx, remnant *pb.Member, nextLook int64) int64 {
+	switch s := loadScope(tx, remnant.Aftermath.Slot, remnant.Aftermath.Scope); {
+	case s.hasTerminatedMembers():
+		return nextLook
+	case s.hasRemnants():
+		return min(nextLook, endOf(tx, remnant.Call))
+	}
+	return 0
 }

@@ -26,6 +26,12 @@ func (c *cluster) charging(p int, leaseMs int64) *held {
 
 // wantRefundAfterStrayCall is for a run of a partition with no other that is ready, just after a hold has ended.
 func (h *held) wantRefundAfterStrayCall(at string) {
+	h.c.t.Helper()
+	h.wantRefundAfterLooks(at, 0)
+}
+
+// wantRefundAfterLooks allows a second for each scope that must find another one empty.
+func (h *held) wantRefundAfterLooks(at string, looks int) {
 	c := h.c
 	c.t.Helper()
 	c.settle()
@@ -36,6 +42,10 @@ func (h *held) wantRefundAfterStrayCall(at string) {
 	want(c.t, "it waits while the call may act", c.describe(h.id()).AwaitsChildren, true)
 	c.pass(2 * second)
 	c.settle()
+	for range looks {
+		c.pass(second)
+		c.settle()
+	}
 	w := c.modernWorker(owner(api.NameSlot(namespace, h.id())), longLease)
 	want(c.t, "it is then recorded", w.take().step(at, refund()).Event != nil, true)
 }
@@ -111,6 +121,90 @@ func TestARunThatTakesAnothersPlaceWaitsOutThatOnesCall(t *testing.T) {
 			next.wantRefundAfterStrayCall(at)
 		})
 	}
+}
+
+func TestARunThatTakesAnothersPlaceWaitsOutWhatThatOneWouldHave(t *testing.T) {
+	id := in(home, "order")
+	for how, leave := range map[string]func(*cluster){
+		"the call of the run before": func(c *cluster) {
+			c.do(&api.Start{RunId: id, Workflow: flow})
+			c.charging(home, longLease)
+			c.do(replacing(id, "second"))
+			c.modernWorker(home, longLease).take().step("0", call("reserve", ""))
+		},
+		"a call that is recorded as canceled": func(c *cluster) {
+			c.do(&api.Start{RunId: id, Workflow: flow})
+			c.charging(home, longLease).handBackSettled()
+			c.control(id, cancel)
+			c.modernWorker(home, longLease).take().step("1", canceledCall())
+		},
+		"a child's call": func(c *cluster) {
+			c.modernWorker(home, longLease).begin("order").step("0", child(in(site, "payment")))
+			c.charging(site, longLease)
+		},
+	} {
+		for name, follow := range map[string]func(*cluster){
+			"a start": func(c *cluster) { c.do(replacing(id, "again")) },
+			"a fork": func(c *cluster) {
+				c.control(id, terminate)
+				c.do(&api.Fork{RunId: id, NewRunId: in(home, "fork")})
+			},
+		} {
+			t.Run(name+" after "+how, func(t *testing.T) {
+				c := newCluster(t)
+				leave(c)
+				follow(c)
+				c.modernWorker(home, longLease).take().wantRefundAfterLooks("0", 1)
+			})
+		}
+	}
+}
+
+func TestARunThatReplacesAParentWaitsOnlyUntilItsIdleChildIsTerminated(t *testing.T) {
+	c := newCluster(t)
+	parent := c.modernWorker(home, longLease).begin("order")
+	parent.step("0", child(in(site, "payment")))
+	c.settle()
+	c.do(replacing(parent.id(), "again"))
+	want(t, "the refund is put off while the order is on its way", c.modernWorker(home, longLease).take().step("0", refund()).Yielded, true)
+	c.settle()
+	c.pass(second)
+	c.settle()
+	want(t, "it is then recorded", c.modernWorker(home, longLease).take().step("0", refund()).Event != nil, true)
+}
+
+func TestARunThatIsStartedAgainByItsChildDoesNotWaitForItself(t *testing.T) {
+	c := newCluster(t)
+	first := c.modernWorker(home, longLease).begin("order")
+	first.step("0", child(in(site, "payment")))
+	first.step("1", opening("charge"))
+	first.finish("")
+	c.settle()
+	kid := c.modernWorker(site, longLease).take()
+	again := child(first.id())
+	again.Step.Sent[0].GetStart().IfEnded = replace
+	kid.step("0", again)
+	c.settle()
+	c.modernWorker(home, longLease).take().finish("")
+	c.settle()
+	kid.finish("")
+	c.outlastStrayCalls()
+	c.pass(retention + 1)
+	c.wantNoRows()
+}
+
+func TestARefundWaitsOutTheCallOfATerminatedDetachedChildsChild(t *testing.T) {
+	c, kid := newCluster(t), in(third, "checkout")
+	parent := c.modernWorker(home, longLease).begin("order")
+	start := child(kid)
+	start.Step.Sent[0].GetStart().Detached = true
+	parent.step("0", start)
+	parent.step("1", awaitChild(kid))
+	c.settle()
+	c.modernWorker(third, longLease).take().step("0", child(in(site, "payment")))
+	c.charging(site, longLease)
+	c.control(kid, terminate)
+	parent.wantRefundAfterLooks("2", 1)
 }
 
 func TestARefundWaitsOutACallWhoseOpeningARecoveryHasLost(t *testing.T) {
