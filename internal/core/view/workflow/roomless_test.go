@@ -58,19 +58,25 @@ func TestAParentWithoutRoomDoesNoWork(t *testing.T) {
 }
 
 func TestABusyParentGetsItsRoomBackUnderTwoLimits(t *testing.T) {
-	c, kid, other := newCluster(t), in(site, "kid"), in(third, "other")
-	c.limitKey("", 1)
-	c.limitKey("a", 1)
-	parent := c.beginWithKey(in(home, "parent"), "a")
-	parent.startAndAwait(0, childWithKey(kid, "b"))
-	c.do(&api.Start{RunId: other, Workflow: flow, FairnessKey: "a"})
-	c.letHeldRunsTell()
-	parent.step("0.1/0", signalOr("tick", 200))
-	c.letHeldRunsTell()
-	c.takeAt(kid).finish("")
-	c.letHeldRunsTell()
-	c.wantStatus(other, waiting)
-	want(t, "the parent has room", c.takeAt(parent.id()).step("0.1/0", opening("work")).RetryNow, true)
+	for format, giveBack := range map[uint32]func(kid *held){
+		12: func(kid *held) { kid.step("0", yielding(wait("stop", &api.Wait{Signal: "stop"}))) },
+		13: func(kid *held) { kid.finish("") },
+	} {
+		c, kid, other := newCluster(t), in(site, "kid"), in(third, "other")
+		c.at.Format = format
+		c.limitKey("", 1)
+		c.limitKey("a", 1)
+		parent := c.beginWithKey(in(home, "parent"), "a")
+		parent.startAndAwait(0, childWithKey(kid, "b"))
+		c.do(&api.Start{RunId: other, Workflow: flow, FairnessKey: "a"})
+		c.letHeldRunsTell()
+		parent.step("0.1/0", signalOr("tick", 200))
+		c.letHeldRunsTell()
+		giveBack(c.takeAt(kid))
+		c.letHeldRunsTell()
+		c.wantStatus(other, waiting)
+		want(t, "the parent has room", c.takeAt(parent.id()).step("0.1/0", opening("work")).RetryNow, true)
+	}
 }
 
 func TestCompensationsKeepTheRoomOnceTheRivalHasEnded(t *testing.T) {
