@@ -163,3 +163,13 @@ func TestAChildsForkCannotWaitForItsParent(t *testing.T) {
 		c.wantHistory(fork.id(), "0:reserve 1:child 2:await!refused")
 	})
 }
+
+func TestAStandInThatHasContinuedGetsItsOwnSignalToItsSource(t *testing.T) {
+	c, _, parent := story(t)
+	kid := c.startAndTake(parent, "0", in(site, "kid"))
+	fork := c.forkChild(kid)
+	fork.continueAsNew("")
+	fork = c.takeAt(fork.id())
+	fork.step("0", commit("tell", &api.Signal{RunId: kid.id(), Name: "go", Payload: []byte("sent")}))
+	want(t, "the signal", string(fork.step("1", wait("go", &api.Wait{Signal: "go"})).Event.GetResult()), "sent")
+}

@@ -319,7 +319,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 // another run, since that one tells its followers and its children at once.
 func (r *run) mayBeReachedBy(effect *api.Effect) bool {
 	signal, start := effect.GetSignal(), effect.GetStart()
-	mayStandIn := r.tx.HasFormat(12) && len(r.Predecessors) > 0
+	mayStandIn := r.tx.HasFormat(12) && len(r.Predecessors) > 0 || r.tx.HasFormat(13) && r.Generation > 0 // A continue-as-new forgets those.
 	return signal.GetRunId() == r.id || signal != nil && mayStandIn || signal.GetStart() != nil ||
 		start.GetIfRunning() != api.IdPolicy_ID_POLICY_UNSPECIFIED || start.GetIfEnded() != api.IdPolicy_ID_POLICY_UNSPECIFIED
 }
