@@ -24,7 +24,7 @@ var (
 	seeds      = flag.Uint64("seeds", usualSeeds, "how many seeds to try; every third also recovers partitions from old copies, and four in ten run programs")
 	steps      = flag.Int("steps", usualSteps, "the rounds of commands for each seed")
 	largeBytes = flag.Int("large", 0, "the size up to which a third of the payloads go")
-	trace      = flag.Bool("trace", false, "print each command, reply and message, and check the rows after each round")
+	trace      = flag.Bool("trace", false, "print each command, reply and message")
 )
 
 func openViews(s *store.Store) view.StateMachine { return core.OpenViews(format.Newest, s, nil) }

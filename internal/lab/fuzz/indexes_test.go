@@ -55,11 +55,26 @@ func (w *trial) checkRows(p *partition, quiet bool) {
 			w.fail("ticket", "an item has no owner")
 		}
 	}
+	w.checkMailboxes(p)
 	w.checkSearch(p)
 	w.checkReaders(p)
 	if !p.machine.Sweeping() {
 		w.checkCounts(p, jobs, live)
 	}
+}
+
+// checkMailboxes demands that a run, or the agenda, will come to each signal.
+func (w *trial) checkMailboxes(p *partition) {
+	known := map[uint64]bool{}
+	for _, r := range p.Runs() {
+		known[r.Signals.GetNumber()], known[r.SignalsWithStart.GetNumber()], known[r.TakenUpdates.GetNumber()] = true, true, true
+	}
+	p.Each("closed-mailboxes", func(k state.Key, _ []byte) { parts := k.Parts(); known[parts.Uint()] = true })
+	p.Each("signals", func(k state.Key, _ []byte) {
+		if parts := k.Parts(); !known[parts.Uint()] {
+			w.fail("mailbox", "the signal %q lies in none", k)
+		}
+	})
 }
 
 func (w *trial) checkAgendas(p *partition) (onAgenda func(at int64, row state.Key) bool) {

@@ -140,7 +140,7 @@ func (w *trial) observe(p *partition) {
 			w.fail("steps", "%s has %d events and counts %d", r.ID, len(events), r.Steps)
 		}
 		places := map[string]bool{}
-		for i, e := range events {
+		for _, e := range events {
 			place := fmt.Sprint(e.Place.Branch, e.Place.Number)
 			if places[place] {
 				w.fail("place", "%s has %s twice", r.ID, place)
@@ -149,7 +149,7 @@ func (w *trial) observe(p *partition) {
 			switch token := generate.TokenOf(e.Result); {
 			case strings.HasPrefix(token, "step"):
 				w.recorded[token] = true
-			case strings.HasPrefix(token, "sig") && losesLater(e, events[i:]): // It may have been given back.
+			case strings.HasPrefix(token, "sig") && isLosers(e, events): // It may have been given back.
 				if at, ok := w.readAt[token]; !ok || at == fmt.Sprint(place, "@", e.TimeMs) {
 					w.readAt[token] = ""
 				} else if at != "" && w.readMs[token] < e.TimeMs {
@@ -192,8 +192,9 @@ func (p *partition) awaited() map[state.Topic]string {
 	return all
 }
 
-func losesLater(e *api.Event, later []*api.Event) bool {
-	return slices.ContainsFunc(later, func(l *api.Event) bool {
+// isLosers tells whether an event's branch has lost a race. A loser's compensation may read a signal after that.
+func isLosers(e *api.Event, events []*api.Event) bool {
+	return slices.ContainsFunc(events, func(l *api.Event) bool {
 		if l.Kind != api.StepKind_STEP_KIND_WIN {
 			return false
 		}
@@ -205,6 +206,6 @@ func losesLater(e *api.Event, later []*api.Event) bool {
 		joins := func(j *api.Event) bool {
 			return j.Kind == api.StepKind_STEP_KIND_JOIN && fmt.Sprintf("%s%d.", j.Place.Branch, j.Place.Number) == race
 		}
-		return l.Failure == nil && strings.HasPrefix(e.Place.Branch, race) && slices.ContainsFunc(later, joins)
+		return l.Failure == nil && strings.HasPrefix(e.Place.Branch, race) && slices.ContainsFunc(events, joins)
 	})
 }

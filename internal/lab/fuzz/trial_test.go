@@ -137,7 +137,7 @@ func (w *trial) run() {
 		if w.OneIn(4) {
 			w.carry(generate.Pick(w.Dice, w.parts...), generate.Pick(w.Dice, w.parts...), 1+w.IntN(20), w.OneIn(4))
 		}
-		if w.OneIn(5) || *trace {
+		if w.OneIn(5) {
 			w.checkRows(p, false)
 		}
 		if i%100 == 99 {
