@@ -81,7 +81,7 @@ func remnantDue(tx *state.Tx, row state.Key) {
 	nextLook := tx.Now + min(max((tx.Now-remnant.SinceMs)/4, firstLookMs), longestLookMs)
 	switch {
 	case isInherited(remnant):
-		again = inheritedUntil(tx, remnant, nextLook)
+		again = inheritedUntil(tx, m, remnant, nextLook)
 	case remnant.Call != nil:
 		again = endOf(tx, remnant.Call)
 	case relay.HasUnsent(tx, remnant.FirstMessage, remnant.LastMessage):

@@ -90,13 +90,19 @@ func (r *run) inheritStrayCalls(left legacy) {
 func isInherited(remnant *pb.Member) bool { return remnant.Aftermath != nil && remnant.Call != nil }
 
 // inheritedUntil says when to look at the other run's scope again, or gives a past time. It waits for no remnants that have come later
-// than the run, since the run's own are among them if a member of that scope has started it.
-func inheritedUntil(tx *state.Tx, remnant *pb.Member, nextLook int64) int64 {
+// than the run, since the run's own are among them if a member of that scope has started it. For that reason a run that has ended
+// waits for terminated members no longer than for calls: they may be staying only for this very remnant.
+func inheritedUntil(tx *state.Tx, m *pb.Membership, remnant *pb.Member, nextLook int64) int64 {
 	switch s := loadScope(tx, remnant.Aftermath.Slot, remnant.Aftermath.Scope); {
-	case s.hasTerminatedMembers():
+	case s.hasTerminatedMembers() && loadScope(tx, m.Slot, m.Scope).hasLiveRun():
 		return nextLook
-	case s.hasRemnants():
+	case s.mayStillAct():
 		return min(nextLook, endOf(tx, remnant.Call))
 	}
 	return 0
+}
+
+func (s *scope) hasLiveRun() bool {
+	r := load(s.tx, s.RunId)
+	return r.Scope == s.number && !r.ended()
 }

@@ -241,3 +241,17 @@ func TestFormat12WaitsTenSecondsForAStrayCall(t *testing.T) {
 	c.pass(2 * second)
 	c.wantAwaitedChildren(parent.id())
 }
+
+func TestARefundWaitsNoLongerThanStrayCallsForAChildThatHasReplacedItsParent(t *testing.T) {
+	c, _, top := story(t)
+	parent := c.startAndTake(top, "0", in(site, "parent"))
+	usurper := child(parent.id())
+	usurper.Step.Sent[0].GetStart().IfRunning = replace
+	parent.step("0", usurper)
+	for range 3 {
+		c.settle()
+		c.outlastStrayCalls()
+	}
+	c.settle()
+	want(t, "the refund is put off", top.step("1", refund()).Yielded, false)
+}
