@@ -16,6 +16,8 @@ type activation struct {
 	run   *run
 	lease *lease
 	left  bool
+	// opensCalls is what its claim has said.
+	opensCalls bool
 	// ending is set once the main line has come to its last step.
 	ending *api.Finish
 	// following is the main line's step after the present one, if any. carried is the outcome of a call that has begun it.
@@ -23,7 +25,7 @@ type activation struct {
 	carried   *api.StepOutcome
 }
 
-func (t *task) activate(l *lease, claimed *api.Activation) {
+func (t *task) activate(l *lease, claimed *api.Activation, opensCalls bool) {
 	r, input := t.c.runs.byID[claimed.Hold.RunId], string(claimed.Input)
 	t.c.require(input == r.id || input == string(r.input()), stepsOnce, "%s has the input %q", r.id, input)
 	incarnation := string(claimed.Incarnation)
@@ -32,7 +34,7 @@ func (t *task) activate(l *lease, claimed *api.Activation) {
 	for _, event := range claimed.History {
 		t.sawEvent(r, event)
 	}
-	a := &activation{Activation: claimed, run: r, lease: l}
+	a := &activation{Activation: claimed, run: r, lease: l, opensCalls: opensCalls}
 	steps, finish := r.steps, &api.Finish{Hold: claimed.Hold, Outcome: &api.Finish_Result{Result: []byte(r.id)}}
 	if input == prologueInput {
 		steps, finish.Outcome = r.prologue, &api.Finish_ContinueAsNew{ContinueAsNew: []byte(r.id)}

@@ -178,7 +178,7 @@ func (t *task) useWorkflow() {
 		c.require(t.do(command(r.start())).Results[0].GetStart().Created, requestsOnce, "the start of %s met itself", r.id)
 	}
 	r.started = true
-	if c.Chance(0.4) {
+	if c.Chance(0.5) {
 		t.work(func(t *task) { t.meddle(r) })
 	}
 }
@@ -198,23 +198,35 @@ func (t *task) signal(r *run) {
 
 func (t *task) meddle(r *run) {
 	t.sleep(t.c.upTo(time.Second))
-	switch t.c.Rand.IntN(4) {
+	switch t.c.Rand.IntN(5) {
 	case 0:
-		for _, reached := range r.tree() {
-			reached.canceled = true
-		}
-		t.control(r, api.Control_ACTION_CANCEL)
+		t.cancel(r)
 	case 1:
-		for _, reached := range r.tree() {
-			reached.terminated = true
-			t.c.noteEnding(reached)
-		}
-		t.control(r, api.Control_ACTION_TERMINATE)
+		t.terminate(r)
+	case 2: // The terminate often meets the compensation, which is then owed.
+		t.cancel(r)
+		t.sleep(t.c.upTo(100 * time.Millisecond))
+		t.terminate(r)
 	default:
 		t.control(r, api.Control_ACTION_PAUSE)
 		t.sleep(t.c.upTo(time.Second))
 		t.control(r, api.Control_ACTION_RESUME)
 	}
+}
+
+func (t *task) cancel(r *run) {
+	for _, reached := range r.tree() {
+		reached.canceled = true
+	}
+	t.control(r, api.Control_ACTION_CANCEL)
+}
+
+func (t *task) terminate(r *run) {
+	for _, reached := range r.tree() {
+		reached.terminated = true
+		t.c.noteEnding(reached)
+	}
+	t.control(r, api.Control_ACTION_TERMINATE)
 }
 
 func (t *task) control(r *run, action api.Control_Action) {

@@ -23,6 +23,8 @@ type liveStep struct {
 	lost bool
 	// busy is set if the last attempt has read a busy key without a turn.
 	busy bool
+	// opened is set once it has asked home to open its call. It is only tried again if home has done so.
+	opened bool
 }
 
 var stepKinds = map[stepKind]api.StepKind{
@@ -88,6 +90,11 @@ func (s *liveStep) attempt() *api.Command {
 	case reserve:
 		s.reserve(cmd)
 	case call:
+		if s.opensCalls && !s.opened {
+			s.opened, step.Retry = true, &api.Retry{Postponed: true}
+			c.counts["calls opened"]++
+			return cmd
+		}
 		step.Result = []byte(s.execute().token)
 		s.sleep(c.upTo(300 * time.Millisecond))
 		if c.Chance(0.5) {

@@ -110,7 +110,7 @@ func (t *task) claim(l *lease) {
 		for _, claimed := range reply.Results[0].GetClaim().Runs {
 			l.users++
 			l.dozing = false
-			activate := func(t *task) { t.activate(l, claimed) }
+			activate := func(t *task) { t.activate(l, claimed, claim.OpensCalls) }
 			if claimed.Workflow == cartWorkflow {
 				activate = func(t *task) { t.activateCart(claimed) }
 			} else if claimed.Workflow == tenderWorkflow {
