@@ -5,7 +5,7 @@ Found by trying bug reports about other systems, and by reading the code against
 | what went wrong | fix | test |
 |---|---|---|
 | A space after a comma in `--join` was kept, so no later address matched (PB3). | `--join`, `--nodes` and `--leader-zones` are split as `--addr` is. A comment among the addresses is refused. | `TestListsAreSplitAtCommasAndSpaces` |
-| Go allows 250 streams on an HTTP/2 connection. A put took 11 ms beside 249 waiting pops, and 28.6 s beside 250 (one run). | As many as the lobby has memory for. A flat 10,000 [broke bursts](nodes-in-format-13.md). | `TestAThousandWaitsDoNotFillAnHTTP2Connection` |
+| Go allows 250 streams on an HTTP/2 connection. A put took 11 ms beside 249 waiting pops, and 28.6 s beside 250 (one run). | 600. Higher limits [broke bursts](nodes-in-format-13.md). | `TestHundredsOfWaitsDoNotFillAnHTTP2Connection` |
 | A node with a stopped replica stayed ready, so a disruption budget let a second node go. | It turns unready after 30 s, while the group has a leader. | `TestANodeWhoseReplicaStaysStoppedIsUnreadyWhileItsGroupIsLed` |
 | The default budget refuses to evict a crashing pod unless two are ready. | `unhealthyPodEvictionPolicy: AlwaysAllow`. | None. It was only read, and not run on Kubernetes. |
 

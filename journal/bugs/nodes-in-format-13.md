@@ -19,15 +19,39 @@ These are the puts that succeeded, of a burst on one connection, in one run each
 
 With the limit of 10,000, a connection also lost all of 9,900 waits, or of 2,000 at 512 MiB.
 
-**Fix.** The limit is what one connection can reserve, at 32 KiB a call: about 3,000 for each 4 GiB, and from 250 to 10,000.
-`TestAsManyCallsAsAConnectionMayCarryHaveTheMemoryForTheirBodies` fails without it.
+**The first fix** was a limit of what one connection can reserve at 32 KiB a call, about 3,000 for each 4 GiB. It left the larger bodies broken:
+those that wait for memory fill the connection's window, so those that have memory never get their bytes. And 3,070 waiting pops lost their
+connection, since a pop takes 8 KiB more for each partition that it asks.
 
-**Still open, with the check HT1.** A burst of larger bodies fails, where a limit of 250 spared those of up to about 100 KB. By reading, bodies that wait
-for memory fill the connection's window, so those that have memory never get their bytes. The calls fail as `overloaded`, or lose their connection.
-The SDKs have links of their own. A limit cannot tell waits from bodies. Reading the waiting bodies ahead was not tried: it needs an account
-outside the pool, and bodies of unknown length could still fill the pool with their first parts.
-Waits can still cost their connection too, since a pop takes 8 KiB more for each partition that it asks. With two partitions, 3,070 waiting reads
-of a stream were carried, and 2,000 pops before the fix, but not 3,070 pops.
+**The cause** is that a client's queue costs the node nothing, and a call that has arrived cannot wait without harm. With a limit of N, every load
+that fitted with 250 wants N/250 times the memory, whether that is for bodies, partitions, replies, or the mere arrivals of thirty connections.
+The pool is a third of the budget, so no fixed limit above 750 can carry all that 250 carried.
+
+**Fix.** The limit is 600. The first 250 calls of a connection take from the pool exactly as they did. The others have an annex of 350/250 pools,
+and join the pool if that is full (`lobby/annex.go`). These are the puts that succeeded of 1,000, from Node's client, in one run each:
+
+| the node's memory | body | `c0b31c01` | with the annex |
+|---|---|---|---|
+| 512 MiB | 8 KB | all | all |
+| 512 MiB | 12 KB | 867 | all |
+| 1 GiB | 20 KB | 0 | 675 |
+| 1 GiB | 28 KB | 0 | 0 |
+| 4 GiB | 60 KB | all | all |
+| 4 GiB | 92 KB | 0 | 422 |
+| 4 GiB | 130 KB | 0 | 833 |
+
+Both carried 5,000 small puts at each size. Beside 590 waiting pops or reads, a put on the same connection took 3 to 6 ms at each size.
+The process's peak was 353 MiB against 278 at 512 MiB, and 605 against 479 at 4 GiB, though only the new build also had the waits.
+Node's client announces no length, so its bodies are counted up to the next power of two.
+
+600 waits still hold up their connection, which `http.md` says. These options were only thought through:
+
+| option | why not |
+|---|---|
+| Read waiting bodies ahead, at their own size | It mends only bodies. Pops, replies and the arrivals of many connections still grow with the limit. |
+| A small window for each stream, held from its arrival | net/http cannot widen it later, so a large value would take a round trip for each 16 KiB. |
+| Refuse streams when memory is short | Clients repeat a refused stream once at most. |
+| Announce a limit of 250 plus the calls that wait, as that changes | This would be the whole cure. net/http sends its settings once, so it needs an HTTP/2 server of our own. |
 
 ## What held
 

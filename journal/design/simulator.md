@@ -26,7 +26,8 @@ client is, and which faults this run has at all. Then come 30 strikes, whose eff
 
 Users put, swap, delete, read and watch keys; append to and follow streams; push, pop, extend, release and ack jobs; and start, signal,
 cancel, pause and terminate runs. Each run is a random plan of swaps at home and in other partitions (with turns, and attempts at the site), sent effects, calls with
-retries, timers, signals, children, parallel steps, compensation and continue-as-new.
+retries, timers, signals, children, parallel steps, compensation and continue-as-new. From format 12 on, workers open each call before its code
+starts, as the SDKs do. Some cancels are followed by a terminate within 100 ms, which left 112 compensations owed in 16 seeds.
 
 When the faults are over, all work must end within two minutes, and the relay fall silent. Then the power of all nodes is cut, and the audit reads what is left.
 

@@ -17,4 +17,4 @@ A second reader, a model, read each diff against `c0b31c01`.
 | The open checks of KN13, KN21, SY4 and WF2 are deleted. | KN21's bounds have tests. The rest are steps or limits in `upgrades.md`, and can still happen before the raise. |
 | The simulator repeats a request that needs a format which its layout has. | Sound. The SDKs do that, and a refusal that lasts still fails the check of progress. |
 | The simulator's seeds also begin in format 12. | Stricter. |
-| The simulator's workers say `opens_calls` from format 12 on. | **Not as strict.** Their calls still begin without being opened, so they are like no SDK. Runs that a lost worker leaves unsettled now come only from seeds that begin in format 5. The workers should open their calls. |
+| The simulator's workers say `opens_calls` from format 12 on. | **Not as strict.** Their calls still begin without being opened, so they are like no SDK. Runs that a lost worker leaves unsettled now come only from seeds that begin in format 5. The workers should open their calls. They have done so since: 16 seeds opened 1,685 calls. |

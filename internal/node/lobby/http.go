@@ -43,9 +43,6 @@ const (
 	// frame. net/http keeps both for each connection, and would allow a mebibyte of each.
 	windowBytes = 128 << 10
 	frameBytes  = 16 << 10
-	// callBytes is about what a small call takes in all. A connection carries between leastCalls and mostCalls at once.
-	callBytes             = 2 * requestBytes
-	leastCalls, mostCalls = 250, 10_000
 )
 
 var (
@@ -63,7 +60,7 @@ type (
 func (l *Lobby) Watch(server *http.Server) {
 	server.HTTP2 = &http.HTTP2Config{
 		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: frameBytes,
-		MaxConcurrentStreams: l.callsPerConnection(),
+		MaxConcurrentStreams: pooledCalls + extraCalls,
 	}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		s := socketOf(conn)
@@ -96,10 +93,6 @@ func (l *Lobby) Watch(server *http.Server) {
 	})
 }
 
-// callsPerConnection is as many as one guest has the memory for. A gRPC channel has one connection, and queues any further calls.
-// With fewer, waits would hold those up. With more, the calls would fill the pool by arriving, and none could read its body.
-func (l *Lobby) callsPerConnection() int { return min(max(l.most()/callBytes, leastCalls), mostCalls) }
-
 func sizeOfHeaders(r *http.Request) int {
 	const perValue = 64
 	bytes := len(r.RequestURI)
@@ -123,6 +116,8 @@ type Request struct {
 	held, forBody, forReplies, forWrites int
 	// stranger is set until Identified is called, and bodyRead once the whole body has come.
 	stranger, bodyRead bool
+	// counted is set if it is one of its connection's pooledCalls, and extra while all that it holds is from the annex.
+	counted, extra bool
 	// movedAt is when it last got memory, or had a message taken by its client.
 	movedAt time.Time
 	// replies is the size of all the replies that the response is being made from, and largest that of the largest.
@@ -155,18 +150,40 @@ func (r *Request) Identified(tenant string) {
 		return
 	}
 	r.guest.holdForStranger(-r.held)
-	r.guest.Hold(r.held)
 	r.stranger, r.movedAt = false, time.Now()
+	if r.cut != nil {
+		r.counted = r.socket.countCall()
+		r.extra = !r.counted
+	}
+	if r.extra {
+		r.hold(r.held)
+	} else {
+		r.joinPool()
+	}
+}
+
+// joinPool counts all that the request holds toward the pool. The caller holds mu.
+func (r *Request) joinPool() {
+	r.extra = false
+	r.guest.Hold(r.total())
 	if r.cut != nil {
 		r.guest.addRequest(r)
 	}
 }
 
+// total is all that it holds. The caller holds mu.
+func (r *Request) total() int {
+	return r.held + r.forBody + r.forReplies + r.forWrites
+}
+
 // hold is Guest.Hold in the request's own account. The caller holds mu.
 func (r *Request) hold(bytes int) {
-	if r.stranger {
+	switch {
+	case r.stranger:
 		r.guest.holdForStranger(bytes)
-	} else {
+	case r.extra:
+		r.guest.holdInAnnex(bytes)
+	default:
 		r.guest.Hold(bytes)
 	}
 }
@@ -183,7 +200,7 @@ func (r *Request) Admit(reply int) bool {
 	defer r.mu.Unlock()
 	r.expected = max(r.expected-reply, 0)
 	lacking := r.lacking(reply, 0)
-	if r.ended || lacking > 0 && !r.guest.TryReserve(lacking) {
+	if r.ended || lacking > 0 && !r.tryAnnex(lacking) && !r.guest.TryReserve(lacking) {
 		return false
 	}
 	r.forReplies, r.movedAt = r.forReplies+lacking, time.Now()
@@ -223,7 +240,7 @@ func (r *Request) Drop(bytes int) {
 	defer r.mu.Unlock()
 	bytes = min(bytes, r.replies, r.forReplies)
 	r.replies, r.forReplies = r.replies-bytes, r.forReplies-bytes
-	r.guest.Hold(-bytes)
+	r.hold(-bytes)
 }
 
 // Spread waits until it has reserved the memory for asking so many partitions at once. That is kept until the request ends.
@@ -245,6 +262,9 @@ func (r *Request) Spread(ctx context.Context, parts int) error {
 
 // reserve adds to one of the request's accounts.
 func (r *Request) reserve(ctx context.Context, bytes int, account *int) error {
+	if r.reserveInAnnex(bytes, account) {
+		return nil
+	}
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if r.guest.Reserve(waiting, bytes) != nil {
@@ -280,6 +300,9 @@ func (r *Request) end() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.guest.removeRequest(r)
+	if r.counted {
+		r.socket.uncountCall()
+	}
 	r.hold(-r.held - r.forBody - r.forReplies)
 	r.held, r.forBody, r.forReplies, r.ended = 0, 0, 0, true
 }
@@ -346,6 +369,10 @@ func (b *countedBody) reserve() error {
 		return nil
 	}
 	step := min(b.expected()-b.read, maxStep)
+	if r.reserveInAnnex(step*bodyCopies, &r.forBody) {
+		b.allowed += step
+		return nil
+	}
 	if r.cut != nil && !r.guest.Fits(step*bodyCopies) {
 		r.socket.countUnread(1)
 		defer r.socket.countUnread(-1)

@@ -3,7 +3,7 @@
 // lobby.go keeps the accounts, reserve.go makes clients wait for memory, and evict.go closes those that will not
 // give it back. loan.go lets what is large through a pool full of waits.
 // tenant.go keeps one token or namespace from shutting out another. socket.go and http.go apply all that
-// to HTTP and gRPC requests, and stalled.go ends single requests.
+// to HTTP and gRPC requests, stalled.go ends single requests, and annex.go lets a connection carry more of them.
 package lobby
 
 import (
@@ -44,6 +44,8 @@ type Lobby struct {
 	life context.Context
 	// held is what all guests hold, and pooled is the part of that which comes from the pool.
 	held, pooled atomic.Int64
+	// annexed is the part that extra calls hold.
+	annexed atomic.Int64
 	// holders counts the tenants that have some of the pool.
 	holders atomic.Int64
 	evicted atomic.Uint64
@@ -104,7 +106,7 @@ type Guest struct {
 	mu sync.Mutex
 	// tenant is changed under the lobby's mu too.
 	tenant *tenant
-	// forStrangers is what strangers' requests and unread bodies hold besides held. It counts toward the budget, but not the pool.
+	// forStrangers is what strangers' requests, extra calls and unread bodies hold besides held. It counts toward the budget, but not the pool.
 	held, forStrangers int64
 	movedAt            time.Duration
 	gone               bool

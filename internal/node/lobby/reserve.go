@@ -46,9 +46,7 @@ func (g *Guest) Fits(bytes int) bool {
 }
 
 // Most is about how much a guest can reserve, bit by bit, if nobody else has any.
-func (g *Guest) Most() int { return g.lobby.most() }
-
-func (l *Lobby) most() int { return int(lightBytes + l.pool - l.pool/4) }
+func (g *Guest) Most() int { return int(lightBytes + g.lobby.pool - g.lobby.pool/4) }
 
 // Scarce tells whether memory has lately been short.
 func (g *Guest) Scarce() bool { return g.lobby.relieving.Load() }

@@ -70,7 +70,9 @@ type socket struct {
 	unseen, held int
 	// unread counts its HTTP/2 requests that wait for the memory to read their bodies.
 	unread int
-	left   bool
+	// calls counts those that are among its pooledCalls.
+	calls int
+	left  bool
 }
 
 // socketOf looks below TLS.

@@ -69,7 +69,7 @@ func (g *Guest) heaviestRequests() (all []stalledRequest) {
 	g.mu.Unlock()
 	for i, r := range all { // A request's mu is taken before its guest's.
 		r.mu.Lock()
-		all[i].pooled = int64(r.held + r.forBody + r.forReplies + r.forWrites)
+		all[i].pooled = int64(r.total())
 		r.mu.Unlock()
 	}
 	slices.SortFunc(all, func(a, b stalledRequest) int { return cmp.Compare(b.pooled, a.pooled) })

@@ -1,0 +1,3 @@
+package lobby
+
+func (l *Lobby) Annexed() int64 { return l.annexed.Load() }
