@@ -40,3 +40,6 @@ So the programs lean toward such shapes, and the operator forks and cancels at o
 Ten seeds set the rest, but a few only once, and any change to the views moves the dice. So the test goes on to seed 60 before it names a field.
 
 **Not covered.** The fuzzer's worker is a model, so it says nothing of the SDKs' own timers, nor of what they do with a lost job. No compensation of a program has a race or a child.
+
+**What the new seeds found besides.** [A lost signal](../bugs/a-stand-in-lost-its-own-signal.md), and [a wait without end](../bugs/a-child-that-replaced-its-parent-waited-for-itself.md).
+Seed 1201 was the generator's fault: it opened an ordinary step at its site, and then called the attempt there a compensation, which no worker does.

@@ -102,7 +102,7 @@ func (g *Generator) commit(r rows.Run, c *api.Command, visit *pb.Open) {
 	s.Kind = api.StepKind_STEP_KIND_COMMIT
 	route := Pick(g.Dice, api.Route(r.ID), g.Route())
 	if visit != nil {
-		s.AtSite = true
+		s.AtSite, s.Compensating = true, visit.Compensating // Home has judged the step by what its opening said.
 		for _, other := range routes {
 			if api.RouteSlot(rows.Namespace, other) == visit.Site {
 				route = other
