@@ -39,6 +39,8 @@ One thing differs: its node may meanwhile have had the child as a new member, an
 `TestAMajorityServesBothHalvesAfterKillsInASplit` has real processes. In `replica`, `TestAKillAtAnyStepOfAForkLeavesAMemberThatNeedsOnlyAMajority`, `TestABlankFounderNeedsOnlyAMajority` and
 `TestASnapshotAtTheForkItselfFoundsAMemberThatNeedsOnlyAMajority` fail without the fix, and `TestAParentThatStillMatchesItsWitnessFoundsNoSecondMemberThatIsTrusted` guards the other side.
 The simulator plays `TestKillsAtAForkLeaveBothHalvesToAMajority` and `TestAMemberThatIsFoundedTwiceBreaksNoPromise`. The mutants are `founding-is-not-noted` and `opened-child-is-born-again`.
+Both survived the second story once format 13 had shifted its two seeds: it showed them in only 4 seeds of 6, since a parent that logs anything just after the fork gives
+the old disk away. Choosing a follower was not enough (4 and 5 of 6). `TestAFollowerThatFoundsAMemberTwiceBreaksNoPromise` also holds the clients back until the fork, and shows each in 10 of 10.
 
 ## Cost
 

@@ -114,30 +114,47 @@ func TestKillsAtAForkLeaveBothHalvesToAMajority(t *testing.T) {
 	})
 }
 
-// A disk is put back to the moment of the fork, and its parent has acknowledged nothing since. Its child has, with one other node, which then dies.
 func TestAMemberThatIsFoundedTwiceBreaksNoPromise(t *testing.T) {
 	playStory(t, 3, func(n *nemesis) {
 		order := n.candidates()
-		old, knowing, ignorant := order[0], order[1], order[2]
 		parent, child := n.splitInUse()
-		n.awaitFork(old, parent)
-		backup := n.Node(old).CopyDisk()
-		n.Net.Drop = func(from, to uint32, message any) bool {
-			e, ok := message.(virtual.Envelope)
-			return ok && e.Group == parent && (from == old || to == old)
-		}
-		n.runWhile(func() string { return n.ailing(n.layout.Partition(child)) })
-		n.Run(n.upTo(time.Second))
-		n.keepDown(ignorant)
-		n.awaitCommits(child, child)
-		n.keepDown(knowing)
-		n.Node(old).SwapDisk(backup)
-		n.Net.Drop = nil
-		n.start(old)
-		n.revive(ignorant)
-		n.Run(5 * time.Second)
-		n.revive(knowing)
+		n.foundTwice(parent, child, order[0], order[1], order[2])
 	})
+}
+
+// If the parent logs anything just after the fork, the old disk is noticed there, and the child is not put to the test.
+// So here the disk is a follower's, and no client is heard until the fork.
+func TestAFollowerThatFoundsAMemberTwiceBreaksNoPromise(t *testing.T) {
+	playStory(t, 3, func(n *nemesis) {
+		n.Net.Drop = func(from, _ uint32, _ any) bool { return from > maxServers }
+		parent, child := n.splitInUse()
+		n.require(n.RunUntil(patience, func() bool { return n.leader(parent) != nil }), progress, "partition %d has no leader", parent)
+		order := n.candidates()
+		old := without(order, n.leader(parent).s.id)[0]
+		others := without(order, old)
+		n.foundTwice(parent, child, old, others[0], others[1])
+	})
+}
+
+// foundTwice puts a disk back to the moment of the fork, when its parent has acknowledged nothing since. Its child has, with one other node, which then dies.
+func (n *nemesis) foundTwice(parent, child, old, knowing, ignorant uint32) {
+	n.awaitFork(old, parent)
+	backup := n.Node(old).CopyDisk()
+	n.Net.Drop = func(from, to uint32, message any) bool {
+		e, ok := message.(virtual.Envelope)
+		return ok && e.Group == parent && (from == old || to == old)
+	}
+	n.runWhile(func() string { return n.ailing(n.layout.Partition(child)) })
+	n.Run(n.upTo(time.Second))
+	n.keepDown(ignorant)
+	n.awaitCommits(child, child)
+	n.keepDown(knowing)
+	n.Node(old).SwapDisk(backup)
+	n.Net.Drop = nil
+	n.start(old)
+	n.revive(ignorant)
+	n.Run(5 * time.Second)
+	n.revive(knowing)
 }
 
 // The newest writes are on two nodes. All lose power, and one of the two comes back with another history. The other is late.
