@@ -131,32 +131,23 @@ func (c *cluster) pay(id, key string) (accepted bool) {
 	return c.do(&api.Signal{RunId: id, Name: "pay", Key: key, Payload: []byte("100")}).GetSignal().Accepted
 }
 
+// Format 12 lists no signal of a loop of waits.
 func TestALoserThatWaitedAgainListsItsSignal(t *testing.T) {
-	for _, tc := range []struct{ key, next, letters string }{{"k", "pay", "in_doubt:100"}, {"k", "approve", "in_doubt:100"}, {"", "pay", "in_doubt:100"}} {
-		c, _, h := anotherStory(t)
-		c.pay(h.id(), tc.key)
-		h.step("0.0/0", signalOr("pay", minute))
-		h.step("0.0/1", signalOr(tc.next, minute))
-		c.pass(second)
-		h.step("0.1/0", win())
-		h.step("0.0/2", win())
-		h.step("0", join())
-		want(t, "letters", c.letters(), tc.letters)
-		want(t, "a repeat is accepted", c.pay(h.id(), tc.key), tc.key == "")
+	for _, tc := range []struct{ key, next, inFormat12 string }{{"k", "pay", ""}, {"k", "approve", "in_doubt:100"}, {"", "pay", ""}} {
+		for format, letters := range map[uint32]string{12: tc.inFormat12, 13: "in_doubt:100"} {
+			c, _, h := anotherStory(t)
+			c.at.Format = format
+			c.pay(h.id(), tc.key)
+			h.step("0.0/0", signalOr("pay", minute))
+			h.step("0.0/1", signalOr(tc.next, minute))
+			c.pass(second)
+			h.step("0.1/0", win())
+			h.step("0.0/2", win())
+			h.step("0", join())
+			want(t, "letters", c.letters(), letters)
+			want(t, "a repeat is accepted", c.pay(h.id(), tc.key), tc.key == "")
+		}
 	}
-}
-
-func TestFormat12ListsNoSignalOfALoopOfWaits(t *testing.T) {
-	c, _, h := story(t)
-	c.at.Format = 12
-	c.pay(h.id(), "")
-	h.step("0.0/0", signalOr("pay", minute))
-	h.step("0.0/1", signalOr("pay", minute))
-	c.pass(second)
-	h.step("0.1/0", win())
-	h.step("0.0/2", win())
-	h.step("0", join())
-	want(t, "letters", c.letters(), "")
 }
 
 func TestAForkTakesTheSignalThatALoserHasNotActedOn(t *testing.T) {
@@ -353,6 +344,7 @@ func TestASignalThatALoopHasCollectedStartsNoSecondRun(t *testing.T) {
 
 func TestAnotherLosersWaitDoesNotMakeASignalAHeartbeat(t *testing.T) {
 	c, _, h := story(t)
+	c.at.Format = 12 // The last with that excuse.
 	c.pay(h.id(), "")
 	h.step("0.0/0", signalOr("pay", minute))
 	h.step("0.0/1", signalOr("approve", minute))
