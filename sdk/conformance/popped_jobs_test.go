@@ -81,6 +81,30 @@ func TestAPoppedJobIsHeldUntilItIsAckedOrReleased(t *testing.T) {
 	})
 }
 
+func TestALostJobExcusesNoOther(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	const takeBriefly = `{"op": "commit", "name": "spare", "steps": [{"op": "take", "route": "yard", "ms": 1}]}`
+	const nap, label = `{"op": "sleep", "name": "nap", "ms": 20}`, `{"op": "call", "name": "label", "catch": true}`
+	eachFullSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		worker := user.begin("work")
+		user.begin(`push {"value": "parcel", "route": "depot"}`).value()
+		user.begin(`push {"value": "spare", "route": "yard"}`).value()
+		user.begin(`push {"value": "spare", "route": "yard"}`).value()
+		user.begin(`start {"run": "r", "steps": [%s]}`,
+			list(takeForLong, takeBriefly, takeBriefly, nap, label, label, `{"op": "wait"}`, label, label)).value()
+		worker.awaitEvent("waiting nudge")
+		worker.stop()
+		loseJob(t, c, user)
+		defer user.begin("work").stop()
+		user.begin(`signal {"run": "r", "value": "go"}`).value()
+		if got := user.begin(`result {"run": "r"}`).value(); !strings.HasSuffix(fmt.Sprint(got), "caught:lease_lost ok go caught:lease_lost ok") {
+			t.Errorf("the result is %q", got)
+		}
+	})
+}
+
 func TestACallThatHasWaitedForRoomIsNotMadeForALostJob(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})

@@ -28,11 +28,14 @@ type poppedJobs struct {
 
 type heldJob struct {
 	*api.Job
+	// first stands for the step that has popped the job, and is the first of its jobs.
+	first *api.Job
 	// mayBeAcked is set by a call, whose code may ack or release the job, and by a step that may have given its lease to someone else.
 	mayBeAcked bool
 	// ranOut says that the lease is known to have ended without an ack or a release.
 	ranOut bool
-	// reported is set once a step has told the code that a lease is lost. The job then fails no call, and is extended until the next pop.
+	// reported is set once a step has told the code of the loss of this job, or of one that was popped with it.
+	// The job then fails no call, and is extended until the next pop.
 	reported bool
 	// shared is set in the arms of a parallel step that came after the pop.
 	shared *sharedJobs
@@ -115,6 +118,7 @@ func (p *poppedJobs) note(event *api.Event) {
 		case "pop":
 			for _, job := range effect.Jobs {
 				popped = append(popped, heldJob{Job: job})
+				popped[len(popped)-1].first = popped[0].Job
 			}
 		case "ack", "release":
 			p.drop(func(job heldJob) bool { return job.Lease == effect.Name })
@@ -123,12 +127,25 @@ func (p *poppedJobs) note(event *api.Event) {
 			mayHaveAcked = true
 		}
 	}
-	if reported := saysLeaseLost(event.Failure); len(p.jobs) > 0 && (mayHaveAcked || reported) {
-		p.update(func(job *heldJob) {
-			job.mayBeAcked, job.reported = job.mayBeAcked || mayHaveAcked, job.reported || reported
-		})
+	if len(p.jobs) > 0 && mayHaveAcked {
+		p.update(func(job *heldJob) { job.mayBeAcked = true })
+	}
+	if saysLeaseLost(event.Failure) {
+		p.noteReport(event.Failure.Message)
 	}
 	p.take(popped)
+}
+
+// noteReport is given the message of a step that has failed for a lost lease. The protocol fixes how that names jobs.
+func (p *poppedJobs) noteReport(message string) {
+	named := map[*api.Job]bool{}
+	for _, job := range p.jobs {
+		lease, _, _ := strings.Cut(job.Lease, "@") // Quoting may have changed the route.
+		if strings.Contains(message, `the lease "`+lease+"@") || strings.Contains(message, "the job "+job.Id+",") {
+			named[job.first] = true
+		}
+	}
+	p.update(func(job *heldJob) { job.reported = job.reported || named[job.first] })
 }
 
 func saysLeaseLost(f *api.Failure) bool {
@@ -137,7 +154,7 @@ func saysLeaseLost(f *api.Failure) bool {
 }
 
 // join takes account of the arms of a parallel step, which have ended. The branch keeps those of its jobs that every arm still holds,
-// and takes over the arms' own. The code after a race does not act on a loser's.
+// and takes over the arms' own. The code after a race does not act on a loser's, and has not heard what a loser was told.
 func (p *poppedJobs) join(arms []*Branch) {
 	before, own := p.byJob(), []heldJob(nil)
 	for _, arm := range arms {
@@ -145,7 +162,8 @@ func (p *poppedJobs) join(arms []*Branch) {
 		p.drop(func(job heldJob) bool { return theirs[job.Job].Job == nil })
 		p.update(func(job *heldJob) {
 			same := theirs[job.Job]
-			job.mayBeAcked, job.ranOut, job.reported = job.mayBeAcked || same.mayBeAcked, job.ranOut || same.ranOut, job.reported || same.reported
+			job.mayBeAcked, job.ranOut = job.mayBeAcked || same.mayBeAcked, job.ranOut || same.ranOut
+			job.reported = job.reported || same.reported && !arm.lostRace
 		})
 		for _, job := range arm.popped.jobs {
 			if before[job.Job].Job == nil && !arm.lostRace {
@@ -186,10 +204,13 @@ func (s *step) confirmJobs() *api.Failure {
 		}
 		lost = append(lost, p.noteExtension(kept, ranOut)...)
 	}
-	for _, job := range slices.Concat(lost, p.jobs) {
-		if (job.ranOut || slices.Contains(lost, job)) && s.mustDoWithout(job) {
-			return s.notMadeFor(job.Job)
+	for _, job := range p.jobs {
+		if job.ranOut {
+			lost = append(lost, job)
 		}
+	}
+	if lost = slices.DeleteFunc(lost, func(job heldJob) bool { return !s.mustDoWithout(job) }); len(lost) > 0 {
+		return s.notMadeFor(lost)
 	}
 	return nil
 }
@@ -212,10 +233,15 @@ func (s *step) mustDoWithout(job heldJob) bool {
 	return !job.reported && !s.compensating && !s.hasBegun() && !s.run.lostHistoryHad(job.Job)
 }
 
-func (s *step) notMadeFor(job *api.Job) *api.Failure {
+// notMadeFor names all that are lost, so that they fail one call between them.
+func (s *step) notMadeFor(lost []heldJob) *api.Failure {
+	var others strings.Builder
+	for _, job := range lost[1:] {
+		others.WriteString("; the job " + job.Id + ", too, is lost")
+	}
 	return api.Errorf(api.Code_CODE_LEASE_LOST,
-		"the call %q was not made, since the lease of the job %s, which the run has popped, has ended: another consumer may have that job",
-		s.name, job.Id).AsFailure()
+		"the call %q was not made, since the lease of the job %s, which the run has popped, has ended: another consumer may have that job%s",
+		s.name, lost[0].Id, others.String()).AsFailure()
 }
 
 // lostHistoryHad tells whether a history that was lost may have made calls for a job.

@@ -9,6 +9,7 @@ import (
 )
 
 // play notes steps such as "pop:a call ack:a". With "lapse:a", an extension finds that a lease has run out.
+// With "told:a", an ack of that job is refused. "pop:a+b" pops two jobs.
 func (b *Branch) play(steps string) {
 	p := &b.popped
 	for step := range strings.FieldsSeq(steps) {
@@ -16,13 +17,17 @@ func (b *Branch) play(steps string) {
 		case "call":
 			p.note(&api.Event{Kind: api.StepKind_STEP_KIND_CALL})
 		case "told":
-			p.note(&api.Event{Failure: api.Errorf(api.Code_CODE_LEASE_LOST, "lost").AsFailure()})
+			p.note(&api.Event{Failure: api.Errorf(api.Code_CODE_LEASE_LOST, "the lease %q is not live", job+"@r").AsFailure()})
 		case "lose":
 			b.lostRace = true
 		case "lapse":
 			p.noteExtension(p.live(), slices.DeleteFunc(p.live(), func(j *api.Job) bool { return j.Lease != job }))
 		default:
-			p.note(&api.Event{Effects: []*api.EffectRecord{{Kind: kind, Name: job, Jobs: []*api.Job{{Lease: job}}}}})
+			event := new(api.Event)
+			for job := range strings.SplitSeq(job, "+") {
+				event.Effects = append(event.Effects, &api.EffectRecord{Kind: kind, Name: job, Jobs: []*api.Job{{Lease: job}}})
+			}
+			p.note(event)
 		}
 	}
 }
@@ -35,8 +40,13 @@ func TestAPoppedJobIsHeldUntilItIsAckedOrReleased(t *testing.T) {
 		{"pop:a call pop:b", "", "a b", "b"},
 		{"pop:a put", "", "a", ""},
 		{"pop:a pop:b release:a add", "", "b", "b"},
-		{"pop:a told", "", "", ""},
-		{"pop:a told pop:b", "", "b", "b"},
+		{"pop:a told:a", "", "", ""},
+		{"pop:a told:a pop:b", "", "b", "b"},
+		{"pop:a pop:b told:b pop:c", "", "a c", "a c"},
+		{"pop:a+b pop:c told:b", "", "c", "c"},
+		{"pop:own", "pop:a told:a|", "own", "own"},
+		{"pop:own", "told:own|", "", ""},
+		{"pop:own", "told:own lose|", "own", "own"},
 		{"pop:own", "|pop:a", "own a", "own a"},
 		{"pop:own", "ack:own pop:a", "a", "a"},
 		{"pop:own", "call|pop:a", "own a", "a"},

@@ -20,14 +20,19 @@ function driverThat(why: (lease: string) => string | false): Driver {
   return { applyOne } as unknown as Driver;
 }
 
-/** Notes steps such as "pop:a call ack:a". With "lapse:a", an extension finds that a lease has run out. */
+/**
+ * Notes steps such as "pop:a call ack:a". With "lapse:a", an extension finds that a lease has run out.
+ * With "told:a", an ack of that job is refused. "pop:a+b" pops two jobs.
+ */
 async function play(popped: PoppedJobs, steps: string): Promise<{ popped: PoppedJobs; lostRace: boolean }> {
   for (const step of steps.split(" ").filter(Boolean)) {
-    const [kind, name] = step.split(":");
+    const [kind, name = ""] = step.split(":");
     if (kind === "call") popped.note(create(EventSchema, { kind: StepKind.CALL }));
-    else if (kind === "told") popped.note(create(EventSchema, { failure: refused({ code: Code.LEASE_LOST, message: "lost" }) }));
+    else if (kind === "told")
+      popped.note(create(EventSchema, { failure: refused({ code: Code.LEASE_LOST, message: `the lease "${name}@r" is not live` }) }));
     else if (kind === "lapse") await popped.confirm(driverThat((lease) => lease === name && "it has run out"));
-    else if (kind !== "lose") popped.note(create(EventSchema, { effects: [{ kind, name, jobs: [{ lease: name }] }] }));
+    else if (kind !== "lose")
+      popped.note(create(EventSchema, { effects: name.split("+").map((name) => ({ kind, name, jobs: [{ lease: name }] })) }));
   }
   return { popped, lostRace: steps.includes("lose") };
 }
@@ -38,8 +43,13 @@ const cases: [before: string, parallels: string, ifRunOut: string, ifAcked: stri
   ["pop:a call pop:b", "", "a b", "b"],
   ["pop:a put", "", "a", ""],
   ["pop:a pop:b release:a add", "", "b", "b"],
-  ["pop:a told", "", "", ""],
-  ["pop:a told pop:b", "", "b", "b"],
+  ["pop:a told:a", "", "", ""],
+  ["pop:a told:a pop:b", "", "b", "b"],
+  ["pop:a pop:b told:b pop:c", "", "a c", "a c"],
+  ["pop:a+b pop:c told:b", "", "c", "c"],
+  ["pop:own", "pop:a told:a|", "own", "own"],
+  ["pop:own", "told:own|", "", ""],
+  ["pop:own", "told:own lose|", "own", "own"],
   ["pop:own", "|pop:a", "own a", "own a"],
   ["pop:own", "ack:own pop:a", "a", "a"],
   ["pop:own", "call|pop:a", "own a", "a"],

@@ -19,11 +19,13 @@ type Job = Event["effects"][number]["jobs"][number];
 
 interface HeldJob {
   readonly job: Job;
+  /** Stands for the step that has popped the job, and is the first of its jobs. */
+  readonly first: Job;
   /** Set by a call, whose code may ack or release the job, and by a step that may have given its lease to someone else. */
   readonly mayBeAcked?: boolean;
   /** The lease is known to have ended without an ack or a release. */
   readonly ranOut?: boolean;
-  /** A step has told the code that a lease is lost. The job then fails no call, and is extended until the next pop. */
+  /** The code was told of the loss of this job, or of one popped with it. It then fails no call, and is extended until the next pop. */
   readonly reported?: boolean;
   /** Set in the arms of a parallel step that came after the pop. */
   readonly shared?: SharedJobs;
@@ -99,24 +101,31 @@ export class PoppedJobs {
       else mayHaveAcked ||= !WITHOUT_PAYLOAD.includes(kind);
     }
     if (this.areHeld && mayHaveAcked) this.#held = this.#held.map((held) => (held.mayBeAcked ? held : { ...held, mayBeAcked: true }));
-    if (failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost")
-      this.#held = this.#held.map((held) => ({ ...held, reported: true }));
-    if (popped) this.#take(popped.map((job) => ({ job })));
+    if (failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost") this.#noteReport(failure.message);
+    if (popped) this.#take(popped.map((job, _, all) => ({ job, first: all[0]! })));
+  }
+
+  /** The protocol fixes how a step's failure names jobs. Quoting may have changed the route in a lease. */
+  #noteReport(message: string): void {
+    const isNamed = ({ job }: HeldJob): boolean =>
+      message.includes(`the lease "${job.lease.split("@")[0]}@`) || message.includes(`the job ${job.id},`);
+    const named = new Set(this.#held.filter(isNamed).map(({ first }) => first));
+    this.#held = this.#held.map((held) => (named.has(held.first) ? { ...held, reported: true } : held));
   }
 
   /**
    * Takes account of the arms of a parallel step, which have ended. The branch keeps those of its jobs that every arm still holds, and
-   * takes over the arms' own. The code after a race does not act on a loser's.
+   * takes over the arms' own. The code after a race does not act on a loser's, and has not heard what a loser was told.
    */
   join(arms: readonly { popped: PoppedJobs; lostRace: boolean }[]): void {
     const before = new Set(this.#held.map(({ job }) => job));
-    for (const { popped } of arms) {
+    for (const { popped, lostRace } of arms) {
       const theirs = new Map(popped.#held.map((held) => [held.job, held]));
       this.#held = this.#held.flatMap((held) => {
         const same = theirs.get(held.job);
         if (!same) return [];
-        const { mayBeAcked, ranOut, reported } = held;
-        return { ...held, mayBeAcked: mayBeAcked || same.mayBeAcked, ranOut: ranOut || same.ranOut, reported: reported || same.reported };
+        const reported = held.reported || (same.reported && !lostRace);
+        return { ...held, mayBeAcked: held.mayBeAcked || same.mayBeAcked, ranOut: held.ranOut || same.ranOut, reported };
       });
     }
     this.#take(arms.flatMap(({ popped, lostRace }) => (lostRace ? [] : popped.#held.filter(({ job }) => !before.has(job)))));

@@ -426,10 +426,11 @@ export class Step {
   async #extendJobs(): Promise<Failure | undefined> {
     const { popped, compensating } = this.branch;
     const losses = await popped.confirm(this.#lease.config.driver).catch(() => void this.#run.stop(HAND_BACK));
-    const lost = losses?.find((job) => !lostHistoryHad(this.#run.activation, job));
+    const [lost, ...others] = losses?.filter((job) => !lostHistoryHad(this.#run.activation, job)) ?? [];
     if (!lost || compensating || this.#hasBegun) return undefined;
     const why = `the lease of the job ${lost.id}, which the run has popped, has ended: another consumer may have that job`;
-    return refused({ code: Code.LEASE_LOST, message: `the call "${this.name}" was not made, since ${why}` });
+    const more = others.map(({ id }) => `; the job ${id}, too, is lost`).join(""); // So they fail one call between them.
+    return refused({ code: Code.LEASE_LOST, message: `the call "${this.name}" was not made, since ${why}${more}` });
   }
 
   /** Gives the command that records an attempt: as the step's outcome, or as one more failure. */
