@@ -30,10 +30,11 @@ does after a call, and that a step with a payload has passed the lease on. All a
 A call or a payload still excuses a lease that has *ended*, since the run may have acked it. Nothing excuses one that has *run out*. To tell those apart, home
 needs the mark that a lapsed lease leaves. Only extended leases left one, so a pop, a put and a long sleep went unnoticed. From format 13 on, every pop of a step or a transaction does.
 
-**Kept.** The jobs of a race's loser are not held, since the code after the race has never seen them. After a step has failed as `lease_lost`, the earlier jobs
-fail no more calls, or a run that had lost a batch could not even report that.
+**Kept.** The jobs of a race's loser are not held, since the code after the race has never seen them. After a step has failed as `lease_lost`, the jobs that it names
+and their batches fail no more calls, or a run that had lost a batch could not even report that. At first that went for all earlier jobs,
+which was [JB1](../bugs/branches-in-format-13.md).
 
-**The price.** A job that was acked outside of a step is asked about once more after each replay. That was not measured.
+**The price.** A job that was acked outside of a step is asked about once more after each replay. After 1,500 such jobs, the next took 396 ms, against 31 before.
 
 ## Only a chosen time-out abandons a call (KN9)
 

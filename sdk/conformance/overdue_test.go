@@ -73,3 +73,18 @@ func outlastTheDefault(t *testing.T, user client) {
 	check(t, os.WriteFile(answered, nil, 0o600))
 	user.begin(`result {"run": "slow"}`).want(`"ok"`)
 }
+
+// The call that is still under way has the default time-out, so only the lost race ends it in time.
+func TestARaceIsWonBesideAnAbandonedCall(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		defer user.begin("work").stop()
+		user.begin(`start {"run": "r", "steps": [{"op": "race", "name": "first", "branches": [[{"op": "call", "name": "road", "hang": true}], ` +
+			`[{"op": "call", "name": "rail", "deaf": true, "timeoutMs": 50, "maxAttempts": 1, "catch": true}, {"op": "amount"}], [{"op": "wait"}]]}]}`).value()
+		awaitRun(t, c, user, "the abandoned call's failure", func(run *keelson.RunInfo) bool { return run.Steps > 0 })
+		user.begin(`signal {"run": "r", "value": "won"}`).value()
+		user.begin(`result {"run": "r"}`).want(`"won"`)
+	})
+}

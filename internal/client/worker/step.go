@@ -108,7 +108,10 @@ func (s *step) goLive() {
 	s.run.endTurn()
 	s.ready = time.Now()
 	s.beginFirstReads()
-	s.leaveIfStopping()
+	// A run that stands down waits for its calls, and a win may be all that ends one of those.
+	if s.kind != api.StepKind_STEP_KIND_WIN || s.run.worker.isStopping() {
+		s.leaveIfStopping()
+	}
 }
 
 // leaveIfStopping stands down if the worker or the run is to begin no further step.
