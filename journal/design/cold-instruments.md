@@ -83,3 +83,7 @@ At this rate the pause's backlog was worked off in under 20 s. The split began a
 - In `cold-fifth` every new id and key was still looked up in the files a minute after the start, so the filters of ids were not ready. Building them probably explains most of the gap between the last two columns.
 - Each new id was looked up twice there, 652 times a second beside the loop and 646 on it. The loop seems to overtake that fetch, which is then in vain. Those look-ups were 29 of its 39 reads a second.
 - Each job was fetched once, and never used.
+
+`cold-history.json` ran on one node with 3 million ended runs, at 800 bookings a second, and passed its audit both times. With the file's share of the caches, a new booking
+took 0.04 reads and 0.3 kB. With a share of a thirty-third, which stands for the file's 20 million, it took 0.46 reads and 183 kB, and files were read 4,294 times a second where
+1,010 reads were counted by table. So the fill reaches the second cliff, and the lower bound is far too low there, since one seek reads many filters. Judge that case by its bytes too.
