@@ -678,3 +678,11 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [RD4-a-deploy-blocked-a-failed-parent](RD4-a-deploy-blocked-a-failed-parent.md) | RD4: a deploy behind a version blocked a failed parent for good |
 | [a-terminate-erased-a-refund](a-terminate-erased-a-refund.md) | A terminate erased a refund that was owed, and a failed refund read as a clean cancel |
 | [the-console-took-more-than-it-showed](the-console-took-more-than-it-showed.md) | The console's actions took more than it had shown, and hid their outcomes |
+| [a-child-that-replaced-its-parent-waited-for-itself](a-child-that-replaced-its-parent-waited-for-itself.md) | A child that had replaced its parent waited for itself |
+| [a-compensation-that-was-let-go-needed-no-room](a-compensation-that-was-let-go-needed-no-room.md) | A compensation that the barrier let go was made without room |
+| [a-stand-in-lost-its-own-signal](a-stand-in-lost-its-own-signal.md) | A stand-in that had continued as new lost its own signal |
+| [barrier-in-format-13](barrier-in-format-13.md) | BA2, BA3: a run that took another's place waited for only one of its calls |
+| [branches-in-format-13](branches-in-format-13.md) | Signals in races, popped jobs and slow calls in format 13 |
+| [keys-in-format-13](keys-in-format-13.md) | Keys, consumers and bounds in format 13 |
+| [nodes-in-format-13](nodes-in-format-13.md) | What an independent test of nodes found in format 13 |
+| [values-in-format-13](values-in-format-13.md) | Values that are read in part, in format 13 |

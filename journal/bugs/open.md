@@ -13,6 +13,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
+- OD3: In Go and Python, a call that hangs under the default time-out holds up the run's other branches for good, once one of those has had its code abandoned. It is new in format 13, as the price of KN9's fix
 
 ## With a test that is expected to fail
 

@@ -197,3 +197,6 @@ In about the order of the work.
 | [reading-in-part](reading-in-part.md) | Values that are read in part |
 | [refusals-and-keys](refusals-and-keys.md) | A refusal binds its key, or says that it does not |
 | [three-rules-for-steps](three-rules-for-steps.md) | Three rules in place of three guesses |
+| [cold-instruments](cold-instruments.md) | Instruments for state that is larger than memory |
+| [cold-prototype](cold-prototype.md) | State that is larger than memory: what a prototype showed |
+| [rules-of-a-run](rules-of-a-run.md) | The rules of a run, and programs in the fuzzer |

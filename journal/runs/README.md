@@ -26,3 +26,8 @@
 | [costs-of-format-11](costs-of-format-11.md) | What the fixes of format 11 cost |
 | [checks-of-format-12](checks-of-format-12.md) | The check of every promise, and the tests of the fixes for format 12 |
 | [costs-of-format-12](costs-of-format-12.md) | What the fixes of format 12 cost |
+| [tests-replaced-for-format-13-barrier](tests-replaced-for-format-13-barrier.md) | The tests that the barrier's rules have replaced |
+| [tests-replaced-for-format-13-branches](tests-replaced-for-format-13-branches.md) | Tests that the rules for signals, popped jobs and slow calls replaced |
+| [tests-replaced-for-format-13-keys](tests-replaced-for-format-13-keys.md) | Tests replaced for format 13: keys, consumers, bounds and old SDKs |
+| [tests-replaced-for-format-13-nodes](tests-replaced-for-format-13-nodes.md) | The tests that one replica on one node replaced |
+| [tests-replaced-for-format-13-values](tests-replaced-for-format-13-values.md) | Tests replaced for format 13: values that are read in part |
