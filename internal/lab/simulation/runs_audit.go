@@ -113,9 +113,12 @@ func isOfCompensation(letter *api.Job) bool { return letter.Undelivered.Kind == 
 // auditOwed gives the run's other letters. No planned compensation fails, so only a terminate after a cancel leaves one owed.
 func (c *cluster) auditOwed(r *run, info *api.RunInfo, letters []*api.Job) (others []*api.Job) {
 	others = slices.DeleteFunc(slices.Clone(letters), isOfCompensation)
-	listed, mayOwe := len(letters)-len(others), info.Status == api.RunStatus_RUN_STATUS_TERMINATED && info.CancelRequested
+	listed, mayOwe := len(letters)-len(others), info.Status == api.RunStatus_RUN_STATUS_TERMINATED && info.CancelRequested && r.canceled
 	c.require(listed == int(min(info.OwedCompensation, 1)) && (mayOwe || listed == 0), stepsOnce, "%v is listed as %v", info, letters)
 	c.require(r.undo.event.GetFailure().GetKind() != api.Failure_KIND_TERMINATED || listed == 1, durability, "%s owes its compensation unlisted", r.id)
+	for _, letter := range letters {
+		c.require(!isOfCompensation(letter) || letter.Undelivered.Uid == info.Uid, stepsOnce, "%v is listed as %v", info, letter)
+	}
 	c.counts["compensations that a terminate left owed"] += listed
 	return others
 }

@@ -28,6 +28,8 @@ type offer struct {
 type tenders struct {
 	ids    []string
 	offers map[string]*offer
+	// terminated has those that were sent a terminate.
+	terminated []string
 }
 
 func (t *task) useTender() {
@@ -53,6 +55,9 @@ func (t *task) useTender() {
 	case 0:
 		t.do(command(&api.Effect{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: id, Name: "hurry"}}}), api.Code_CODE_RUN_ENDED)
 	case int(api.Control_ACTION_CANCEL), int(api.Control_ACTION_TERMINATE):
+		if n == int(api.Control_ACTION_TERMINATE) {
+			c.tenders.terminated = append(c.tenders.terminated, id)
+		}
 		t.do(command(&api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: id, Action: api.Control_Action(n)}}}), api.Code_CODE_WRONG_STATUS)
 	}
 }
@@ -162,9 +167,13 @@ func (r *tenderRun) race(number uint32) {
 // update is a dead letter.
 func (c *cluster) auditTenders(undelivered map[string][]*api.Job) {
 	for _, id := range c.tenders.ids {
+		mayOwe := slices.Contains(c.tenders.terminated, id)
 		for _, letter := range undelivered[id] {
-			isOfTerminate := isOfCompensation(letter) && letter.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT
-			c.require(letter.Undelivered.Signal == "hurry" || isOfTerminate, updatesOnce, "an update is a dead letter: %v", letter)
+			if mayOwe && isOfCompensation(letter) && letter.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT {
+				mayOwe = false
+				continue
+			}
+			c.require(letter.Undelivered.Signal == "hurry", updatesOnce, "an update is a dead letter: %v", letter)
 		}
 		delete(undelivered, id)
 	}
