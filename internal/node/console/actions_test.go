@@ -168,6 +168,16 @@ func TestADiscardTakesOnlyTheLettersThatWereShownEvenWhenRepeated(t *testing.T) 
 	s.see("0 jobs discarded, and 2 gone already.", "third", "fourth", "no:first", "no:second")
 }
 
+func TestAGatewaysErrorLeavesTheOutcomeUnknown(t *testing.T) {
+	s := newScene(t, nodetest.Options{})
+	must(keelson.NewWorkflow[int, int]("booking").Start(t.Context(), s.client, "bk", 0))(t)
+	s.open("run", "name", "bk")
+	s.press("Cancel")
+	eval[bool](s.browser, `() => !!(window.fetch = async () => Response.json({ message: "Timed out" }, { status: 504 }))`)
+	s.press("Cancel run")
+	s.see("The outcome is unknown.", "no:It has failed.")
+}
+
 func TestADialogStaysUntilItsRequestHasAnOutcome(t *testing.T) {
 	s := newScene(t, nodetest.Options{})
 	for _, id := range []string{"done", "unknown", "failed"} {

@@ -28,7 +28,7 @@ func (r *run) listOwedAtTerminate(events []*api.Event) {
 	case r.AwaitsChildren && r.Undoing:
 		r.listCompensation(owedFailed, "", fmt.Sprintf("run %q was terminated while its compensations waited for its children", r.id))
 	case !r.HasFailedCompensation && r.mayHaveMoreToUndo(events): // With a failed step, its end lists it.
-		r.listCompensation(owedInDoubt, "", fmt.Sprintf("run %q was terminated after a failure, a cancel or a lost race, "+
+		r.listCompensation(owedInDoubt, "", fmt.Sprintf("run %q was terminated after a failure, a bug, a cancel or a lost race, "+
 			"and may not have done all of its compensations", r.id))
 	}
 	r.recordOpenCompensations()
@@ -50,13 +50,14 @@ func (r *run) openCompensations() (open []*pb.Open) {
 }
 
 // mayStillSucceed tells whether an open step's work is in other hands: another partition's, a child's or a worker's.
+// A worker that has lost the run within an attempt may have finished that, even if later ones have failed.
 func (r *run) mayStillSucceed(o *pb.Open) bool {
 	step := o.Step
 	return step.Remote || step.ChildRunId != "" || slices.ContainsFunc(step.Sources, func(s *api.Source) bool { return s.ChildRunId != "" }) ||
-		step.Kind == api.StepKind_STEP_KIND_CALL && !pending(o) && (r.Lease != 0 || r.Unsettled || step.Attempts == 0)
+		isCall(o) && (r.StrayCalls != nil || !pending(o) && (r.Lease != 0 || r.Unsettled || step.Attempts == 0))
 }
 
-// mayHaveMoreToUndo tells whether the run has begun its compensations, or a cancel or a race has stopped work that may have some.
+// mayHaveMoreToUndo tells whether the run has begun its compensations or may be about to, or a cancel or a race has stopped work that may have some.
 func (r *run) mayHaveMoreToUndo(events []*api.Event) bool {
 	isStopped := func(place *api.Place) bool { return r.cancelOf(place.Branch, false) != nil }
 	isStoppedWork := func(o *pb.Open) bool {
@@ -65,9 +66,23 @@ func (r *run) mayHaveMoreToUndo(events []*api.Event) bool {
 	if r.Undoing || slices.ContainsFunc(r.Open, isStoppedWork) || r.Cancel != nil && r.DroppedCompensations > 0 && r.Heir == "" {
 		return true
 	}
+	if r.mayHaveFailed(events) && slices.ContainsFunc(events, couldBeUndone) {
+		return true
+	}
 	return undoesRun(events) || slices.ContainsFunc(events, func(e *api.Event) bool {
 		return isStopped(e.Place) && (e.Compensating || couldBeUndone(e))
 	})
+}
+
+// mayHaveFailed tells whether nothing shows that the code has gone on from a step that has failed, or where a bug has stopped it.
+// A wait's time-out is how a sleep ends.
+func (r *run) mayHaveFailed(events []*api.Event) bool {
+	if len(events) == 0 || len(r.Open) > 0 {
+		return false
+	}
+	last := events[len(events)-1]
+	isAwake := last.Kind == api.StepKind_STEP_KIND_WAIT && last.Failure.GetKind() == api.Failure_KIND_TIMEOUT
+	return last.Failure != nil && !isAwake || r.Trouble.GetKind() == api.Failure_KIND_PANIC
 }
 
 func (r *run) listOpenCompensation(owed api.OwedCompensation, o *pb.Open, when, what string) {

@@ -52,8 +52,17 @@ func TestEachWayToTerminateKeepsARefundThatIsOwed(t *testing.T) {
 	}
 }
 
+func (h *held) blockBy(kind api.Failure_Kind) {
+	h.c.do(&api.Yield{Hold: h.Hold, Settled: true, Reason: &api.Yield_Blocked{Blocked: &api.Failure{Kind: kind, Message: "a bug"}}})
+}
+
 func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 	t.Parallel()
+	declined := func(name string) *api.Command {
+		cmd := call(name, "")
+		cmd.Step.Result, cmd.Step.Failure = nil, &api.Failure{Kind: api.Failure_KIND_APPLICATION, Message: "declined"}
+		return cmd
+	}
 	lose := func(h *held) {
 		h.step("0.1/0", call("charge", ""))
 		h.step("0.0/0", win())
@@ -83,6 +92,44 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 		"within an attempt": {func(_ *cluster, h *held) {
 			h.step("0", compensating(opening("refund")))
 		}, "in_doubt", "in_doubt:refund", "0:refund!terminated"},
+		"after an attempt whose worker has let go of it": {func(c *cluster, h *held) {
+			h.step("0", compensating(retry("refund", second)))
+			c.pass(2 * second)
+			h.step("0", compensating(opening("refund")))
+			h.handBackSettled()
+		}, "in_doubt", "in_doubt:refund", "0:refund!terminated"},
+		"after such an attempt, and another that has failed": {func(c *cluster, h *held) {
+			h.step("0", compensating(opening("refund")))
+			h.handBackSettled()
+			c.pass(minute)
+			c.takeAt(h.id()).step("0", yielding(compensating(retry("refund", minute))))
+		}, "in_doubt", "in_doubt:refund", "0:refund!terminated"},
+		"with a retry that no worker has taken": {func(c *cluster, h *held) {
+			h.step("0", yielding(compensating(retry("refund", second))))
+			c.pass(2 * second)
+		}, "failed", "compensation_failed:refund", "0:refund!terminated"},
+		"at a step that has failed": {func(_ *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			h.step("1", declined("ship"))
+		}, "in_doubt", "in_doubt:", "0:charge 1:ship!application"},
+		"going on from a step that has failed": {func(_ *cluster, h *held) {
+			h.step("0", declined("ship"))
+			h.step("1", sleep(minute))
+		}, "", "", "0:ship!application"},
+		"just awake": {func(c *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			h.step("1", yielding(sleep(second)))
+			c.pass(2 * second)
+		}, "", "", ""},
+		"blocked by a bug, perhaps in its first compensation": {func(_ *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			h.blockBy(api.Failure_KIND_PANIC)
+		}, "in_doubt", "in_doubt:", "0:charge"},
+		"blocked by a bug with nothing to undo": {func(_ *cluster, h *held) { h.blockBy(api.Failure_KIND_PANIC) }, "", "", ""},
+		"blocked by code that does not match": {func(_ *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			h.blockBy(api.Failure_KIND_MISMATCH)
+		}, "", "", "0:charge"},
 		"after a failure that its code may have handled": {func(_ *cluster, h *held) {
 			h.step("0", declinedRefund())
 			h.step("1", compensating(call("transfer", "")))

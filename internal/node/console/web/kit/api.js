@@ -66,6 +66,7 @@ export async function call(method, request, namespace, leaving) {
   try {
     response = await fetch(`../keelson.v1.${method}`, { method: "POST", headers, body: json, signal });
     body = await response.json();
+    if (response.status >= 500 && !response.headers.has("Keelson-Code")) throw body; // A gateway may have passed the request on.
   } catch {
     throw Object.assign(new Error(`No answer from ${location.host}. Any other node serves the same console.`), { unknown: true });
   }
