@@ -19,3 +19,5 @@ No seed, limit or workload was changed.
 | `auditOwed` | It took the cluster's word that the run was canceled. It also asks the simulation's own record, and checks the letter's uid. |
 | `auditTenders` allowed compensation letters in doubt | **Weaker**: any number, for any tender. It allows one, and only for a tender that was sent a terminate. |
 | `verify/load/carts.go` passed over compensation letters | **Weaker**, and needless: a cart only waits, so it can owe nothing. The line of `c0b31c01` is back. |
+
+In the 48 default seeds no planned run was left owing, so `auditOwed` there shows only that none is listed wrongly.
