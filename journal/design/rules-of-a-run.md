@@ -43,3 +43,4 @@ Ten seeds set the rest, but a few only once, and any change to the views moves t
 
 **What the new seeds found besides.** [A lost signal](../bugs/a-stand-in-lost-its-own-signal.md), and [a wait without end](../bugs/a-child-that-replaced-its-parent-waited-for-itself.md).
 Seed 1201 was the generator's fault: it opened an ordinary step at its site, and then called the attempt there a compensation, which no worker does.
+In seed 1008 a recovered partition passed a limit's change on again, both copies came in one entry, and its review was inserted on the agenda twice. That broke an assertion of strict stores. Format 13 deletes the row first.

@@ -60,6 +60,9 @@ func applyChange(tx *state.Tx, rule *viewpb.Rule) {
 // is all the state that it has.
 func scheduleReview(tx *state.Tx, version uint64, after *api.LimitScope) {
 	row := tx.Key(Reviews).Uint(version).Bytes(tx.Encode(after)...).In(state.WholePartition)
+	if tx.HasFormat(13) { // A partition that was recovered may pass a change on again, and both copies may come at once.
+		tx.Reschedule(state.Deadlines, row, tx.Now, 0)
+	}
 	tx.Reschedule(state.Deadlines, row, 0, tx.Now)
 }
 
