@@ -165,7 +165,7 @@ func (s *session) execute(ctx context.Context, command string, r consumed) error
 	shell.Env = append(os.Environ(), "KEELSON_STREAM="+r.Stream, fmt.Sprint("KEELSON_OFFSET=", r.Offset), "KEELSON_TIME="+stamp(r.Time.UnixMilli()))
 	shell.WaitDelay = killPatience
 	// ErrWaitDelay means that it has exited with 0, and has left a process behind that holds its input.
-	if err := runAsGroup(ctx, shell); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+	if err := runInSession(ctx, shell); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 		return fmt.Errorf("the command has failed for offset %d of the stream %q, and the group stays at that record: %w", r.Offset, r.Stream, err)
 	}
 	return nil

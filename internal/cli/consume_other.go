@@ -7,4 +7,4 @@ import (
 	"os/exec"
 )
 
-func runAsGroup(_ context.Context, cmd *exec.Cmd) error { return cmd.Run() }
+func runInSession(_ context.Context, cmd *exec.Cmd) error { return cmd.Run() }

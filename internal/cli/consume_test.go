@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -177,4 +178,41 @@ func TestACommandDoesNotOutliveAConsumerThatDies(t *testing.T) {
 		_ = cmd.Wait() // It was killed.
 	}
 	wantNext(t, addr, "first")
+}
+
+func TestWhatACommandRunsUnderTimeoutIsEndedToo(t *testing.T) {
+	if _, err := exec.LookPath("timeout"); err != nil || runtime.GOOS != "linux" {
+		t.Skip("it needs timeout, which makes a process group of its own, and /proc")
+	}
+	const command = `timeout 120 sh -c 'trap "" TERM; echo begun; sleep 60; echo late'; true`
+	wantNothingMore := func(how string, lines io.Reader) {
+		if rest, _ := io.ReadAll(lines); strings.Contains(string(rest), "late") { // It returns once no process holds the pipe.
+			t.Errorf("after %s the command has gone on", how)
+		}
+	}
+	cmd := consumer(t, withEvents(t, "first"), "--exec", "sleep 0.5; "+command)
+	_, lines := started(t, cmd)
+	if err := cmd.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	wantNothingMore("its consumer's death", lines)
+	_ = cmd.Wait() // It was killed.
+
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer out.Close()
+	s := &session{globals: new(globals), cmd: newRoot()}
+	s.cmd.SetOut(in)
+	ctx, end := context.WithCancel(t.Context())
+	go func() {
+		_, _ = out.Read(make([]byte, 1))
+		end()
+	}()
+	if err := s.execute(ctx, command, consumed{}); err == nil {
+		t.Error("the record counts as handled")
+	}
+	in.Close()
+	wantNothingMore("the end of its lease", out)
 }

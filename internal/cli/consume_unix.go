@@ -9,15 +9,26 @@ import (
 	"syscall"
 )
 
-// guardScript reads a process group's id, and ends that group if its input ends before a second line. That happens when this
-// process dies, however it does, and the command would otherwise go on beside the next member's.
-var guardScript = fmt.Sprintf(`read -r group && test "$group" && ! read -r over && kill -s TERM -- "-$group" && sleep %.0f && kill -s KILL -- "-$group"`,
-	killPatience.Seconds())
+// guardScript follows orders about a command's session, and ends that if its input ends before the order "over". That happens when
+// this process dies, however it does, and the command would otherwise go on beside the next member's.
+// A program such as timeout makes a process group of its own. Only /proc tells which groups a session has.
+var guardScript = fmt.Sprintf(`
+signal() {
+	kill -s "$1" -- "-$session"
+	for stat in /proc/[0-9]*/stat; do
+		read -r line <"$stat" && set -- "$1" ${line##*) } && test "$5" = "$session" && test "$4" != "$session" && kill -s "$1" -- "-$4"
+	done
+}
+session=
+while read -r order id; do
+	session=$id
+	case $order in over) exit ;; TERM | KILL) signal "$order" ;; esac
+done
+test "$session" || exit
+signal TERM; sleep %.0f; signal KILL`, killPatience.Seconds())
 
-// runAsGroup gives a command of ctx a process group of its own. So Ctrl-C lets it finish, and the end of ctx reaches all that it has started.
-func runAsGroup(ctx context.Context, cmd *exec.Cmd) error {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
+// runInSession gives a command of ctx a session of its own. So Ctrl-C lets it finish, and the end of ctx reaches all that it has started.
+func runInSession(ctx context.Context, cmd *exec.Cmd) error {
 	guard := exec.CommandContext(context.WithoutCancel(ctx), "sh", "-c", guardScript)
 	guard.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	orders, err := guard.StdinPipe()
@@ -28,16 +39,24 @@ func runAsGroup(ctx context.Context, cmd *exec.Cmd) error {
 		return err
 	}
 	defer func() { // Whatever has become of the guard, the command's own exit decides.
-		_, _ = fmt.Fprintln(orders)
+		_, _ = fmt.Fprintln(orders, "over")
 		_ = orders.Close()
 		_ = guard.Wait()
 	}()
+	signal := func(name string, number syscall.Signal) error {
+		if _, err := fmt.Fprintln(orders, name, cmd.Process.Pid); err != nil { // Someone has killed the guard.
+			return syscall.Kill(-cmd.Process.Pid, number)
+		}
+		return nil
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd.Cancel = func() error { return signal("TERM", syscall.SIGTERM) }
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	_, _ = fmt.Fprintln(orders, cmd.Process.Pid)
+	_, _ = fmt.Fprintln(orders, "watch", cmd.Process.Pid)
 	if err = cmd.Wait(); err != nil && ctx.Err() != nil {
-		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // It fails if none is left.
+		_ = signal("KILL", syscall.SIGKILL) // It fails if none is left.
 	}
 	return err
 }
