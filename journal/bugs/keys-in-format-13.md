@@ -21,7 +21,7 @@ It finished record 0 after the next member had handled 0 and 1.
 
 A shell beside each command now waits on a pipe from the consumer, and ends the group if that closes early. It costs one more process for
 each record. Two other ways were not built. Catching signals misses SIGKILL. Linux's signal for a parent's death reaches only the
-shell, and not what that has started. The command stays its group's leader, since `timeout` would otherwise leave the group.
+shell, and not what that has started. A group [was not enough](fixes-of-values-in-format-13.md), and it is now a session.
 
 ## What held
 

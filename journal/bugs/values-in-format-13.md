@@ -31,4 +31,4 @@ and a JavaScript `Date` or a pydantic `datetime` cuts off Go's nanoseconds. To r
 
 - Go's `Dropping` does not reach into an unknown field at the top of a key that has no `Rest`, nor into a `Rest` under a name that is stored in another case. The field stays.
 - For a long number in a Go type that decodes itself, `Dropping` must name the whole type, and not the float.
-- Not tried: payload codecs, forks and schedules together with the rule.
+- Payload codecs, forks and schedules were left to [a test of these fixes](fixes-of-values-in-format-13.md).

@@ -144,21 +144,48 @@ func significantDigits(number string) string {
 	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
 }
 
-// roundsNumber tells whether again, which a type has made of stored, has the nearest float of either size in place of a longer number.
-func roundsNumber(stored, again []byte) bool {
-	kept := numbersIn(again)
-	for number := range numbersIn(stored) {
-		if kept[number] {
-			continue
-		}
-		f, _ := strconv.ParseFloat(number, 64) // One that is out of range is not written.
-		wide, _ := json.Marshal(f)
-		narrow, _ := json.Marshal(float32(f))
-		if kept[string(wide)] && !spellsFloat(number, 64) || !kept[string(wide)] && kept[string(narrow)] && !spellsFloat(number, 32) {
+// roundsNumber tells whether again, which a t has made of stored, has gained the nearest float in place of a longer number.
+// A type without a float32 that comes to the same digits has turned the number into another, as into cents.
+func roundsNumber(t reflect.Type, stored, again []byte) bool {
+	narrow := holdsFloat32(t, map[reflect.Type]bool{})
+	if !narrow && !hasFineNumber(stored) {
+		return false
+	}
+	gained := map[string]int{}
+	countNumbers(gained, again, 1)
+	countNumbers(gained, stored, -1)
+	for number, gain := range gained {
+		roundedTo := func(bits int) bool { return !spellsFloat(number, bits) && gained[nearestFloat(number, bits)] > 0 }
+		if gain < 0 && (roundedTo(64) || narrow && roundedTo(32)) {
 			return true
 		}
 	}
 	return false
+}
+
+// holdsFloat32 looks at unexported fields too, since a type that encodes itself may write those.
+func holdsFloat32(t reflect.Type, seen map[reflect.Type]bool) bool {
+	if seen[t] {
+		return false
+	}
+	seen[t] = true
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		return holdsFloat32(t.Elem(), seen)
+	case reflect.Struct:
+		for field := range t.Fields() {
+			if holdsFloat32(field.Type, seen) {
+				return true
+			}
+		}
+	}
+	return t.Kind() == reflect.Float32
+}
+
+// nearestFloat is in its shortest spelling.
+func nearestFloat(number string, bits int) string {
+	f, _ := strconv.ParseFloat(number, bits) // One that is out of range is not written.
+	return strconv.FormatFloat(f, 'f', -1, bits)
 }
 
 // roundsBigFloat tells whether t is a big.Float, and stored is a text with more digits than that is read with.
@@ -172,13 +199,17 @@ func roundsBigFloat(t reflect.Type, stored, again []byte) bool {
 	return digits != digitsOf(again) && digits != significantDigits(f.Text('e', len(digits)-1))
 }
 
-// numbersIn gives the numbers of some JSON, as they are spelled.
-func numbersIn(data []byte) map[string]bool {
-	numbers, decoder := map[string]bool{}, jsontext.NewDecoder(bytes.NewReader(data), jsonOptions)
+// countNumbers counts the numbers of some JSON, also those in quotes. All spellings of one float64 count together.
+func countNumbers(counts map[string]int, data []byte, by int) {
+	decoder := jsontext.NewDecoder(bytes.NewReader(data), jsonOptions)
 	for token, err := decoder.ReadToken(); err == nil; token, err = decoder.ReadToken() {
-		if token.Kind() == '0' {
-			numbers[token.String()] = true
+		number := token.String()
+		if value := jsontext.Value(number); value.Kind() != '0' || !value.IsValid() {
+			continue
 		}
+		if spellsFloat(number, 64) {
+			number = nearestFloat(number, 64)
+		}
+		counts[number] += by
 	}
-	return numbers
 }

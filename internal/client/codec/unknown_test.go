@@ -140,6 +140,45 @@ func TestATypeThatDecodesItselfDoesNotRoundToAFloat32(t *testing.T) {
 	wantPut(t, `[{"Tons":0.10},{"Tons":0.10000000149011612}]`, []weighed{}, `[]`)
 }
 
+// parcel has floats of both sizes, and one in quotes.
+type parcel struct {
+	Tons  float32 `json:",omitzero"`
+	Miles float64 `json:",omitzero"`
+	Rate  float64 `json:",omitzero,string"`
+}
+
+func (p *parcel) UnmarshalJSON(data []byte) error {
+	type plain parcel
+	return json.Unmarshal(data, (*plain)(p))
+}
+
+func TestAnotherNumberNeitherHidesNorFeignsARounding(t *testing.T) {
+	for stored, want := range map[string]string{
+		`[{"Tons":1234567.891,"Miles":1234567.891}]`:  "value[]",
+		`[{"Rate":"1.00000000000000000001"}]`:         "value[]",
+		`[{"Tons":1073741824}]`:                       "value[]",
+		`[{"Tons":1234567.90,"Miles":1234567.8910}]`:  `[]`,
+		`[{"Miles":1700000000,"Old":1700000030}]`:     `[]`,
+		`[{"Rate":"1.50","Miles":9.300000000000001}]`: `[]`,
+	} {
+		wantPut(t, stored, []parcel{}, want, "[].Old")
+	}
+}
+
+// wholeSeconds drops a time's fraction.
+type wholeSeconds int64
+
+func (s *wholeSeconds) UnmarshalJSON(data []byte) error {
+	var seconds float64
+	err := json.Unmarshal(data, &seconds)
+	*s = wholeSeconds(seconds)
+	return err
+}
+
+func TestATypeWithoutAFloat32MayComeToTheDigitsOfOne(t *testing.T) {
+	wantPut(t, `[1700000000.5,3.0000000000000004]`, []wholeSeconds{}, `[]`)
+}
+
 func TestABigFloatDoesNotRoundALongerText(t *testing.T) {
 	wantPut(t, `["1234567890.12345678901234567890123"]`, []*big.Float{}, "value[]")
 	wantPut(t, `["0.10","-12345678901.25","1.2345678901234567891e+09","0.0","+Inf"]`, []*big.Float{}, `[]`)

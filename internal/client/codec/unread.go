@@ -65,7 +65,7 @@ func (s search) inOwnForm(t reflect.Type, path string, stored []byte) string {
 		return ""
 	case again == nil && s.writtenBack == nil && (hasParts(stored) || hidesFields(t)): // There is nothing to compare with.
 		return path
-	case again != nil && (losesHiddenField(t, stored, again) || roundsNumber(stored, again) || roundsBigFloat(t, stored, again)):
+	case again != nil && (losesHiddenField(t, stored, again) || roundsNumber(t, stored, again) || roundsBigFloat(t, stored, again)):
 		return path
 	case s.writtenBack != nil: // The type around it has been compared as a whole.
 		return s.inParts(t, path, stored)

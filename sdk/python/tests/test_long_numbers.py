@@ -1,7 +1,7 @@
 import math
 import random
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, make_dataclass
 from decimal import Decimal
 from typing import Any
 
@@ -27,6 +27,17 @@ def test_a_long_number_does_not_make_a_value_the_next_type_of_its_union():
         assert "Loan" in repr(Values(hint).decode((stored % "1.5").encode()))
         with pytest.raises(keelson.DecodeError, match="cannot hold"):
             Values(hint).decode((stored % "1.00000000000000000001").encode())
+
+
+def test_nor_of_a_union_of_dataclasses():
+    paid, unpaid = make_dataclass("Paid", [("amount", float)]), make_dataclass("Unpaid", [("note", str, "")])
+    with pytest.raises(keelson.DecodeError, match="cannot hold"):
+        Values(paid | unpaid).decode(b'{"amount":9007199254740993}')
+
+
+def test_a_later_type_of_a_union_may_hold_a_long_number():
+    assert str(read(Values(model(float) | model(Decimal)), "1.00000000000000000001")) == "1.00000000000000000001"
+    assert Values(list[float] | list[int]).decode(b"[9007199254740993]") == [9007199254740993]
 
 
 def test_a_model_reads_every_spelling_of_a_float_and_no_number_beside_one():

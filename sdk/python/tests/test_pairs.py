@@ -124,6 +124,59 @@ def test_nor_does_that_of_a_dataclass_which_pydantic_reads():
     assert unread(list[pydantic.create_model("Plan", months=(int, either))], '[{"Months":1},{"Months":5}]') == []
 
 
+def test_nor_does_one_that_is_made_anew_or_by_a_validator():
+    made = dataclasses.field(default_factory=itertools.count().__next__)
+    assert unread(pydantic.dataclasses.dataclass(dataclasses.make_dataclass("Plan", [("id", int, made)])), '{"ID":70}') == ["ID"]
+
+    class Plan(pydantic.BaseModel):
+        @pydantic.model_validator(mode="before")
+        @classmethod
+        def fill(cls, given):
+            return {"months": 1, "tags": ["new"], "of": {"name": "nobody"}, **given}
+
+        months: int
+        tags: list[str]
+        of: dict[str, str]
+
+    assert unread(Plan, '{"Months":12,"Tags":[],"Of":{"name":"ann"}}') == ["Months", "Tags", "Of.name"]
+    assert unread(Plan, '{"months":12,"tags":[],"of":{"name":"ann"}}') == []
+
+
+def test_a_model_may_read_a_name_in_another_case_and_respell_its_value():
+    def either(hint, name):
+        return hint, pydantic.Field(validation_alias=pydantic.AliasChoices(name, name.title()))
+
+    fee = pydantic.create_model("Fee", at=either(datetime, "at"), due=either(Decimal, "due"))
+    bill = pydantic.create_model("Bill", fees=either(list[fee], "fees"))
+    assert unread(bill, '{"Fees":[{"At":"2027-01-09T21:37:40.12Z","Due":1.50}]}') == []
+
+
+def test_dropping_takes_a_whole_object_and_lists_within_a_list():
+    leg = dataclasses.make_dataclass("Leg", [("to", str)])
+    assert unread(dict[str, leg], '{"first":{"to":"a","toll":1},"firsts":{"to":"b","toll":1}}', ["first"]) == ["firsts.toll"]
+    assert unread(list[list[leg]], '[[{"to":"a","toll":1}]]', ["[][].toll"]) == []
+
+
+async def test_a_put_is_judged_by_what_its_own_transaction_has_left_in_the_key(client):
+    narrow, whole = keelson.Keys("", Subscription), keelson.Keys("", dict)
+
+    async def widen_and_erase(tx):
+        await whole.put(tx, "k", {**await whole.get(tx, "k"), "of": "ann"})
+        await narrow.put(tx, "k", await narrow.get(tx, "k"))
+
+    async def begin_anew(tx):
+        await narrow.get(tx, "k")
+        await narrow.delete(tx, "k")
+        await narrow.put(tx, "k", Subscription(2))
+
+    await whole.put(client, "k", {"months": 1})
+    with pytest.raises(keelson.KeelsonError, match='would erase its field "of"'):
+        await client.transact(widen_and_erase)
+    await whole.put(client, "k", {"months": 1, "of": "ann"})
+    await client.transact(begin_anew)
+    assert await whole.get(client, "k") == {"months": 2}
+
+
 def test_a_value_that_is_read_as_none_is_lost_unless_it_is_empty():
     known = typing.Annotated[str | None, pydantic.AfterValidator(lambda text: text if text == "open" else None)]
     order = pydantic.create_model("Order", state=(known, None))

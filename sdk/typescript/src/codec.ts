@@ -85,14 +85,20 @@ export const json: Codec<any> = {
  */
 export function checked<T>(parse: (value: unknown) => T): Codec<T> {
   const decode = (data: Uint8Array) => parse(json.decode(data));
-  return {
-    encode(value) {
-      const data = json.encode(value);
-      decode(data);
-      return data;
-    },
-    decode,
+  const encode = (value: T) => {
+    const data = json.encode(value);
+    decode(data);
+    return data;
   };
+  encodersOfChecked.add(encode);
+  return { encode, decode };
+}
+
+const encodersOfChecked = shared("encodersOfChecked", new WeakSet<object>());
+
+/** @internal Whether a codec is known to write a value's own fields, under their own names. */
+export function writesAsItIs(codec: Codec<unknown>): boolean {
+  return encodersOfChecked.has(codec.encode);
 }
 
 /** What a T is once it has been through JSON: a Date is a string, an object has no methods, and an array has null for undefined. */

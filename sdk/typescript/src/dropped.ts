@@ -3,7 +3,7 @@
 // and the stored bytes decide that.
 
 import { inspect } from "node:util";
-import { bytes, json, text, type Codec } from "./codec.js";
+import { bytes, json, text, writesAsItIs, type Codec } from "./codec.js";
 import { invalid } from "./errors.js";
 import { roundedNumber } from "./numbers.js";
 
@@ -33,7 +33,7 @@ export interface Dropped {
 /** @internal Finds a part of some JSON that would be gone if the codec read that and wrote it again. A null is no part. */
 export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: readonly string[] = []): Dropped | undefined {
   if (keepsAll(codec)) return undefined;
-  let stored: string, again: string, before: unknown, after: unknown;
+  let stored: string, again: string | undefined, before: unknown, after: unknown;
   try {
     [stored, again] = [textOf(data), writtenBack(codec, codec.decode(data))];
     if (stored === again) return undefined;
@@ -43,23 +43,26 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: read
   }
   const path = missing(before, after, "", dropping.map(patternOf));
   if (path !== undefined) {
-    const advice =
-      'deploy code whose schema has that field or keeps unknown ones, or if it is not wanted, name it in the option "dropping"';
+    const needed = again === undefined ? "codec can encode the value as it has read it" : "schema has that field or keeps unknown ones";
+    const advice = `deploy code whose ${needed}, or if it is not wanted, name it in the option "dropping"`;
     return { kind: "field", part: `"${path}"`, advice };
   }
-  const number = roundedNumber(stored, again);
+  const number = roundedNumber(stored, again ?? "");
   if (number) return { kind: "number", part: number, advice: "the codec would round that, so have it written as a string" };
 }
 
-/** A codec may refuse a value until the code has changed it, as one with a default of Infinity. The value then shows what was read. */
-function writtenBack<T>(codec: Codec<T>, value: T): string {
+/**
+ * A codec may refuse a value until the code has changed it, as one with a default of Infinity. The value then shows what would be
+ * written, unless the codec may pick or rename its fields. Then nothing is known to come back.
+ */
+function writtenBack<T>(codec: Codec<T>, value: T): string | undefined {
   try {
     return textOf(codec.encode(value));
   } catch {
     try {
-      return JSON.stringify(value, (_, part: unknown) => asJson(part));
+      return writesAsItIs(codec) ? JSON.stringify(value, (_, part: unknown) => asJson(part)) : undefined;
     } catch {
-      return ""; // Nothing is known to come back.
+      return undefined;
     }
   }
 }
@@ -73,8 +76,9 @@ function asJson(part: unknown): unknown {
 const isObject = (value: unknown): value is Record<string, unknown> => typeof value === "object" && value !== null;
 
 function missing(old: unknown, kept: unknown, path: string, unwanted: RegExp[]): string | undefined {
-  if (old === null || (path && unwanted.some((pattern) => pattern.test(path)))) return undefined;
-  if (path && (kept === null || kept === undefined)) return path;
+  const isPart = path !== "" || !isObject(old); // Of an object at the top, the fields are named.
+  if (old === null || (isPart && unwanted.some((pattern) => pattern.test(path)))) return undefined;
+  if (isPart && (kept === null || kept === undefined)) return path;
   if (!isObject(old)) return undefined;
   for (const [part, other, at] of Array.isArray(old) ? elementsOf(old, kept, path) : fieldsOf(old, kept, path)) {
     const found = missing(part, other, at, unwanted);

@@ -104,6 +104,26 @@ test("a value that cannot be stored as it was read is checked too", () => {
   assert.equal(dropped(parse, '{"tags":["a"],"ids":{"a":1},"n":1,"discount":20}'), '"discount"');
 });
 
+test("a codec of the user's that cannot encode what it has read is not known to write back any of it", () => {
+  const signed = {
+    decode: json.decode,
+    encode({ n, by }: any) {
+      if (!by) throw new Error("nobody has signed");
+      return json.encode({ n, by });
+    },
+  };
+  assert.match(droppedPart(signed, Buffer.from('{"n":1,"discount":20}'))!.advice, /codec can encode the value as it has read it/);
+  assert.equal(droppedPart(signed, Buffer.from('{"n":1,"discount":20}'), ["*"]), undefined);
+  assert.equal(droppedPart(signed, Buffer.from('{"by":"ada","n":1}')), undefined);
+});
+
+test("a whole value that is read as null is lost", () => {
+  const parse = (state: unknown) => (state === "open" ? state : null);
+  assert.equal(dropped(parse, '"frozen"'), '""');
+  assert.equal(dropped(parse, '"frozen"', ["*"]), undefined);
+  for (const stored of ['"open"', " null"]) assert.equal(dropped(parse, stored), undefined);
+});
+
 const logger = { warn() {}, error() {} };
 const [strict, loose] = [checked(parseRows), checked((rows) => rows as { n: number }[])];
 const counting = (options: object) =>

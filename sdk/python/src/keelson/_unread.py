@@ -32,44 +32,51 @@ class Unread(NamedTuple):
         return cls("number", path, "the type would round that, so store it as a string, or if it may be rounded, name it in dropping")
 
     def is_among(self, patterns: Collection[str]) -> bool:
-        """A path here has no "[]" for a list's items, which a name may have as in the other SDKs."""
-        names = [patterns] if isinstance(patterns, str) else patterns
-        return any(fnmatchcase(self.path, name.removeprefix("[].").replace("[]", "")) for name in names)
+        """A name also stands for all that lies within. A path here has no "[]" for a list's items, which a name may have."""
+        names = (re.sub(r"^(\[\])+\.|\[\]", "", name) for name in ([patterns] if isinstance(patterns, str) else patterns))
+        return any(fnmatchcase(self.path, name) or fnmatchcase(self.path, f"{name}.*") for name in names)
 
 
-class _Default(str):
-    """The name of a field that has its default, and so may not have been read at all."""
+class _OfModel(str):
+    """A name that pydantic has written. Its value may be a default, and need not have been read from that name in another case."""
 
 
-def with_defaults_marked(whole: Any, given: Any) -> Any:
-    """`given` is `whole` without the fields that have their defaults."""
-    if isinstance(whole, dict) and isinstance(given, dict):
-        return {name if name in given else _Default(name): with_defaults_marked(part, given.get(name)) for name, part in whole.items()}
-    if isinstance(whole, list) and isinstance(given, list) and len(whole) == len(given):
-        return list(map(with_defaults_marked, whole, given))
-    return whole
+def marked_as_of_model(data: Any) -> Any:
+    if isinstance(data, dict):
+        return {_OfModel(name): marked_as_of_model(part) for name, part in data.items()}
+    return list(map(marked_as_of_model, data)) if isinstance(data, list) else data
 
 
-def missing(old: Any, kept: Any, path: str = "") -> Iterator[str]:
-    """Yields the paths of what `old` has and `kept` lacks. A null is nothing."""
-    if isinstance(old, dict):
+def missing(old: Any, kept: Any, path: str = "", *, exact: bool = False) -> Iterator[str]:
+    """Yields the paths of what `old` has and `kept` lacks. A null is nothing. With `exact`, a value that differs is lacking too."""
+    if exact and old is not None and _differs(old, kept):
+        yield path
+    elif isinstance(old, dict):
         kept = kept if isinstance(kept, dict) else {}
         respelled = {_meaning(name): name for name in kept if name not in old}
         for name, part in old.items():
             at = f"{path}.{name}" if path else name
-            label = name if name in kept else respelled.pop(_meaning(name), None)
-            if label is not None and not (isinstance(label, _Default) and _form(part) != _form(kept[label])):
-                yield from missing(part, kept[label], at)
+            if (label := name if name in kept else respelled.pop(_meaning(name), None)) is not None:
+                may_be_unread = isinstance(label, _OfModel) and label.lower() == name.lower()
+                yield from missing(part, kept[label], at, exact=exact or may_be_unread)
             elif part is not None:
                 yield at
     elif isinstance(old, list):
         changed, others = _changed_items(old, [kept] * len(old) if kept is OPAQUE else kept if isinstance(kept, list) else [kept])
         for part, other in zip(changed, others, strict=False):
-            yield from missing(part, other, path)
+            yield from missing(part, other, path, exact=exact)
         if len(changed) > len(others):
             yield path
     elif old and kept is None:  # Many types take an empty text for none.
         yield path
+
+
+def _differs(old: Any, kept: Any) -> bool:
+    """It looks at no items, and lets a time or a number be spelled otherwise."""
+    if isinstance(old, dict | list):
+        return not isinstance(kept, type(old)) or len(kept) > len(old)
+    one, other = (Decimal(text) if _NUMBER.fullmatch(text) else _meaning(text) for text in map(str, (old, kept)))
+    return one != other
 
 
 def _changed_items(old: list[Any], kept: list[Any]) -> tuple[list[Any], list[Any]]:

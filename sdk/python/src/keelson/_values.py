@@ -19,7 +19,7 @@ from decimal import Decimal
 from typing import Any, Generic, NamedTuple, TypeVar
 from uuid import UUID
 
-from ._unread import OPAQUE, Unread, is_spelling_of_float, may_have_long_number, missing, rounded, with_defaults_marked
+from ._unread import OPAQUE, Unread, is_spelling_of_float, marked_as_of_model, may_have_long_number, missing, rounded
 from .errors import DecodeError, Misuse, UnheldNumber, invalid
 from .payload import check_plain
 from .scope import Pending
@@ -184,7 +184,9 @@ _SCALARS: dict[Any, _Plan] = {
 
 def _load_large(data: float) -> float:
     """Go and TypeScript write a large float as its shortest digits and then zeros, which is not its exact value."""
-    return float(data) if type(data) is int and Decimal(repr(float(data))) == data else _as_float(data)
+    if type(data) is int and data not in (Decimal(repr(float(data))), float(data)):
+        raise UnheldNumber(f"a float cannot hold {data}")
+    return _as_float(data) if type(data) is not int else float(data)
 
 
 def _within(name: object, convert: Callable[[Any], Any], value: Any) -> Any:
@@ -374,13 +376,9 @@ class _Planner:
         adapter = TypeAdapter(hint)
 
         def dump(value: Any) -> Any:
-            def written(**options: Any) -> Any:
-                return _from_json(adapter.dump_json(value, by_alias=True, round_trip=True, warnings=False, **options).decode())
-
-            if _survey.get() is None:
-                return _read_back(value, written(), load)
-            # A default must not pass for a stored field that has not been read. A dataclass does not know which of its fields were set.
-            return with_defaults_marked(written(exclude_unset=True), written(exclude_unset=True, exclude_defaults=True))
+            is_survey = _survey.get() is not None  # A default must not pass there for a stored field that the model has not read.
+            data = _from_json(adapter.dump_json(value, by_alias=True, round_trip=True, exclude_unset=is_survey, warnings=False).decode())
+            return marked_as_of_model(data) if is_survey else _read_back(value, data, load)
 
         def load(data: Any) -> Any:
             value = _construct(adapter.validate_json, text := _to_json(data))
@@ -409,14 +407,19 @@ class _Planner:
         def load(data: Any) -> Any:
             if data is None and optional:
                 return None
+            if len(options) == 1:
+                return load_as(options[0], data)
+            misfit, unheld = Exception(), None
             # A plain value stays what it is in JSON, if the union allows that.
-            for option in sorted(options, key=lambda option: option is not _SCALARS.get(_kind_of(data)))[:-1] if len(options) > 1 else ():
+            for option in sorted(options, key=lambda option: option is not _SCALARS.get(_kind_of(data))):
                 try:
-                    return load_as(option, data)
+                    value = load_as(option, data)
+                    # A type has fitted but for a long number. One that only overlooks that number would be a wrong answer.
+                    if unheld is None or not any(True for _ in missing(data, option.dump(value))):
+                        return value
                 except _MISFITS as error:
-                    if _is_for_a_number(error):  # The value is of this type, and the next might read it as something else.
-                        raise
-            return load_as(options[-1], data)
+                    misfit, unheld = error, unheld or (error if _is_for_a_number(error) else None)
+            raise unheld or misfit
 
         def dump(value: Any) -> Any:
             if value is None and optional:

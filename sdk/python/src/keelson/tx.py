@@ -122,7 +122,7 @@ class Tx(Scope):
         async def collect() -> Pending[Any]:
             effect = _effect_of(write)
             await self._judge(write, effect)
-            if write.check_old and (old := self._keys.get(effect.put.key)) and old.version:
+            if write.check_old and effect.put.key in self._keys and (old := await self._key(effect.put.key, versioned=False)).version:
                 write.check_old(self._sealer.open(old.value))
             self._effects.append(self._sealed(write, effect))
             return Pending(write.answer, self._results, len(self._effects) - 1)
