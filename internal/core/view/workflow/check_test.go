@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/base/invariant"
 	"keelson.dev/keelson/internal/core/view/state/statetest"
 	"keelson.dev/keelson/internal/core/view/viewpb"
@@ -34,6 +35,7 @@ func TestEachFieldOfARunHasARule(t *testing.T) {
 // readyRun has been started and saved.
 func readyRun(t *testing.T) *run {
 	tx := statetest.New(t)
+	tx.Format = format.Newest
 	if _, err := Start(tx, &api.Start{RunId: "r", Workflow: "booking"}); err != nil {
 		t.Fatal(err)
 	}
