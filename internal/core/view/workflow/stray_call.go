@@ -80,11 +80,33 @@ func (r *run) inheritStrayCalls(left legacy) {
 		r.StrayCalls = left.call
 		r.enlistStrayCall("", false)
 	}
-	if below := (&pb.Aftermath{Slot: r.slot, Scope: left.scope}); !isOver(r.tx, below) {
-		calls := new(pb.Grace)
-		calls.UntilMs, calls.Doubt = r.tx.Delay(strayCallMs)
-		r.addRemnant(&pb.Member{Aftermath: below, Call: calls})
+	below := &pb.Aftermath{Slot: r.slot, Scope: left.scope}
+	if isOver(r.tx, below) {
+		return
 	}
+	calls := new(pb.Grace)
+	calls.UntilMs, calls.Doubt = r.tx.Delay(strayCallMs)
+	for _, watched := range append(loadScope(r.tx, r.slot, left.scope).watchedForTerminated(), below) {
+		r.addRemnant(&pb.Member{Aftermath: watched, Call: calls})
+	}
+}
+
+// maxWatched bounds the remnants that pass from one run to the next under an id.
+const maxWatched = 8
+
+// watchedForTerminated gives the scopes of earlier runs whose terminated members this one's run was still waiting for. That wait ends
+// with the run, so the next must take it up. A run's inherited remnants are its first members.
+func (s *scope) watchedForTerminated() (watched []*pb.Aftermath) {
+	if s.Remnants == 0 {
+		return nil
+	}
+	for _, key := range keysIn(s.tx, s.members(), maxWatched) {
+		member := new(pb.Member)
+		if s.tx.Load(key, member); isInherited(member) && loadScope(s.tx, member.Aftermath.Slot, member.Aftermath.Scope).hasTerminatedMembers() {
+			watched = append(watched, member.Aftermath)
+		}
+	}
+	return watched
 }
 
 func isInherited(remnant *pb.Member) bool { return remnant.Aftermath != nil && remnant.Call != nil }

@@ -173,6 +173,24 @@ func TestARunThatReplacesAParentWaitsOnlyUntilItsIdleChildIsTerminated(t *testin
 	want(t, "it is then recorded", c.modernWorker(home, longLease).take().step("0", refund()).Event != nil, true)
 }
 
+func TestARunWaitsForTheTerminatedChildOfARunThatWasReplacedBeforeTheLast(t *testing.T) {
+	c := newCluster(t)
+	parent := c.modernWorker(home, longLease).begin("order")
+	parent.step("0", child(in(site, "payment")))
+	c.settle()
+	for _, input := range []string{"second", "third", "fourth"} {
+		c.do(replacing(parent.id(), input))
+	}
+	for range 30 { // Nothing is relayed, so the child has not heard of its end.
+		c.pass(second)
+	}
+	want(t, "the refund is put off while the order is on its way", c.modernWorker(home, longLease).take().step("0", refund()).Yielded, true)
+	c.settle()
+	c.pass(second)
+	c.settle()
+	want(t, "it is then recorded", c.modernWorker(home, longLease).take().step("0", refund()).Event != nil, true)
+}
+
 func TestARunThatIsStartedAgainByItsChildDoesNotWaitForItself(t *testing.T) {
 	c := newCluster(t)
 	first := c.modernWorker(home, longLease).begin("order")
