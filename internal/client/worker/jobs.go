@@ -34,9 +34,11 @@ type heldJob struct {
 	mayBeAcked bool
 	// ranOut says that the lease is known to have ended without an ack or a release.
 	ranOut bool
-	// reported is set once a step has told the code of the loss of this job, or of one that was popped with it.
+	// reported is set once a step has told the code of the loss of this job, or of one that was popped with it, or has popped it again.
 	// The job then fails no call, and is extended until the next pop.
 	reported bool
+	// inherited is set in an arm for a job that may still fail a call of the forking branch. No pop drops it, since the arm may lose a race.
+	inherited bool
 	// shared is set in the arms of a parallel step that came after the pop.
 	shared *sharedJobs
 }
@@ -61,6 +63,7 @@ func (s *step) jobsForArms() poppedJobs {
 	}
 	shared := new(sharedJobs)
 	p.update(func(job *heldJob) {
+		job.inherited = !job.reported
 		if !job.mayBeAcked && !job.reported && job.shared == nil {
 			job.shared, shared.jobs = shared, append(shared.jobs, job.Job)
 		}
@@ -101,11 +104,18 @@ func (p *poppedJobs) drop(which func(heldJob) bool) {
 	p.jobs = slices.DeleteFunc(slices.Clone(p.jobs), which)
 }
 
-// take adds jobs that have just been popped.
+// take adds jobs that have just been popped. A job that was popped twice is held under its later lease.
 func (p *poppedJobs) take(jobs []heldJob) {
-	if len(jobs) > 0 {
-		p.drop(func(job heldJob) bool { return job.reported })
-		p.jobs, p.extended = append(p.jobs, jobs...), time.Time{}
+	if len(jobs) == 0 {
+		return
+	}
+	p.drop(func(job heldJob) bool { return job.reported && !job.inherited })
+	p.jobs, p.extended = append(p.jobs, jobs...), time.Time{}
+	isOutdated := func(old heldJob) bool {
+		return slices.ContainsFunc(jobs, func(job heldJob) bool { return job.FencingToken > old.FencingToken && job.Id == old.Id })
+	}
+	for i, job := range p.jobs {
+		p.jobs[i].reported = job.reported || isOutdated(job)
 	}
 }
 
@@ -141,7 +151,7 @@ func (p *poppedJobs) noteReport(message string) {
 	named := map[*api.Job]bool{}
 	for _, job := range p.jobs {
 		lease, _, _ := strings.Cut(job.Lease, "@") // Quoting may have changed the route.
-		if strings.Contains(message, `the lease "`+lease+"@") || strings.Contains(message, "the job "+job.Id+",") {
+		if !job.reported && (strings.Contains(message, `the lease "`+lease+"@") || strings.Contains(message, "the job "+job.Id+",")) {
 			named[job.first] = true
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // play notes steps such as "pop:a call ack:a". With "lapse:a", an extension finds that a lease has run out.
-// With "told:a", an ack of that job is refused. "pop:a+b" pops two jobs.
+// With "told:a", an ack of that job is refused. "pop:a+b" pops two jobs. "a~" is a later lease of the job a.
 func (b *Branch) play(steps string) {
 	p := &b.popped
 	for step := range strings.FieldsSeq(steps) {
@@ -25,7 +25,8 @@ func (b *Branch) play(steps string) {
 		default:
 			event := new(api.Event)
 			for job := range strings.SplitSeq(job, "+") {
-				event.Effects = append(event.Effects, &api.EffectRecord{Kind: kind, Name: job, Jobs: []*api.Job{{Lease: job}}})
+				jobs := []*api.Job{{Id: strings.TrimSuffix(job, "~"), Lease: job, FencingToken: uint64(len(job))}}
+				event.Effects = append(event.Effects, &api.EffectRecord{Kind: kind, Name: job, Jobs: jobs})
 			}
 			p.note(event)
 		}
@@ -47,6 +48,12 @@ func TestAPoppedJobIsHeldUntilItIsAckedOrReleased(t *testing.T) {
 		{"pop:own", "pop:a told:a|", "own", "own"},
 		{"pop:own", "told:own|", "", ""},
 		{"pop:own", "told:own lose|", "own", "own"},
+		{"pop:own", "told:own pop:a lose|", "own", "own"},
+		{"pop:own", "told:own pop:a|", "a", "a"},
+		{"pop:a+b pop:a~", "", "b a~", "b a~"},
+		{"pop:own", "pop:own~|", "own~", "own~"},
+		{"pop:own", "pop:own~ lose|", "own", "own"},
+		{"", "pop:a~|pop:a", "a~", "a~"},
 		{"pop:own", "|pop:a", "own a", "own a"},
 		{"pop:own", "ack:own pop:a", "a", "a"},
 		{"pop:own", "call|pop:a", "own a", "a"},

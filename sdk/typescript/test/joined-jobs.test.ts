@@ -20,9 +20,11 @@ function driverThat(why: (lease: string) => string | false): Driver {
   return { applyOne } as unknown as Driver;
 }
 
+const jobOf = (lease: string) => ({ id: lease.replace("~", ""), lease, fencingToken: BigInt(lease.length) });
+
 /**
  * Notes steps such as "pop:a call ack:a". With "lapse:a", an extension finds that a lease has run out.
- * With "told:a", an ack of that job is refused. "pop:a+b" pops two jobs.
+ * With "told:a", an ack of that job is refused. "pop:a+b" pops two jobs. "a~" is a later lease of the job a.
  */
 async function play(popped: PoppedJobs, steps: string): Promise<{ popped: PoppedJobs; lostRace: boolean }> {
   for (const step of steps.split(" ").filter(Boolean)) {
@@ -32,7 +34,7 @@ async function play(popped: PoppedJobs, steps: string): Promise<{ popped: Popped
       popped.note(create(EventSchema, { failure: refused({ code: Code.LEASE_LOST, message: `the lease "${name}@r" is not live` }) }));
     else if (kind === "lapse") await popped.confirm(driverThat((lease) => lease === name && "it has run out"));
     else if (kind !== "lose")
-      popped.note(create(EventSchema, { effects: name.split("+").map((name) => ({ kind, name, jobs: [{ lease: name }] })) }));
+      popped.note(create(EventSchema, { effects: name.split("+").map((name) => ({ kind, name, jobs: [jobOf(name)] })) }));
   }
   return { popped, lostRace: steps.includes("lose") };
 }
@@ -50,6 +52,12 @@ const cases: [before: string, parallels: string, ifRunOut: string, ifAcked: stri
   ["pop:own", "pop:a told:a|", "own", "own"],
   ["pop:own", "told:own|", "", ""],
   ["pop:own", "told:own lose|", "own", "own"],
+  ["pop:own", "told:own pop:a lose|", "own", "own"],
+  ["pop:own", "told:own pop:a|", "a", "a"],
+  ["pop:a+b pop:a~", "", "b a~", "b a~"],
+  ["pop:own", "pop:own~|", "own~", "own~"],
+  ["pop:own", "pop:own~ lose|", "own", "own"],
+  ["", "pop:a~|pop:a", "a~", "a~"],
   ["pop:own", "|pop:a", "own a", "own a"],
   ["pop:own", "ack:own pop:a", "a", "a"],
   ["pop:own", "call|pop:a", "own a", "a"],

@@ -25,8 +25,13 @@ interface HeldJob {
   readonly mayBeAcked?: boolean;
   /** The lease is known to have ended without an ack or a release. */
   readonly ranOut?: boolean;
-  /** The code was told of the loss of this job, or of one popped with it. It then fails no call, and is extended until the next pop. */
+  /**
+   * The code was told of the loss of this job, or of one popped with it, or has popped it again.
+   * It then fails no call, and is extended until the next pop.
+   */
   readonly reported?: boolean;
+  /** Set in an arm for a job that may still fail a call of the forking branch. No pop drops it, since the arm may lose a race. */
+  readonly inherited?: boolean;
   /** Set in the arms of a parallel step that came after the pop. */
   readonly shared?: SharedJobs;
 }
@@ -53,7 +58,7 @@ export class PoppedJobs {
   #extendedMs = -Infinity;
 
   constructor(parent?: PoppedJobs) {
-    this.#held = parent ? parent.#held : [];
+    this.#held = parent ? parent.#held.map((held) => ({ ...held, inherited: !held.reported })) : [];
   }
 
   /** Is for the arms of a parallel step, before they begin. `tracks` gives their part of the history. */
@@ -63,8 +68,7 @@ export class PoppedJobs {
     if (jobs.length === 0) return;
     const hasActed = (event: Event): boolean => mayEndLeases(event) && event.failure?.kind !== Failure_Kind.REFUSED;
     const shared = { jobs, inUse: tracks().some(({ events, open }) => events.some(hasActed) || (open && mayEndLeases(open))) };
-    const theirs = this.#held.map((held) => (isFresh(held) ? { ...held, shared } : held));
-    for (const { popped } of arms) popped.#held = theirs;
+    for (const { popped } of arms) popped.#held = popped.#held.map((held) => (isFresh(held) ? { ...held, shared } : held));
   }
 
   /** Gives what a live step must wait for, if anything. A call's own extension meets the same error. */
@@ -107,8 +111,8 @@ export class PoppedJobs {
 
   /** The protocol fixes how a step's failure names jobs. Quoting may have changed the route in a lease. */
   #noteReport(message: string): void {
-    const isNamed = ({ job }: HeldJob): boolean =>
-      message.includes(`the lease "${job.lease.split("@")[0]}@`) || message.includes(`the job ${job.id},`);
+    const isNamed = ({ job, reported }: HeldJob): boolean =>
+      !reported && (message.includes(`the lease "${job.lease.split("@")[0]}@`) || message.includes(`the job ${job.id},`));
     const named = new Set(this.#held.filter(isNamed).map(({ first }) => first));
     this.#held = this.#held.map((held) => (named.has(held.first) ? { ...held, reported: true } : held));
   }
@@ -131,10 +135,12 @@ export class PoppedJobs {
     this.#take(arms.flatMap(({ popped, lostRace }) => (lostRace ? [] : popped.#held.filter(({ job }) => !before.has(job)))));
   }
 
-  /** Adds jobs that have just been popped. */
+  /** Adds jobs that have just been popped. A job that was popped twice is held under its later lease. */
   #take(jobs: readonly HeldJob[]): void {
     if (jobs.length === 0) return;
-    this.#held = [...this.#held.filter(({ reported }) => !reported), ...jobs];
+    const isOutdated = (old: Job): boolean => jobs.some(({ job }) => job.fencingToken > old.fencingToken && job.id === old.id);
+    const kept = this.#held.filter(({ reported, inherited }) => !reported || inherited);
+    this.#held = [...kept, ...jobs].map((held) => (isOutdated(held.job) ? { ...held, reported: true } : held));
     this.#extendedMs = -Infinity;
   }
 
