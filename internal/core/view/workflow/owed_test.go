@@ -125,6 +125,11 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 			h.step("0", call("charge", ""))
 			h.blockBy(api.Failure_KIND_PANIC)
 		}, "in_doubt", "in_doubt:", "0:charge"},
+		"blocked by a bug, and then paused": {func(c *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			h.blockBy(api.Failure_KIND_PANIC)
+			c.control(h.id(), pause)
+		}, "in_doubt", "in_doubt:", "0:charge"},
 		"blocked by a bug with nothing to undo": {func(_ *cluster, h *held) { h.blockBy(api.Failure_KIND_PANIC) }, "", "", ""},
 		"blocked by code that does not match": {func(_ *cluster, h *held) {
 			h.step("0", call("charge", ""))
