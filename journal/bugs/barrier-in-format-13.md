@@ -31,7 +31,7 @@ this release and the last were cut off. Before the fix, 119 had a live call afte
   TypeScript workers too: 16 of 32 calls, and 16 of 32 of this one's. After a kill of all nodes for as long, none was.
 - Under a limit of one and kills of nodes, no run worked in the middle of a child that waited for a webhook.
 
-**Leads, read and not tried.**
+**Leads, read and not tried.** [A later test](fixes-of-runs-in-format-13.md) has tried all but the second.
 
 - A child that replaces its own live parent with a child of its own terminates all three. Their scopes may then wait for each other.
 - A completed run's child that waits for that run's end, while its scope has a remnant, may form a like circle. Format 12 has that too.

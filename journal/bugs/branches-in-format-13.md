@@ -41,5 +41,5 @@ wait. Test: `TestARaceIsWonBesideAnAbandonedCall`.
 
 - Python's steps are run by its node. So the rules reach Python workers of `c0b31c01` with the nodes' upgrade, before any deploy or raise.
 - A job that was acked in a call's code costs one refused extension after each replay. After 1,500 of them the next job took 396 ms, against 31 in `c0b31c01`, in one run each.
-- Only read: a race's loser that is told of the loss of the forking branch's job, and then pops another, drops the first for the forking branch too.
+- A race's loser that was told of the loss of the forking branch's job, and then popped another, dropped the first for that branch too. That is [AG5](fixes-of-runs-in-format-13.md).
 - Only read: a lapsed lease's mark stays for 30 days. After a longer wait, and a call or a payload before it, the loss is taken for the run's own ack.
