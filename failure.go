@@ -105,8 +105,8 @@ func checkedCode(code string) string {
 
 // contextErrors have codes, since a step's code so often fails with one.
 var contextErrors = map[string]error{
-	ownPrefix + "deadline_exceeded": context.DeadlineExceeded,
-	ownPrefix + "aborted":           context.Canceled,
+	api.DeadlineExceededCode: context.DeadlineExceeded,
+	ownPrefix + "aborted":    context.Canceled,
 }
 
 var contextCodes = slices.Sorted(maps.Keys(contextErrors))

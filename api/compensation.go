@@ -7,6 +7,8 @@ const (
 	CompensationFailedWords = "\ncompensation: "
 	// CompensationFailedCode is the cause that says the same of a message which a codec has hidden.
 	CompensationFailedCode = "keelson.compensation_failed"
+	// DeadlineExceededCode is the cause that every SDK gives a time-out. A compensating call that has failed with it is in doubt.
+	DeadlineExceededCode = "keelson.deadline_exceeded"
 )
 
 // HasCause tells whether a failure is known by a code.

@@ -15,14 +15,26 @@ With all three, none of 9,337 runs was wrong, and the counts were the same after
 
 **Tests.** Cases of `TestATerminateListsWhatTheRunWasUndoing`, and `TestAGatewaysErrorLeavesTheOutcomeUnknown`.
 
+## Three more
+
+The same test found these, and left them.
+
+| find | rule | not chosen |
+|---|---|---|
+| *Act on all* above 1,000 runs went by its filter, and took runs that matched only later. | It lists up to 100,000, and shares their uids out among bulk actions, which divide the rate and are stopped together. Each searches only its own runs' ages. | The first 1,000 at a time: paused or signaled runs still match, so a second go would take the same ones. |
+| Before the raise it was refused altogether. | The tab takes up to 1,000 runs one by one, by uid. It does not resume, since a resume by name frees the runs that a bulk action leaves paused over a doubt. | A bulk action for each run, by id prefix and age: two runs can share both. |
+| Before the raise, a terminate's dialog promised a letter. | It asks for the format, and says what holds in it. | |
+| A refund that its `Timeout` had abandoned could still succeed, and was marked `failed`. | A compensating call that has failed with the cause `keelson.deadline_exceeded` is in doubt. The first guess, that home has only the error's text, holds only for an attempt that is retried. | Reading that text: it is the user's, and may be encoded. |
+
+**Tests.** `TestACompensatingCallThatRanOutOfTimeIsInDoubt`, and the console's from `TestMoreRunsThanOneBulkActionCanNameAreAllTakenAndNoOther` on.
+
 ## Left
 
 - Code that fails with no failed step just before, as after a time-out, a parallel step or a result that it dislikes, looks like code that goes
   forward until it sends its first compensation. Only the SDK could tell.
-- A refund that its `Timeout` has abandoned may still succeed, and is marked `failed`. Home has only the error's text, which the letter shows.
+- A retry has only its error's text. So a refund that timed out is still marked `failed` if its run is terminated in the back-off, or if a later
+  attempt fails otherwise. So is a parent that passes on its child's error. The guide says that `failed` means only that no success was recorded.
 - The count on the console's first page leaves out a run that was replaced, and one that ended before the raise. Their letters stay.
-- *Act on all* above 1,000 runs takes runs that have come to match since the count, as its dialog says.
-- Before the raise, the console's dialog for a terminate promises a letter that format 12 does not write.
 
 ## Leads, not tried
 

@@ -10,7 +10,7 @@ until its request has an outcome, and leaving the page does not abort that reque
 
 | option | why not |
 |---|---|
-| Only pin the filter to the time of the count | A run that starts failing after the count would still be terminated. It remains the way for more than 1,000 runs, and the dialog says so. |
+| Only pin the filter to the time of the count | A run that starts failing after the count would still be terminated. It was the way for more than 1,000 runs, [until those were named too](refunds-in-format-13.md#three-more). |
 | One `Control` for each run, from the browser | It ends with the tab, keeps no rate, and cannot spare a run that has just been paid. |
 | Several named actions for a large search | Each would walk the whole search. |
 | A cut-off time for dead letters | It would take those on pages that nobody has opened. |

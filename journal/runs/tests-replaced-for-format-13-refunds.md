@@ -21,3 +21,17 @@ No seed, limit or workload was changed.
 | `verify/load/carts.go` passed over compensation letters | **Weaker**, and needless: a cart only waits, so it can owe nothing. The line of `c0b31c01` is back. |
 
 In the 48 default seeds no planned run was left owing, so `auditOwed` there shows only that none is listed wrongly.
+
+## A reading of `99577907`
+
+By another model, which wrote none of it. It compared the code with that of `c0b31c01`, and ran no mutants.
+
+| checker | verdict |
+|---|---|
+| `verify/load/carts.go` | As strict: the file is the same. |
+| `auditOwed` | As strict, but for the one letter that format 13 must write. It passes only for a run that ended as terminated, that the simulation had canceled, and with the run's mark and uid. `auditEnd` wants the terminate in the simulation's own record, and every other letter still reaches `auditSignal`. It does not compare the letter's reason with the mark. |
+| `auditTenders` | As strict about updates, which is its promise, but **still weaker** about wrong letters. It excuses one for a tender that was *sent* a terminate, which may have been refused because the tender had completed. It looks at neither the status, the mark nor the uid. `c0b31c01` would have failed on such a letter. To close that, describe the tender, and want all three as `auditOwed` does. |
+
+"No workload was changed" holds for that commit. `ec370481` has changed the simulation's: it meddles with half of the runs, not 40%, and a fifth of
+that is a cancel and then a terminate. Each older kind of meddling is as likely as before: a tenth of runs each for a cancel and a terminate, and a
+fifth for a pause.

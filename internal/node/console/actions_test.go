@@ -132,22 +132,146 @@ func TestABulkActionTakesOnlyTheRunsThatItHasShown(t *testing.T) {
 	s.wantCount(keelson.RunFilter{IDPrefix: "load-", Status: keelson.RunReady}, 1)
 }
 
-func TestABulkActionOnTooManyRunsToNameSparesThoseThatStartAfterItsCount(t *testing.T) {
-	s := newScene(t, nodetest.Options{})
-	booking := keelson.NewWorkflow[int, int]("booking")
+// startMany starts the runs bk-0, bk-1 and so on.
+func (s *scene) startMany(n int) {
 	var starts errgroup.Group
-	for i := range 1100 {
-		starts.Go(func() error { return errorOf(booking.Start(t.Context(), s.client, fmt.Sprint("bk-", i), 0)) })
+	for i := range n {
+		starts.Go(func() error {
+			return errorOf(keelson.NewWorkflow[int, int]("booking").Start(s.t.Context(), s.client, fmt.Sprint("bk-", i), 0))
+		})
 	}
 	s.check(starts.Wait())
-	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + 50*time.Millisecond))) // The count goes up to a whole second.
+}
+
+// refuseSecond answers the page's second request to a method as a node does that has applied nothing.
+func (s *scene) refuseSecond(method string) {
+	eval[bool](s.browser, `(method) => {
+		let [real, seen] = [fetch, 0];
+		window.fetch = async (url, request) => url.endsWith(method) && ++seen === 2
+			? Response.json({ message: "no leader" }, { status: 503, headers: { "Keelson-Code": "unavailable" } }) : real(url, request);
+		return true;
+	}`, method)
+}
+
+func TestMoreRunsThanOneBulkActionCanNameAreAllTakenAndNoOther(t *testing.T) {
+	s := newScene(t, nodetest.Options{Partitions: 2})
+	s.startMany(1102)
+	s.check(s.client.PauseRun(t.Context(), "bk-500", ""))
+	s.open("runs", "state", "ready")
+	s.press("Act on all…")
+	s.see("It takes these 1,101 unfinished runs, and no other.", "among 2 bulk actions", "bk-1101")
+	s.check(s.client.ResumeRun(t.Context(), "bk-500"))
+	s.refuseSecond("Bulks/Start")
+	s.begin("T")
+	s.see("It is done only in part.", "sent for 550 of the runs")
+	s.press("Begin")
+	s.see("completed 550 0", "completed 551 0")
+	s.wantCount(keelson.RunFilter{Status: keelson.RunTerminated}, 1101)
+	s.wantCount(keelson.RunFilter{IDPrefix: "bk-500", Status: keelson.RunReady}, 1)
+}
+
+func TestThePartsOfAnActionShareItsRateAndAreStoppedTogether(t *testing.T) {
+	s := newScene(t, nodetest.Options{})
+	s.startMany(1001)
 	s.open("runs", "workflow", "booking")
 	s.press("Act on all…")
-	s.see("The search finds 1,100 unfinished runs from before")
-	must(booking.Start(t.Context(), s.client, "late", 0))(t)
+	s.fill("Most runs a second", "3")
 	s.begin("P")
-	s.see("completed 1,100 0")
-	s.wantCount(keelson.RunFilter{Status: keelson.RunReady}, 1)
+	s.see("part-1-of-2", "part-2-of-2")
+	s.press("Stop")
+	s.see("in all of its 2 parts")
+	s.press("Stop it")
+	s.see("stopped", "no:running")
+	rates := eval[string](s.browser, `async () => {
+		const { call } = await import("./kit/api.js");
+		return (await call("Bulks/List", {}, "default", new AbortController().signal)).bulks.map(({ bulk }) => bulk.rate).join();
+	}`)
+	if rates != "1,1" {
+		t.Errorf("the parts have the rates %s", rates)
+	}
+}
+
+func TestBeforeTheRaiseEachListedRunIsTakenByItsUID(t *testing.T) {
+	s := newScene(t, nodetest.Options{Format: 12})
+	booking := keelson.NewWorkflow[int, int]("booking")
+	s.startMany(4)
+	s.open("runs", "workflow", "booking")
+	s.press("Act on all…")
+	s.see("It takes these 4 unfinished runs, and no other.", "keep it open", "no:Most runs a second")
+	s.begin("R")
+	s.see("It has failed.", "keelson workflow bulk resume")
+
+	s.open("runs", "workflow", "booking")
+	s.press("Act on all…")
+	s.see("It takes these 4 unfinished runs")
+	s.reach("Action")
+	s.do(chromedp.KeyEvent("S"))
+	s.fill("Name", "paid")
+	release := s.holdRequests("Signal")
+	s.press("Begin")
+	release(true)
+	s.see("The outcome is unknown.")
+	s.press("Begin")
+	s.see("4 runs treated.")
+	for i := range 4 {
+		if run := must(s.client.DescribeRun(t.Context(), fmt.Sprint("bk-", i)))(t); len(run.UnreadSignals) != 1 {
+			t.Errorf("%+v should have one signal", run)
+		}
+	}
+
+	s.press("Act on all…")
+	s.see("It takes these 4 unfinished runs")
+	must(booking.Start(t.Context(), s.client, "late", 0))(t)
+	must(booking.Start(t.Context(), s.client, "bk-1", 1, keelson.StartOptions{IfRunning: keelson.IDReplace}))(t)
+	s.refuseSecond("Pause")
+	s.begin("P")
+	s.see("It is done only in part.", "sent for 1 of the runs")
+	s.press("Begin")
+	s.see("3 runs treated, and 1 refused.")
+	s.wantCount(keelson.RunFilter{Status: keelson.RunPaused}, 3)
+	s.wantCount(keelson.RunFilter{Status: keelson.RunReady}, 2)
+}
+
+func TestBeforeTheRaiseTooManyRunsAreRefusedWithWhatToUse(t *testing.T) {
+	s := newScene(t, nodetest.Options{Format: 12})
+	s.startMany(1001)
+	s.open("runs", "workflow", "booking")
+	s.press("Act on all…")
+	s.see("over 1,000 unfinished runs", "raised to 13", "keelson workflow bulk")
+	s.begin("T")
+	s.see("Go back", "no:on its way")
+	s.wantCount(keelson.RunFilter{Status: keelson.RunReady}, 1001)
+}
+
+func TestATerminatePromisesALetterOnlyIfTheFormatWritesOne(t *testing.T) {
+	for format, texts := range map[uint32][]string{12: {"leaves no trace", "no:listed as undelivered"}, 13: {"listed as undelivered", "no:leaves no trace"}} {
+		t.Run(fmt.Sprint(format), func(t *testing.T) {
+			s := newScene(t, nodetest.Options{Format: format})
+			s.startMany(1)
+			s.open("run", "name", "bk-0")
+			s.press("Terminate")
+			s.see(texts...)
+		})
+	}
+}
+
+func TestARefundThatItsTimeoutHasAbandonedIsInDoubt(t *testing.T) {
+	s := newScene(t, nodetest.Options{})
+	booking := keelson.NewWorkflow[int, int]("booking")
+	s.work(func(w *keelson.Worker) {
+		booking.Handle(w, func(run *keelson.Run, _ int) (int, error) {
+			run.Compensate(func(run *keelson.Run) error {
+				return run.Call("refund", func(context.Context, string) error {
+					<-t.Context().Done()
+					return nil
+				}, keelson.StepOptions{Timeout: 50 * time.Millisecond, MaxAttempts: 1})
+			})
+			return 0, errors.New("no truck")
+		})
+	})
+	s.startMany(1)
+	s.open("run", "name", "bk-0")
+	s.see("Ended failed", "compensation in doubt", "no:compensation failed")
 }
 
 func TestADiscardTakesOnlyTheLettersThatWereShownEvenWhenRepeated(t *testing.T) {

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -39,7 +40,7 @@ func saysCompensationFailed(why *api.Failure) bool {
 func (r *run) listUndoneWork() {
 	why := r.Ending.Failure
 	if saysCompensationFailed(why) {
-		r.listCompensation(owedFailed, "", explain("a compensation of the run, or of a child whose error it has passed on, has failed for good", why.Message))
+		r.listCompensationsError(why)
 	} else if r.HasFailedCompensation {
 		r.listFailedStep()
 	}
@@ -55,6 +56,29 @@ func (r *run) listUndoneWork() {
 			"dropped when they continued as new", r.id, statusName(status), r.DroppedCompensations))
 		r.DroppedCompensations = 0
 	}
+}
+
+// listCompensationsError is for a run that ends with one. A call that has run out of time may have had its effect, or may yet
+// have it, so it is in doubt. The run's error is listed as a failure too, unless all of its failed compensating steps are such calls.
+func (r *run) listCompensationsError(why *api.Failure) {
+	var failed []*api.Event
+	if r.tx.HasFormat(13) && r.HasFailedCompensation {
+		events := r.events()
+		r.tx.Spend(len(events) * eventWork)
+		failed = slices.DeleteFunc(slices.Clone(events), func(e *api.Event) bool { return !isFailedCompensation(e) })
+	}
+	late := slices.IndexFunc(failed, ranOutOfTime)
+	if late < 0 || slices.ContainsFunc(failed, func(e *api.Event) bool { return !ranOutOfTime(e) }) {
+		r.listCompensation(owedFailed, "", explain("a compensation of the run, or of a child whose error it has passed on, has failed for good", why.Message))
+	}
+	if late >= 0 {
+		step := failed[late].Name
+		r.listCompensation(owedInDoubt, step, explain(fmt.Sprintf("the compensating step %q has run out of time, and may succeed all the same", step), why.Message))
+	}
+}
+
+func ranOutOfTime(e *api.Event) bool {
+	return e.Kind == api.StepKind_STEP_KIND_CALL && e.Failure.HasCause(api.DeadlineExceededCode)
 }
 
 // listFailedStep lists the first failed compensating step of which nothing shows that the code has handled it.

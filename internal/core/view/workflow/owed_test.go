@@ -178,6 +178,40 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 	}
 }
 
+func TestACompensatingCallThatRanOutOfTimeIsInDoubt(t *testing.T) {
+	t.Parallel()
+	late := func(cmd *api.Command) *api.Command {
+		cmd.Step.Result, cmd.Step.Failure = nil, &api.Failure{Message: "too long", Causes: []*api.Cause{{Code: api.DeadlineExceededCode}}}
+		return cmd
+	}
+	for name, tc := range map[string]struct {
+		format        uint32
+		steps         []*api.Command
+		mark, letters string
+	}{
+		"alone":                  {13, []*api.Command{late(compensating(call("release", "")))}, "in_doubt", "in_doubt:release"},
+		"beside a refusal":       {13, []*api.Command{declinedRefund(), late(compensating(call("release", "")))}, "failed", "compensation_failed: in_doubt:release"},
+		"a step that is no undo": {13, []*api.Command{late(call("charge", "")), declinedRefund()}, "failed", "compensation_failed:"},
+		"a commit":               {13, []*api.Command{late(compensating(commit("release")))}, "failed", "compensation_failed:"},
+		"in format 12":           {12, []*api.Command{late(compensating(call("release", "")))}, "failed", "compensation_failed:"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.at.Format = tc.format
+			h := c.worker(home, longLease).begin("run")
+			for i, step := range tc.steps {
+				h.step(fmt.Sprint(i), step)
+			}
+			c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Message: "boom\ncompensation: too long"}}})
+			uid := ""
+			if tc.format == 13 {
+				uid = c.describe(h.id()).Uid
+			}
+			c.wantOwed(h.id(), uid, tc.mark, tc.letters)
+		})
+	}
+}
+
 func TestAForkAnswersOnlyForTheWorkThatItCopies(t *testing.T) {
 	t.Parallel()
 	for from, letters := range map[uint32]string{1: "in_doubt:", 2: ""} {

@@ -83,3 +83,7 @@ export async function call(method, request, namespace, leaving) {
 
 // unlessAbsent gives null in place of not_found.
 export const unlessAbsent = (answer) => answer.catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
+
+// hasFormat13 tries a filter that needs it, since a token for one namespace cannot read the cluster's layout.
+export const hasFormat13 = (page) => page.call("Workflows/List", { owesCompensation: true, createdBeforeMs: "1", limit: 1 })
+  .then(() => true, (error) => (error.code === "invalid" ? false : Promise.reject(error)));

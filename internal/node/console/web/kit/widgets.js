@@ -94,7 +94,7 @@ export function confirmed({ title, text, fields, verb, danger, act, after, ready
       dialog.close();
     } catch (error) {
       mayBeDone ||= error.unknown; // A repeat that is refused says nothing of the first.
-      enter("failed", h("p", h("b", mayBeDone ? "The outcome is unknown." : "It has failed.")),
+      enter("failed", h("p", h("b", mayBeDone ? "The outcome is unknown." : error.partial ? "It is done only in part." : "It has failed.")),
         problem(error, mayBeDone && ` It may have been done all the same, ${repeat}.`));
     }
   };

@@ -1,8 +1,8 @@
 // One run: why it is where it is, what can be done about it, and how it got there.
 
 import { href, link } from "../kit/address.js";
-import { latin1, unlessAbsent } from "../kit/api.js";
-import { h } from "../kit/dom.js";
+import { hasFormat13, latin1, unlessAbsent } from "../kit/api.js";
+import { h, patch } from "../kit/dom.js";
 import { num, plural, time, word } from "../kit/format.js";
 import { live } from "../kit/regions.js";
 import { value } from "../kit/value.js";
@@ -90,8 +90,17 @@ const controls = {
   Resume: ["admin", "It goes on from where it stands.", "Resumed."],
   StopWaiting: ["admin", "Its compensations go ahead, though a child may then still do work that they have undone.", "It no longer waits."],
   Cancel: ["write", "What it waits for fails as canceled, its children are canceled, and its compensations run. This cannot be undone.", "Canceled."],
-  Terminate: ["admin", "It ends at once with its children, and their compensations do not run. What they are undoing is listed as undelivered. This cannot be undone.", "Terminated."],
+  Terminate: ["admin", "It ends at once with its children, and their compensations do not run. This cannot be undone.", "Terminated."],
 };
+
+// whatStaysOwed promises nothing until the cluster has answered, and does not hold up a terminate.
+function whatStaysOwed(page) {
+  const element = h("span");
+  hasFormat13(page).then((has) => patch(element, has
+    ? " What they are undoing is listed as undelivered."
+    : " Until the cluster’s format is raised to 13, a compensation that is under way leaves no trace, so note it first."), () => {});
+  return element;
+}
 
 function actions(page, run) {
   const control = (verb) => {
@@ -101,7 +110,7 @@ function actions(page, run) {
     return action(verb === "StopWaiting" ? "Stop waiting" : verb, right, () => {
       const reason = h("input#reason");
       const act = () => page.send(`Workflows/${verb}`, { runId: run.runId, uid: run.uid, reason: reason.value }).then(() => done);
-      confirmed({ title: `${label} this run?`, text, verb: `${label} run`, danger: final, fields: !["Resume", "StopWaiting"].includes(verb) && field("Reason (optional)", reason), act });
+      confirmed({ title: `${label} this run?`, text: [text, verb === "Terminate" && whatStaysOwed(page)], verb: `${label} run`, danger: final, fields: !["Resume", "StopWaiting"].includes(verb) && field("Reason (optional)", reason), act });
     });
   };
   const paused = word(run.status) === "paused";

@@ -1,12 +1,13 @@
 // Finding a run.
 
 import { go, href, link } from "../kit/address.js";
-import { unlessAbsent } from "../kit/api.js";
+import { hasFormat13, unlessAbsent } from "../kit/api.js";
 import { h } from "../kit/dom.js";
 import { absolute, ago, count, plural } from "../kit/format.js";
 import { live, paged, pageSize } from "../kit/regions.js";
 import { action, badge, card, choices, field, heading, overcounted, table } from "../kit/widgets.js";
-import { beginBulk, countRuns, tally } from "./bulks.js";
+import { actOnAll } from "./act.js";
+import { countRuns, tally } from "./bulks.js";
 import { undeliveredLink } from "./queues.js";
 import { debt, statusBadge, verdict } from "./verdict.js";
 
@@ -53,7 +54,7 @@ export function runs(page) {
   let listed;
   return [
     heading("Runs", null, h("div.heading",
-      filtered && [total, action("Act on all…", "admin", () => beginBulk(page, filter, listed))], h("a", { href: href("bulks") }, "Bulk actions"))),
+      filtered && [total, action("Act on all…", "admin", () => actOnAll(page, filter, listed))], h("a", { href: href("bulks") }, "Bulk actions"))),
     form(page.params),
     !filtered && [live(page, () => owing(page), () => 10_000), live(page, () => census(page), () => 2000)],
     h("div.heading",
@@ -74,7 +75,7 @@ export function runs(page) {
 
 // owing says nothing in a cluster whose format is too old to count these.
 async function owing(page) {
-  const sum = await countRuns(page, { owesCompensation: true }).catch((error) => (error.code === "invalid" ? 0 : Promise.reject(error)));
+  const sum = (await hasFormat13(page)) ? await countRuns(page, { owesCompensation: true }) : 0;
   return sum > 0 && h("p.problem", h("a", { href: href("runs", { state: "owing" }) }, `${plural(sum, "run")} may owe a compensation`), ".");
 }
 
