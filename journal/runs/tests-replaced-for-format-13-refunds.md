@@ -4,9 +4,9 @@ Read against `c0b31c01` by a second reader, a model.
 
 | test | verdict |
 |---|---|
-| `TestAHandledFailureOfACompensationIsNotListedAfterATerminate` (open), deleted | Sound. Its history is a case of `TestATerminateListsWhatTheRunWasUndoing`, which wants exactly one letter, in doubt. |
+| The open test that a handled failure of a compensation is not listed after a terminate, deleted | Sound. Its history is a case of `TestATerminateListsWhatTheRunWasUndoing`, which wants exactly one letter, in doubt. |
 | Two tests that wanted `compensation_failed`, and want `in_doubt` | Sound: as exact as before. `TestFormat12ListsAndMarksAsItsReleaseDid` keeps the old reason. |
-| `TestADiscardWithoutAnAnswerIsNotCalledSafeToRepeat`, replaced | Sound, and stricter: the repeat is made, and must spare new letters. |
+| The test that a discard without an answer is not called safe to repeat, replaced | Sound, and stricter: the repeat is made, and must spare new letters. |
 | Labels in three tests of the console, and the uid in `workflow.txtar` | Sound. |
 
 ## The checkers of fault tests
