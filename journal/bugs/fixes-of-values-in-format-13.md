@@ -16,10 +16,14 @@ An independent test of the fixes in [values](values-in-format-13.md) and [keys](
 | **Wrong refusal.** Python's `dropping` ignored the name of a whole object, and `[][].toll`. | It matched only whole paths. | A name stands for all within it. | `test_dropping_takes_a_whole_object_and_lists_within_a_list` |
 | **A late effect.** With `--exec 'timeout 20 ./bill.sh'`, the script outlived its consumer's death, and its lease. | The shell forks, so `timeout` is no leader, and makes a group of its own. | The command has a session, and each group in that is ended. That needs `/proc`, so elsewhere only the first is. | `TestWhatACommandRunsUnderTimeoutIsEndedToo` |
 
-## Open
+## FX1, mended afterwards
 
 FX1: TypeScript and Python let a type sort a list, or be a set, and so pair items by their contents. A type that cuts `[0,5,0]` to `[0,5]` looks like a set.
 One that sorts rows can pair a lost field with another row's default, which was shown only in TypeScript. To compare by position would refuse all sets and sorted lists.
+
+The excuse for sets went: a list that comes back shorter has lost an item, also if a set has merged two equal ones. And if changed rows have also
+changed places, which shows in a value that comes back only in another row, each must fit into all. That can refuse a type which sorts and changes rows of
+different shapes, and loses nothing. One assertion in each SDK demanded that a set may merge duplicates, and now demands the refusal.
 
 ## What held
 

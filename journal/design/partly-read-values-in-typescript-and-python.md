@@ -15,7 +15,7 @@ gone, a put after a read is refused and a continue-as-new blocks the run, unless
 | Count fields by their paths without indexes, as TypeScript did | In a union of rows, a default that one kind fills in hides the loss of its namesake in another. |
 | Pair elements by position, as Python did | A sorted list looks damaged, and rows that a set has merged, or a validator has filtered, are not seen. |
 | Find each row's best match | Quadratic in the common case, in which every row has the unknown field. |
-| **Leave out the elements that come back whole, and pair the others in order** | Chosen. A type that sorts rows of different shapes and also changes them can still be refused wrongly, which loses nothing. |
+| **Leave out the elements that come back whole, and pair the others in order** | Chosen. A type that sorts rows of different shapes and also changes them can still be refused wrongly, which loses nothing. [FX1](../bugs/fixes-of-values-in-format-13.md) closed two gaps in it. |
 
 A pydantic model is compared without its defaults. Otherwise the default of `months` passed for a stored `Months`, which the model had not read.
 

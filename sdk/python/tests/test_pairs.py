@@ -91,7 +91,6 @@ def unread(hint, stored, dropping=()):
     [
         (Subscription, '{"Months":1%s}', "x"),
         (frozenset[Subscription], '[{"months":2},{"months":1%s}]', "x"),
-        (frozenset[Subscription], '[{"months":1},{"months":1%s}]', ""),
         (pydantic.RootModel[list[Subscription]], '[{"months":1%s}]', "x"),
         (dict[datetime, Subscription], '{"2027-01-01T00:00:00.000Z":{"months":1%s}}', "2027-01-01T00:00:00.000Z.x"),
     ],
@@ -108,6 +107,24 @@ def test_a_model_may_sort_a_list_and_may_not_filter_it():
 
     assert unread(table(dict[str, int], lambda rows: sorted(rows, key=list)), '{"rows":[{"b":1},{"a":1}]}') == []
     assert unread(table(str, lambda tags: [tag for tag in tags if tag != "new"]), '{"rows":["new","a"]}') == ["rows"]
+
+
+def test_a_list_that_comes_back_shorter_has_lost_an_item_even_one_that_equals_another():
+    point = pydantic.create_model("Point", at=(typing.Annotated[list[int], pydantic.AfterValidator(lambda at: at[:2])], ...))
+    assert unread(point, '{"at":[0,5,0]}') == ["at"]
+    assert unread(point, '{"at":[0,5,0]}', dropping=["at"]) == []
+    assert (unread(set[str], '["b","a"]'), unread(set[str], '["a","b","a"]')) == ([], [""])
+    assert unread(frozenset[Subscription], '[{"months":1},{"months":1,"x":0}]') == [""]
+
+
+def test_rows_that_are_sorted_and_changed_must_each_fit_into_all():
+    def table(change):
+        ordered = pydantic.AfterValidator(lambda rows: sorted(map(change, rows), key=lambda row: row["kind"]))
+        return pydantic.create_model("Table", rows=(typing.Annotated[list[dict], ordered], ...))
+
+    stored = '{"rows":[{"kind":"cash","fee":3},{"kind":"card"}]}'
+    assert unread(table(lambda row: {"fee": 0, **row} if row["kind"] == "card" else {"kind": row["kind"]}), stored) == ["rows.fee"]
+    assert unread(table(lambda row: {"fee": 0, "note": "", **row}), stored) == []
 
 
 def test_a_default_does_not_pass_for_a_field_that_a_model_has_not_read():

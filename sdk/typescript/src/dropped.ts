@@ -98,25 +98,44 @@ function fieldsOf(old: Record<string, unknown>, kept: unknown, path: string): Pa
 }
 
 /**
- * A codec may sort an array, or write a set. So the elements that come back whole are left out, and the others are paired in order.
- * Each accounts for only one of those that are written, since another may have become like it.
+ * A codec may sort an array. So each element that comes back whole is left out with its copy, and the others are paired in order.
+ * If those have changed places too, nothing says which is which, and each must fit into all.
  */
 function elementsOf(old: unknown[], kept: unknown, path: string): Pair[] {
   const written: unknown[] = Array.isArray(kept) ? kept : [kept];
-  const [before, after] = [old.map(formOf), written.map(formOf)];
-  const [forms, moved] = [new Set(after), new Map<string, number>()];
-  const count = (form: string, by: number) => moved.set(form, (moved.get(form) ?? 0) + by).get(form)!;
-  for (const [at, form] of before.entries()) if (form !== after[at]) count(form, 1);
-  const changed = written.filter((each, at) => each !== null && after[at] !== before[at] && count(after[at]!, -1) < 0);
-  return old.filter((each, at) => each !== null && !forms.has(before[at]!)).map((each, index) => [each, changed[index], `${path}[]`]);
+  const [before, after] = [old.map((each) => formOf(each)), written.map((each) => formOf(each))];
+  const [changed, others] = [unmatched(old, before, after), unmatched(written, after, before)];
+  if (changed.length > others.length || !haveMoved(changed, others)) return changed.map((each, at) => [each, others[at], `${path}[]`]);
+  const shapes = [...new Map(others.map((each) => [formOf(each, () => ""), each])).values()];
+  return changed.flatMap((each) => shapes.map((other): Pair => [each, other, `${path}[]`]));
+}
+
+/** The elements for which the other array has no copy left, in their place or elsewhere. */
+function unmatched(elements: unknown[], forms: string[], otherForms: string[]): unknown[] {
+  const spare = new Map<string, number>();
+  const count = (form: string, by: number) => spare.set(form, (spare.get(form) ?? 0) + by).get(form)!;
+  for (const [at, form] of otherForms.entries()) if (form !== forms[at]) count(form, 1);
+  return elements.filter((each, at) => each !== null && forms[at] !== otherForms[at] && count(forms[at]!, -1) < 0);
+}
+
+/** Whether a value within one element comes back only within another. */
+function haveMoved(old: unknown[], kept: unknown[]): boolean {
+  const own = kept.map((each) => new Set(leavesOf(each, "")));
+  const all = new Set(own.flatMap((leaves) => [...leaves]));
+  return old.some((each, at) => leavesOf(each, "").some((leaf) => all.has(leaf) && !own[at]!.has(leaf)));
+}
+
+function leavesOf(value: unknown, path: string): string[] {
+  if (isObject(value)) return Object.entries(value).flatMap(([name, part]) => leavesOf(part, `${path}.${name}`));
+  return value === null ? [] : [`${path}=${JSON.stringify(value)}`];
 }
 
 /** Values that differ only in the order of their fields, or in fields that are null, have one form. */
-function formOf(value: unknown): string {
-  if (!isObject(value)) return JSON.stringify(value);
-  if (Array.isArray(value)) return `[${value.map(formOf)}]`;
+function formOf(value: unknown, ofLeaf: (leaf: unknown) => string = JSON.stringify): string {
+  if (!isObject(value)) return ofLeaf(value);
+  if (Array.isArray(value)) return `[${value.map((each) => formOf(each, ofLeaf))}]`;
   const names = Object.keys(value).filter((name) => value[name] !== null);
-  return `{${names.sort().map((name) => JSON.stringify(name) + formOf(value[name]))}}`;
+  return `{${names.sort().map((name) => JSON.stringify(name) + formOf(value[name], ofLeaf))}}`;
 }
 
 /** @internal Refuses a `dropping` that is no list of names. */

@@ -75,7 +75,7 @@ test("all but a null counts, wherever a schema has moved it", () => {
   assert.equal(dropped(sorted, '[{"n":2,"a":1},{"n":1,"b":1}]'), undefined);
   assert.equal(dropped(sorted, '[{"n":2,"a":1,"x":1},{"n":1,"b":1}]'), '"[].x"');
   assert.equal(
-    dropped((tags) => [...new Set(tags)], '["a","b","a"]'),
+    dropped((tags) => [...new Set(tags)], '["b","a"]'),
     undefined,
   );
   assert.equal(
@@ -88,6 +88,35 @@ test("a default of one row does not hide the loss of its namesake in another", (
   const union = (rows: any[]) => rows.map(({ kind, fee = 0 }) => (kind === "card" ? { kind, fee } : { kind }));
   assert.equal(dropped(union, '[{"kind":"cash","fee":1},{"kind":"card"}]'), '"[].fee"');
   assert.equal(dropped(union, '[{"kind":"cash","fee":1},{"kind":"card"}]', ["[].fee"]), undefined);
+});
+
+test("an array that comes back shorter has lost an element, even one that equals another", () => {
+  const cut = ({ at }: any) => ({ at: at.slice(0, 2) });
+  assert.equal(dropped(cut, '{"at":[0,5,0]}'), '"at[]"');
+  assert.equal(dropped(cut, '{"at":[0,5,0]}', ["at"]), undefined);
+  assert.equal(
+    dropped((tags) => [...new Set(tags)], '["a","b","a"]'),
+    '"[]"',
+  );
+});
+
+test("rows that are sorted and changed must each fit into all", () => {
+  const sorted = (row: (stored: any) => any) => (rows: any[]) => rows.map(row).sort((a, b) => a.kind.localeCompare(b.kind));
+  const stored = '[{"kind":"cash","fee":3},{"kind":"card"}]';
+  assert.equal(
+    dropped(
+      sorted(({ kind, fee = 0 }) => (kind === "card" ? { kind, fee } : { kind })),
+      stored,
+    ),
+    '"[].fee"',
+  );
+  assert.equal(
+    dropped(
+      sorted(({ kind, fee = 0, note = "" }) => ({ kind, fee, note })),
+      stored,
+    ),
+    undefined,
+  );
 });
 
 test("rows may become alike by a default, or by dropping a field", () => {

@@ -8,6 +8,7 @@ from contextlib import suppress
 from datetime import datetime
 from decimal import ROUND_HALF_DOWN, ROUND_HALF_UP, Context, Decimal
 from fnmatch import fnmatchcase
+from itertools import product
 from typing import Any, NamedTuple
 
 OPAQUE = "\0opaque"
@@ -63,7 +64,7 @@ def missing(old: Any, kept: Any, path: str = "", *, exact: bool = False) -> Iter
                 yield at
     elif isinstance(old, list):
         changed, others = _changed_items(old, [kept] * len(old) if kept is OPAQUE else kept if isinstance(kept, list) else [kept])
-        for part, other in zip(changed, others, strict=False):
+        for part, other in _pairs(changed, others):
             yield from missing(part, other, path, exact=exact)
         if len(changed) > len(others):
             yield path
@@ -80,18 +81,37 @@ def _differs(old: Any, kept: Any) -> bool:
 
 
 def _changed_items(old: list[Any], kept: list[Any]) -> tuple[list[Any], list[Any]]:
-    """A type may sort a list, or be a set. So the items that come back whole are left out, and the others can be paired in order.
-
-    Each accounts for only one of those that are kept, since another may have become like it.
-    """
+    """A type may sort a list. So each item that comes back whole is left out with its copy."""
     before, after = dict(enumerate(map(_form, old))), dict(enumerate(map(_form, kept)))
-    forms, moved, others = set(after.values()), Counter(form for at, form in before.items() if form != after.get(at)), []
-    for at, form in after.items():
-        if form is not None and form != before.get(at):
-            moved[form] -= 1
-            if moved[form] < 0:
-                others.append(kept[at])
-    return [old[at] for at, form in before.items() if form is not None and form not in forms], others
+    return [old[at] for at in _unmatched(before, after)], [kept[at] for at in _unmatched(after, before)]
+
+
+def _unmatched(forms: dict[int, object], others: dict[int, object]) -> Iterator[int]:
+    """Yields the places of the items for which the other list has no copy left, in their place or elsewhere."""
+    spare = Counter(form for at, form in others.items() if form != forms.get(at))
+    for at, form in forms.items():
+        if form is not None and form != others.get(at):
+            spare[form] -= 1
+            if spare[form] < 0:
+                yield at
+
+
+def _pairs(old: list[Any], kept: list[Any]) -> Iterator[tuple[Any, Any]]:
+    """Pairs changed items in order. If they have changed places too, nothing says which is which, and each must fit into all."""
+    own = [set(_leaves(item)) for item in kept]
+    every: set[object] = set().union(*own)
+    if any(leaf in every and leaf not in leaves for item, leaves in zip(old, own, strict=False) for leaf in _leaves(item)):
+        shapes = {frozenset(path for path, _ in leaves): item for item, leaves in zip(kept, own, strict=True)}
+        return product(old, shapes.values())
+    return zip(old, kept, strict=False)
+
+
+def _leaves(data: Any, path: tuple[object, ...] = ()) -> Iterator[tuple[object, object]]:
+    if isinstance(data, dict | list):
+        for name, part in data.items() if isinstance(data, dict) else enumerate(data):
+            yield from _leaves(part, (*path, name))
+    elif data is not None:
+        yield path, data
 
 
 def _meaning(name: str) -> object:
