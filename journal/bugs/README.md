@@ -686,3 +686,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [keys-in-format-13](keys-in-format-13.md) | Keys, consumers and bounds in format 13 |
 | [nodes-in-format-13](nodes-in-format-13.md) | What an independent test of nodes found in format 13 |
 | [values-in-format-13](values-in-format-13.md) | Values that are read in part, in format 13 |
+| [fixes-of-values-in-format-13](fixes-of-values-in-format-13.md) | The fixes of values and keys, in format 13 |
+| [refunds-in-format-13](refunds-in-format-13.md) | Owed refunds in format 13: three wrong answers |
+| [fixes-of-runs-in-format-13](fixes-of-runs-in-format-13.md) | Holes in the fixes of the barrier, of popped jobs and of owed refunds |

@@ -31,3 +31,5 @@
 | [tests-replaced-for-format-13-keys](tests-replaced-for-format-13-keys.md) | Tests replaced for format 13: keys, consumers, bounds and old SDKs |
 | [tests-replaced-for-format-13-nodes](tests-replaced-for-format-13-nodes.md) | The tests that one replica on one node replaced |
 | [tests-replaced-for-format-13-values](tests-replaced-for-format-13-values.md) | Tests replaced for format 13: values that are read in part |
+| [tests-replaced-for-format-13-fixes](tests-replaced-for-format-13-fixes.md) | Tests replaced for format 13: the fixes of keys |
+| [tests-replaced-for-format-13-refunds](tests-replaced-for-format-13-refunds.md) | Tests replaced for format 13: owed refunds and the console's actions |
