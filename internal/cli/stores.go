@@ -19,8 +19,8 @@ A STORE is s3://BUCKET/PREFIX, or file:///PATH for a folder that stands in for a
 of one cluster, which are numbered. A bucket's credentials come from $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY,
 or else from ~/.aws/credentials.`
 
-// scheme also matches an address of which a program that tidies paths has left one slash.
-var scheme = regexp.MustCompile(`^\s*([a-zA-Z][a-zA-Z0-9+.-]*):/`)
+// scheme also matches an address that has lost a slash, an s3: that has lost both, and one that still has its quotes.
+var scheme = regexp.MustCompile(`^[^\pL\pN./]*(?:([a-zA-Z][a-zA-Z0-9+.-]*):/|([sS]3):)`)
 
 // placeFlags say how to reach an argument that is a folder or a store, and which of a store's backups is meant.
 type placeFlags struct {
@@ -58,18 +58,19 @@ func (p *placeFlags) open(s *session, place string) (objects.Store, error) {
 	if s.cmd.Flags().Changed("backup") && p.number == 0 {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "--backup is 0, and backups are numbered from 1")
 	}
-	switch rest, isAddress := strings.CutPrefix(place, match[1]+"://"); {
-	case isAddress && strings.EqualFold(match[1], "s3"):
+	kind := match[1] + match[2]
+	switch rest, isAddress := strings.CutPrefix(place, kind+"://"); {
+	case isAddress && strings.EqualFold(kind, "s3"):
 		bucket, err := s3.Open(place, p.bucket)
 		if err != nil {
 			return nil, api.Errorf(api.Code_CODE_INVALID, "%v", err)
 		}
 		return bucket, nil
-	case isAddress && strings.EqualFold(match[1], "file") && filepath.IsAbs(rest):
+	case isAddress && strings.EqualFold(kind, "file") && filepath.IsAbs(rest):
 		return objects.Folder(filepath.Clean(rest)), nil
 	}
 	// The rest of the address is not shown, since it may have a password.
-	return nil, api.Errorf(api.Code_CODE_INVALID, "this %s: address is no store: write s3://BUCKET/PREFIX or file:///PATH, or put ./ before a folder's name", match[1])
+	return nil, api.Errorf(api.Code_CODE_INVALID, "this %s: address is no store: write s3://BUCKET/PREFIX or file:///PATH, or put ./ before a folder's name", kind)
 }
 
 // openStore is open for a command that has no use for a plain folder.

@@ -7,25 +7,26 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
+	"unicode"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-	"gopkg.in/ini.v1"
+	"golang.org/x/sys/unix"
 )
 
 const (
 	defaultPatience = time.Minute
 	idleConnections = 32
+	// unsentBytes is the most that waits in a socket. The megabytes that would else drain to a slow server look like silence.
+	unsentBytes = 64 << 10
 )
 
 // Options say how to reach a bucket. What is empty comes from AWS's variables, and then from its files.
@@ -44,7 +45,7 @@ func Open(address string, options Options) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	profile, err := readProfile(cmp.Or(options.Profile, os.Getenv("AWS_PROFILE"), "default"))
+	profile, err := readProfile(options.profileName())
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +53,7 @@ func Open(address string, options Options) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	creds, err := options.credentials()
+	creds, err := options.credentials(profile)
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +81,8 @@ func parseAddress(address string) (bucket, prefix string, err error) {
 		return "", "", errors.New("an address is s3://BUCKET/PREFIX, with a bucket's name and no server, port or password: the server goes in --s3-endpoint")
 	}
 	for _, part := range parts[1:] {
-		if slices.Contains([]string{"", ".", ".."}, part) {
-			return "", "", fmt.Errorf(`%q has "//", "." or ".." in its prefix, which servers do not treat alike`, address)
+		if slices.Contains([]string{"", ".", ".."}, part) || strings.Contains(part, `\`) || strings.ContainsFunc(part, unicode.IsControl) {
+			return "", "", fmt.Errorf(`%q has "//", ".", "..", a backslash or a control character in its prefix, which servers do not treat alike`, address)
 		}
 		prefix += part + "/"
 	}
@@ -99,44 +100,6 @@ func parseEndpoint(text string) (*url.URL, error) {
 	return endpoint, nil
 }
 
-// readProfile gives a profile's settings from AWS's config file, which need not exist.
-func readProfile(name string) (map[string]string, error) {
-	path := os.Getenv("AWS_CONFIG_FILE")
-	if home, err := os.UserHomeDir(); path == "" && err == nil {
-		path = filepath.Join(home, ".aws", "config")
-	}
-	file, err := ini.Load(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	}
-	if name == "default" && file.HasSection(name) {
-		return file.Section(name).KeysHash(), nil
-	}
-	return file.Section("profile " + name).KeysHash(), nil
-}
-
-// credentials come from one source, and never from a second because the first has failed.
-func (o Options) credentials() (*credentials.Credentials, error) {
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	switch {
-	case o.InstanceCredentials:
-		return credentials.NewIAM(""), nil
-	case o.Profile != "" || id+secret == "":
-	case id == "" || secret == "":
-		return nil, errors.New("$AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY go together, and only one is set")
-	default:
-		return credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), nil
-	}
-	creds := credentials.NewFileAWSCredentials("", o.Profile)
-	if found, err := creds.GetWithContext(nil); err != nil || found.AccessKeyID == "" {
-		return nil, errors.Join(errors.New("a bucket needs credentials: set $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, "+
-			"put a profile in ~/.aws/credentials, or give --s3-instance-credentials"), err)
-	}
-	return creds, nil
-}
-
 func newTransport(silence time.Duration, caFile string) (*http.Transport, error) {
 	config := new(tls.Config)
 	if caFile != "" {
@@ -149,13 +112,19 @@ func newTransport(silence time.Duration, caFile string) (*http.Transport, error)
 		Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, DisableCompression: true,
 		MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: silence / 2,
 		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := (&net.Dialer{Timeout: silence}).DialContext(ctx, network, addr)
+			conn, err := (&net.Dialer{Timeout: silence, Control: limitUnsent}).DialContext(ctx, network, addr)
 			if err != nil {
 				return nil, err
 			}
 			return watchedConn{conn, silence}, nil
 		},
 	}, nil
+}
+
+func limitUnsent(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) // Only slow servers need it.
+	})
 }
 
 // watchedConn fails once no byte has moved either way for a while. So a slow link works, and a frozen server is left.

@@ -123,8 +123,10 @@ func (b *Bucket) try(ctx context.Context, verb, name string, request func() erro
 	var pause driver.Backoff
 	for began := time.Now(); ; {
 		err := request()
-		if err == nil {
+		if err == nil || errors.As(err, new(minio.ErrorResponse)) {
 			b.hasAnswered.Store(true)
+		}
+		if err == nil {
 			return nil
 		}
 		patience := b.patience

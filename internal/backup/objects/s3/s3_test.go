@@ -182,6 +182,18 @@ func TestARequestIsRepeatedAfterAFailureThatMayPass(t *testing.T) {
 	}
 }
 
+func TestAStoreThatIsBusyFromTheStartIsWaitedFor(t *testing.T) {
+	ready := sync.OnceValue(func() time.Time { return time.Now().Add(5 * time.Second) })
+	s := open(t, s3.Options{Endpoint: through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if time.Now().Before(ready()) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			server.ServeHTTP(w, r)
+		}
+	})})
+	check(t, errorOf(s.List(t.Context(), "files")))
+}
+
 func TestAStoreThatCannotServeGivesAClearError(t *testing.T) {
 	thawed := make(chan struct{})
 	defer close(thawed)
@@ -226,6 +238,8 @@ func TestWhatIsNotGivenIsNotGuessed(t *testing.T) {
 		{"s3://key:secret@keelson/prod", endpoint, "s3://BUCKET/PREFIX"},
 		{"s3://keelson/a/../b", endpoint, "in its prefix"},
 		{"s3://keelson//b", endpoint, "in its prefix"},
+		{"s3://keelson/prod\r", endpoint, "in its prefix"},
+		{`s3://keelson/a\b`, endpoint, "in its prefix"},
 	} {
 		if _, err := s3.Open(c.address, s3.Options{Endpoint: c.endpoint}); err == nil || !strings.Contains(err.Error(), c.says) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%s at %q gives %v", c.address, c.endpoint, err)
