@@ -123,7 +123,11 @@ func TestARepeatToABucketMovesOnlyWhatIsNewAndARestoreReadsItOnce(t *testing.T) 
 			return nil
 		}).Take(t.Context(), unpaced)
 		s.check(err)
-		if store.read.Load() > slack || repeat > 0 && (store.sent.Load() > slack || fetched.Load() > 20) || taken.Number != repeat+1 {
+		copied := int64(0) // to the second side, and read back
+		if repeat == 1 {
+			copied = archive.Size(last.Copies...)
+		}
+		if store.read.Load() > copied+slack || repeat > 0 && (store.sent.Load() > slack || fetched.Load() > 20) || taken.Number != repeat+1 {
 			t.Fatalf("backup %d has fetched %d chunks, sent %d bytes and read %d", taken.Number, fetched.Load(), store.sent.Load(), store.read.Load())
 		}
 		last = taken

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -13,12 +14,17 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/backup/catalog"
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica"
 )
 
-// keepEvery lets several calls in a row fail before a node deletes its copies.
-const keepEvery = replica.CopyLife / 6
+const (
+	// keepEvery lets several calls in a row fail before a node deletes its copies.
+	keepEvery = replica.CopyLife / 6
+	// maxCuts is how many backups may begin in one store at once. Each race for a number has a winner.
+	maxCuts = 32
+)
 
 // taking is one backup on its way.
 //
@@ -51,7 +57,15 @@ type destination interface {
 
 // Take adds a backup to the Store, or makes Dir, which must not exist. It reads at most so many bytes a second from each node.
 // It fetches no file that one of the latest backups in the Store, or beside Dir, already has.
-func (j Job) Take(ctx context.Context, bytesPerS float64) (_ Summary, err error) {
+func (j Job) Take(ctx context.Context, bytesPerS float64) (Summary, error) {
+	for cuts := 1; ; cuts++ {
+		if taken, err := j.takeOnce(ctx, bytesPerS); !errors.Is(err, catalog.ErrOvertaken) || cuts == maxCuts {
+			return taken, err
+		}
+	}
+}
+
+func (j Job) takeOnce(ctx context.Context, bytesPerS float64) (_ Summary, err error) {
 	t := &taking{Job: j, paces: map[string]*rate.Limiter{}, copied: j.meter("copying", 0), sources: map[uint32]uint32{}}
 	if t.to = (&toFolder{taking: t}); j.Store != nil {
 		t.to = &toStore{taking: t}

@@ -35,17 +35,20 @@ type toStore struct {
 	files []catalog.File
 }
 
-func (s *toStore) prepare(ctx context.Context) error { return catalog.Reach(ctx, s.Store) }
+func (s *toStore) prepare(ctx context.Context) (err error) {
+	s.number, err = catalog.Next(ctx, s.Store)
+	return err
+}
 
 func (s *toStore) begin(ctx context.Context) (err error) {
 	earlier := maxEarlier
 	if s.Full {
 		earlier = 0
 	}
-	if s.draft, err = catalog.Begin(ctx, s.Store, s.manifest, earlier, s.copied.warn); err != nil {
+	if s.draft, err = catalog.Begin(ctx, s.Store, s.number, s.manifest, earlier, s.copied.warn); err != nil {
 		return err
 	}
-	s.number, s.holders, s.turns = s.draft.Number, map[origin][]catalog.Held{}, newTurns()
+	s.holders, s.turns = map[origin][]catalog.Held{}, newTurns()
 	for _, b := range s.draft.Earlier {
 		for file := range b.Files() {
 			if file.WrittenNs != 0 {
@@ -87,8 +90,10 @@ func (s *toStore) transferSharing(ctx context.Context, f *fetch, holders map[ori
 		s.copied.add(-f.received.Swap(0), 0)
 		return s.transferSharing(ctx, f, nil)
 	}
-	if err := cmp.Or(view.Err(), err); err != nil {
-		return err
+	if view.Err() != nil {
+		return view.Err()
+	} else if err != nil { // The node is at fault only if the store has kept what it was given.
+		return cmp.Or(eachInTurn(ctx, s.turns, files, s.draft.Check), err)
 	}
 	slices.SortFunc(files, func(a, b catalog.File) int { return strings.Compare(a.Name, b.Name) })
 	for _, file := range files {

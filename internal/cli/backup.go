@@ -100,7 +100,7 @@ func adviseOnDamage(job backup.Job, err error) error {
 		return err
 	}
 	return fmt.Errorf(`%w
-The backups just before and after it share no object with it: see "keelson backup ls", and name one with --backup.
+The backups just before and after it share no object with it, unless they overlapped with it: see "keelson backup ls", and name one with --backup.
 Take the next backup with --full, so that it does not build on this one`, err)
 }
 

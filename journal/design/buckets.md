@@ -33,9 +33,10 @@ piece is fetched once, and the bytes that were checked are those that are stored
 costs a few reads of 128 KiB, to see that no file is lacking and that the state is at the cut. Having the nodes check would cost the
 cluster that CPU, and would miss the network. What is left out is the folder's pass over every value, which would read all old files.
 
-**Two copies.** As with folders, backups take turns between two sides. The server copies a file to the second side. We considered reading
-it back to check its sum first, but then each new byte crosses the link three times. The price: a repeat trusts an old object whose size
-and ETag are as they were, and only `verify` finds rot that the server does not. A folder as a store has no such copy, and checks the sum.
+**Two copies.** As with folders, backups take turns between two sides. The server copies a file to the second side. At first we did not read
+that copy back, to spare the link. [That was wrong](../bugs/buckets-in-format-13.md): the server copies rot too. The second backup's timings
+below are from before that read. A repeat still trusts an old object on its own side whose size and ETag are as they were, and only `verify`
+finds rot there.
 
 **A restore** reads each file once for all replicas. To verify first, as for a folder, and read again for each of three, would fetch four
 times as much from another region. Staged files commit a node to nothing, so no promise changes.

@@ -1,4 +1,4 @@
-// Package catalog is the backups in a store of objects. They are numbered from 1, in the order in which they began.
+// Package catalog is the backups in a store of objects. They are numbered from 1, in the order of their cuts.
 //
 //	backups/N.begun           a claim to the number, and to the files of earlier backups that it may share
 //	backups/N.ended           its record: the manifest, and the objects of each file. Or else, that it was abandoned

@@ -125,8 +125,14 @@ func takeAs(store objects.Store, layout *api.Layout, earlier int, names ...strin
 	ctx, id := context.Background(), rand.Uint64()
 	layout.Partitions = []*api.Partition{{Id: 1}}
 	c := &api.Copy{Backup: id, Partition: 1}
-	d, err := Begin(ctx, store, &api.Manifest{Format: 12, Backup: id, Layout: layout, Copies: []*api.Copy{c}}, earlier, ignore)
+	number, err := Next(ctx, store)
 	if err != nil {
+		return nil, err
+	}
+	d, err := Begin(ctx, store, number, &api.Manifest{Format: 12, Backup: id, Layout: layout, Copies: []*api.Copy{c}}, earlier, ignore)
+	if errors.Is(err, ErrOvertaken) {
+		return takeAs(store, layout, earlier, names...)
+	} else if err != nil {
 		return nil, err
 	}
 	var files []File
@@ -385,7 +391,7 @@ func TestAnUnfinishedBackupIsAbandonedOnlyOnceItIsIdle(t *testing.T) {
 
 func TestAPruneMakesRoomInAFullStore(t *testing.T) {
 	m := withFour(t)
-	if take(m.killedAfter(14), "x", "y", "z") == nil {
+	if take(m.killedAfter(15), "x", "y", "z") == nil {
 		t.Fatal("the backup was not killed")
 	}
 	done, err := prune(m.with(func(verb, _ string) error { return map[string]error{"create": errKilled}[verb] }), 2, 0)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,9 @@ import (
 // ErrMayBeWhole is the failure of the write that ends a backup, which the store may have kept.
 var ErrMayBeWhole = &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true, Message: `may be whole: see "keelson backup ls"`}
 
+// ErrOvertaken means that a backup must begin again from Next, with a new cut.
+var ErrOvertaken = errors.New("another backup has taken its number")
+
 // Draft is a backup on its way into a store. Any goroutine may write its files.
 type Draft struct {
 	Number int
@@ -25,25 +29,32 @@ type Draft struct {
 	store    objects.Store
 	manifest *api.Manifest
 	side     int
-	full     bool
+	full     atomic.Bool
 	listed   listing
 	// mayBeWhole is set once the record has been sent.
 	mayBeWhole bool
 }
 
-// Reach makes sure that a store answers and takes the credentials, before a cluster is asked for anything.
-func Reach(ctx context.Context, store objects.Store) error {
-	_, err := listEntries(ctx, store)
-	return err
+// Next gives the number for a backup whose cut is yet to be made. So a later number always has a later cut.
+func Next(ctx context.Context, store objects.Store) (int, error) {
+	entries, err := listEntries(ctx, store)
+	if err != nil || len(entries) == 0 {
+		return 1, err
+	}
+	return entries[0].number + 1, nil
 }
 
-// Begin claims the next number for a cut, with at most so many Earlier. With none, the backup is full.
+// Begin claims the number that was Next before a cut, with at most so many Earlier. With none, the backup is full.
 // It warns of each damaged record that it passes over.
-func Begin(ctx context.Context, store objects.Store, manifest *api.Manifest, earlier int, warn func(error)) (*Draft, error) {
-	d := &Draft{store: store, manifest: manifest, full: earlier == 0}
+func Begin(ctx context.Context, store objects.Store, number int, manifest *api.Manifest, earlier int, warn func(error)) (*Draft, error) {
+	d := &Draft{Number: number, store: store, manifest: manifest}
+	d.full.Store(earlier == 0)
 	entries, err := listEntries(ctx, store)
 	if err != nil {
 		return nil, err
+	}
+	if len(entries) > 0 && entries[0].number >= number {
+		return nil, ErrOvertaken
 	}
 	if err := d.checkSuccession(ctx, entries); err != nil {
 		return nil, err
@@ -51,7 +62,7 @@ func Begin(ctx context.Context, store objects.Store, manifest *api.Manifest, ear
 	if err := d.findEarlier(ctx, entries, earlier, warn); err != nil {
 		return nil, err
 	}
-	if entries, err = d.claim(ctx, entries); err != nil {
+	if entries, err = d.claim(ctx); err != nil {
 		return nil, err
 	}
 	// A prune that deletes one of these from now on sees the claim afterwards.
@@ -116,9 +127,9 @@ func (d *Draft) findEarlier(ctx context.Context, entries []entry, most int, warn
 	return nil
 }
 
-// claim takes a number that no backup has had, and gives the entries as they were afterwards.
-func (d *Draft) claim(ctx context.Context, entries []entry) ([]entry, error) {
-	claim := record{ID: d.manifest.Backup}
+// claim takes the number unless a backup has had it, and gives the entries as they were afterwards.
+func (d *Draft) claim(ctx context.Context) ([]entry, error) {
+	claim := record{Number: d.Number, ID: d.manifest.Backup}
 	for _, b := range d.Earlier {
 		for file := range b.Files() {
 			claim.Shares = append(claim.Shares, file.Stem)
@@ -126,37 +137,32 @@ func (d *Draft) claim(ctx context.Context, entries []entry) ([]entry, error) {
 	}
 	slices.Sort(claim.Shares)
 	claim.Shares = slices.Compact(claim.Shares)
-	for {
-		if d.Number++; len(entries) > 0 {
-			d.Number = max(d.Number, entries[0].number+1)
-		}
-		claim.Number = d.Number
-		name, data := nameOf(d.Number, begun), claim.encode()
-		err := objects.Put(ctx, d.store, name, data)
-		if errors.Is(err, objects.ErrExists) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		again := d.store.Create(ctx, name, data)
-		if again != nil && !errors.Is(again, objects.ErrExists) {
-			return nil, again
-		}
-		if entries, err = listEntries(ctx, d.store); err != nil {
-			return nil, err
-		}
-		// Another backup may have had the number since the last listing. Then its end is there, or a later one that has let it be pruned.
-		isStale := slices.ContainsFunc(entries, func(e entry) bool { return e.number >= d.Number && !e.isUnfinished() })
-		if !isStale && again != nil {
-			return entries, nil
-		}
-		if err := d.store.Delete(ctx, name); err != nil {
-			return nil, err
-		}
-		if !isStale {
-			return nil, fmt.Errorf("%s lets an object be created twice, so backups could overwrite each other: use a server that obeys If-None-Match", d.store)
-		}
+	name, data := nameOf(d.Number, begun), claim.encode()
+	if err := objects.Put(ctx, d.store, name, data); errors.Is(err, objects.ErrExists) {
+		return nil, ErrOvertaken
+	} else if err != nil {
+		return nil, err
 	}
+	again := d.store.Create(ctx, name, data)
+	if again != nil && !errors.Is(again, objects.ErrExists) {
+		return nil, again
+	}
+	entries, err := listEntries(ctx, d.store)
+	if err != nil {
+		return nil, err
+	}
+	// Another backup may have had the number since the last listing. Then its end is there, or a later one that has let it be pruned.
+	isStale := slices.ContainsFunc(entries, func(e entry) bool { return e.number >= d.Number && !e.isUnfinished() })
+	if !isStale && again != nil {
+		return entries, nil
+	}
+	if err := d.store.Delete(ctx, name); err != nil {
+		return nil, err
+	}
+	if isStale {
+		return nil, ErrOvertaken
+	}
+	return nil, fmt.Errorf("%s lets an object be created twice, so backups could overwrite each other: use a server that obeys If-None-Match", d.store)
 }
 
 // NewFile gives a place for a file's pieces. The caller writes them, and sets its sum.
@@ -198,9 +204,14 @@ func (d *Draft) Share(ctx context.Context, holders []Held) (File, error) {
 		return File{}, reason
 	}
 	to := d.NewFile(unchanged[0].Partition, unchanged[0].CopyFile)
-	return to, d.copy(ctx, unchanged[0], to)
+	err := d.copy(ctx, unchanged[0], to)
+	if errors.Is(err, archive.ErrDamaged) { // No listing shows this, so the next backup would share the objects.
+		d.full.Store(true)
+	}
+	return to, err
 }
 
+// copy checks the sum, since a server may copy rotten bytes, and then both sides would have them.
 func (d *Draft) copy(ctx context.Context, from, to File) error {
 	copier, canCopy := d.store.(objects.Copier)
 	if !canCopy {
@@ -215,7 +226,15 @@ func (d *Draft) copy(ctx context.Context, from, to File) error {
 			return err
 		}
 	}
+	if err := d.Check(ctx, to); err != nil {
+		return fmt.Errorf("the copy of %s/%s.*: %w", d.store, from.Stem, err)
+	}
 	return nil
+}
+
+// Check reads a file that has been written or shared, and fails unless its sum is right.
+func (d *Draft) Check(ctx context.Context, f File) error {
+	return f.stream(ctx, d.store, func([]byte) error { return nil })
 }
 
 // View reads files that have been written or shared.
@@ -225,7 +244,7 @@ func (d *Draft) View(ctx context.Context, files []File) (*View, error) {
 
 // Finish makes the backup whole. The manifest must list just these files.
 func (d *Draft) Finish(ctx context.Context, files []File, warn func(error)) error {
-	end := record{Number: d.Number, Side: d.side, Full: d.full, Files: map[uint32]map[string]place{}}
+	end := record{Number: d.Number, Side: d.side, Full: d.full.Load(), Files: map[uint32]map[string]place{}}
 	entries, err := listEntries(ctx, d.store)
 	if err != nil {
 		return err
