@@ -92,6 +92,7 @@ func TestKillsAtAForkLeaveBothHalvesToAMajority(t *testing.T) {
 	playStory(t, 3, func(n *nemesis) {
 		order := n.candidates()
 		killed, dead := order[0], order[1]
+		n.maxMessages = 650_000 // about five times what a seed needs
 		parent, child := n.splitInUse()
 		n.awaitFork(killed, parent)
 		n.Run(n.upTo(time.Millisecond))
