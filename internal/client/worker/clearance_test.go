@@ -36,6 +36,17 @@ func TestHomesWordIsAsOldAsItsRequestAndASlowLinkStillLetsACallBegin(t *testing.
 	})
 }
 
+// This worker has no driver, so a question would end the test.
+func TestACallThatFollowsHomesAnswerPromptlyAsksNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, sent := callOf(t, time.Hour), time.Now()
+		time.Sleep(50 * time.Millisecond)
+		if s.takenByHome(new(api.Step), new(api.StepOutcome), sent); s.awaitClearance() != cleared {
+			t.Error("the call may not begin")
+		}
+	})
+}
+
 func TestACallGivesItsSlotBackOnceItsHomeIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := callOf(t, 0)
