@@ -33,12 +33,13 @@ const (
 	replicasAgree promise = "the replicas of each partition ended with the same state"
 	sleepersStay  promise = "each sleeping booking that got no signal still waits"
 	endedStay     promise = "the cluster has as many runs as there are bookings and ended runs"
+	namesStay     promise = "each clone that was tried still has its id and its idempotency key"
 	memoryKept    promise = "no node took more than node_memory_mb"
 )
 
 var promises = []promise{
 	oneBooking, capacityAdds, fullWasFull, eventsOnce, readersAgree, stepsOnce, timersKeep, chargedOnce, leasesKeep, clientsAgree,
-	allWasSeen, manifestsKeep, replicasAgree, sleepersStay, endedStay, memoryKept,
+	allWasSeen, manifestsKeep, replicasAgree, sleepersStay, endedStay, namesStay, memoryKept,
 }
 
 // maxExamples is how many breaches of each promise are spelled out, besides the first of each further kind and the worst.
@@ -113,7 +114,8 @@ func (a *Audit) Verdict() string {
 func (a *Audit) Checklist() (lines []string) {
 	untested := map[promise]bool{
 		leasesKeep: a.schedule.LeasedJobs.Count == 0, readersAgree: a.schedule.StreamReaders == 0,
-		sleepersStay: a.schedule.Sleeping.Count == 0, endedStay: a.schedule.Ended == 0, memoryKept: a.schedule.NodeMemoryMB == 0,
+		sleepersStay: a.schedule.Sleeping.Count == 0, endedStay: a.schedule.Ended == 0, namesStay: !a.schedule.Filled(),
+		memoryKept: a.schedule.NodeMemoryMB == 0,
 	}
 	for _, p := range promises {
 		if b := a.breaches[p]; b != nil {

@@ -106,6 +106,9 @@ func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error 
 	reads := []func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger, a.readReplicas, a.countRuns}
 	err := parallel.Each(reads, func(read func(context.Context, Source) error) error { return read(ctx, src) })
 	if err == nil {
+		err = a.probeClones(ctx, src)
+	}
+	if err == nil {
 		a.judge(observed)
 	}
 	return err
@@ -147,21 +150,6 @@ func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, consis
 		a.settledMs = max(a.settledMs, slices.Min(settled))
 	}
 	return err
-}
-
-// countRuns stands in for a list of the ended runs.
-func (a *Audit) countRuns(ctx context.Context, src Source) error {
-	if a.schedule.Ended == 0 {
-		return nil
-	}
-	runs, err := src.Client.CountRuns(ctx)
-	if err != nil {
-		return fmt.Errorf("count the runs: %w", err)
-	}
-	if runs != a.schedule.Len()+a.schedule.Ended {
-		a.breach(endedStay, "it has %d, after %d bookings and %d ended runs", runs, a.schedule.Len(), a.schedule.Ended)
-	}
-	return nil
 }
 
 func (a *Audit) readStreams(ctx context.Context, src Source) error {

@@ -46,7 +46,7 @@ func TestANodeCountsWakesAndFinishesClonedRuns(t *testing.T) {
 		t.Helper()
 		for want, filter := range map[*int]keelson.RunFilter{
 			new(sleepers + ended): {}, new(asleep): {Unfinished: true}, new(asleep): {AwaitedSignal: workload.AcceptedSignal},
-			new(sleepers + ended - asleep): {Status: keelson.RunCompleted}, new(ended): {Workflow: errandWorkflow},
+			new(sleepers + ended - asleep): {Status: keelson.RunCompleted}, new(ended): {Workflow: part.ErrandWorkflow},
 		} {
 			if got := must(client.CountRuns(ctx, filter)); got != *want {
 				t.Errorf("%d runs match %+v, and not %d", got, filter, *want)
@@ -70,7 +70,7 @@ func TestANodeCountsWakesAndFinishesClonedRuns(t *testing.T) {
 		}
 	}
 	// A copy's key is taken, by a request that differs from this one.
-	_, err := errands.Push(ctx, client, 1, keelson.PushOptions{IdempotencyKey: workload.EndedName(ended - 1), RunID: endedID(s, ended-1)})
+	_, err := part.Errands.Push(ctx, client, 1, keelson.PushOptions{IdempotencyKey: workload.EndedName(ended - 1), RunID: part.EndedID(s, ended-1)})
 	if refusal, _ := errors.AsType[*api.Error](err); refusal == nil || !strings.Contains(err.Error(), "idempotency") {
 		t.Errorf("pushing under a copy's key gave %v", err)
 	}

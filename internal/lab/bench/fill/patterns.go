@@ -17,14 +17,6 @@ import (
 // width is how many requests are under way at once.
 const width = 512
 
-const errandWorkflow = "errand"
-
-// An ended run comes from a job with an idempotency key, as a booking does, but has no step and next to no input or result.
-var (
-	errands = keelson.NewQueue[int]("errands")
-	errand  = keelson.NewWorkflow[int, int](errandWorkflow)
-)
-
 // runPatterns returns once they sleep or have ended, and their worker has gone.
 func runPatterns(ctx context.Context, client *keelson.Client, s *workload.Schedule) error {
 	if err := createTrucks(ctx, client, s); err != nil {
@@ -32,7 +24,7 @@ func runPatterns(ctx context.Context, client *keelson.Client, s *workload.Schedu
 	}
 	worker := keelson.NewWorker(client)
 	part.NewService(s.Workload, "").Register(worker) // No pattern comes as far as the gateway.
-	errand.HandleQueue(worker, errands, func(_ *keelson.Run, n int) (int, error) { return n, nil })
+	part.Errand.HandleQueue(worker, part.Errands, func(_ *keelson.Run, n int) (int, error) { return n, nil })
 	working, stop := context.WithCancel(ctx)
 	return parallel.All(func() error {
 		defer stop()
@@ -69,9 +61,9 @@ func createTrucks(ctx context.Context, client *keelson.Client, s *workload.Sched
 func copiesOf(pattern, runs int) int { return (runs - 1 - pattern) / workload.Patterns(runs) }
 
 func placeErrands(ctx context.Context, client *keelson.Client, s *workload.Schedule) error {
-	return place(ctx, client, workload.Patterns(s.Ended), keelson.RunFilter{Workflow: errandWorkflow, Status: keelson.RunCompleted}, func(i int) error {
+	return place(ctx, client, workload.Patterns(s.Ended), keelson.RunFilter{Workflow: part.ErrandWorkflow, Status: keelson.RunCompleted}, func(i int) error {
 		name := workload.EndedName(i)
-		_, err := errands.Push(ctx, client, 0, keelson.PushOptions{IdempotencyKey: name, RunID: endedID(s, i)})
+		_, err := part.Errands.Push(ctx, client, 0, keelson.PushOptions{IdempotencyKey: name, RunID: part.EndedID(s, i)})
 		return err
 	})
 }
@@ -83,10 +75,6 @@ func placeBookings(ctx context.Context, client *keelson.Client, s *workload.Sche
 		_, err := tidewell.Place(ctx, client, part.OrderOf(s, now, i))
 		return err
 	})
-}
-
-func endedID(s *workload.Schedule, run int) string {
-	return tidewell.RunID(workload.TruckName(s.EndedTruck(run)), workload.EndedName(run))
 }
 
 // place pushes so many jobs, and waits until as many runs are settled.
