@@ -3,9 +3,13 @@ package bench
 import (
 	"fmt"
 	"maps"
+	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/internal/lab/bench/figures"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 )
 
 func TestSleepersOutliveARestartOnSlowDisks(t *testing.T) {
@@ -64,5 +68,22 @@ keelson_loop_disk_reads_total{partition="1"} %d
 		if got := c.now.since(page(1, 100, 50)); !maps.Equal(got, want) {
 			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
+	}
+	loop, busy := figures.StoreSeries{Loop: "n/1"}, page(1, 120, 0)
+	delete(busy.counts, loop)
+	if got := page(1, 150, 60).since(busy.over(page(1, 100, 50)))[loop]; got != 10 {
+		t.Errorf("a loop that had missed a reading has made %v reads", got)
+	}
+}
+
+func TestPhasesHaveNoCountsIfANodeIsSilentAtTheirEdge(t *testing.T) {
+	w := &workload.Workload{Phases: slices.Repeat([]workload.Phase{{Seconds: 10}}, 4), Faults: make([]workload.Fault, 1)}
+	one := figures.StoreSeries{Name: "disk_reads"}
+	got := countPhases(w, func(at time.Duration, into *figures.StoreCounts) bool {
+		into.Add(figures.StoreCounts{one: 1})
+		return at != 5*time.Second && at != 20*time.Second
+	})
+	if want := []figures.StoreCounts{{one: 2}, nil, nil, {one: 2}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -3,6 +3,8 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"keelson.dev/keelson/internal/lab/bench/figures"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/wire/trust"
 )
 
@@ -25,33 +28,49 @@ const (
 // watchStores adds up, for each phase, what the nodes' metrics say of their stores.
 func (r *run) watchStores(ctx context.Context) error {
 	var mu sync.Mutex
-	last, all := map[string]scrape{}, make([]figures.StoreCounts, len(r.Workload.Phases))
-	read := func(at time.Duration, into *figures.StoreCounts) {
+	last := map[string]scrape{}
+	r.stores = countPhases(r.Workload, func(at time.Duration, into *figures.StoreCounts) (whole bool) {
 		_ = r.sleepUntil(ctx, at)
 		var nodes sync.WaitGroup
+		whole = true
 		for _, n := range r.source.Driver.Layout().Nodes {
 			nodes.Go(func() {
-				now, ok := r.scrape(ctx, n.Addr)
+				now, err := r.scrape(ctx, n.Addr)
 				mu.Lock()
 				defer mu.Unlock()
-				if ok {
+				if err == nil {
 					into.Add(now.since(last[n.Addr]))
-					last[n.Addr] = now
+					last[n.Addr] = now.over(last[n.Addr])
 				}
+				whole = whole && !errors.Is(err, context.DeadlineExceeded)
 			})
 		}
 		nodes.Wait()
-	}
-	read(0, new(figures.StoreCounts))
+		if !whole {
+			r.say("A node has not answered at %s with the counts of its reads.", at)
+		}
+		return whole
+	})
+	return context.Cause(ctx)
+}
+
+// countPhases is given a way to take a reading, which tells whether all nodes that are up have answered.
+func countPhases(w *workload.Workload, read func(at time.Duration, into *figures.StoreCounts) (whole bool)) []figures.StoreCounts {
+	all := make([]figures.StoreCounts, len(w.Phases))
+	began := read(0, new(figures.StoreCounts))
 	for phase := range all {
-		at, end := r.Workload.PhaseStart(phase), r.Workload.PhaseStart(phase+1)
-		for at += scrapeEvery; at < end && len(r.Workload.Faults) > 0; at += scrapeEvery {
+		at, end := w.PhaseStart(phase), w.PhaseStart(phase+1)
+		// None of these may hold up the reading at the edge.
+		for at += scrapeEvery; at+scrapeTimeout <= end && len(w.Faults) > 0; at += scrapeEvery {
 			read(at, &all[phase])
 		}
-		read(end, &all[phase])
+		ended := read(end, &all[phase])
+		if !began || !ended { // A silent node's counts would be missing from one phase, and swell the next.
+			all[phase] = nil
+		}
+		began = ended
 	}
-	r.stores = all
-	return context.Cause(ctx)
+	return all
 }
 
 // scrape is a node's counts since it started.
@@ -61,15 +80,14 @@ type scrape struct {
 }
 
 // scrape fails for a node that is down or paused.
-func (r *run) scrape(ctx context.Context, addr string) (_ scrape, ok bool) {
+func (r *run) scrape(ctx context.Context, addr string) (scrape, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	text, err := r.download(ctx, trust.URL(addr)+"/metrics")
 	if err != nil {
-		return scrape{}, false
+		return scrape{}, errors.Join(err, ctx.Err())
 	}
-	s, err := parseScrape(addr, text)
-	return s, err == nil
+	return parseScrape(addr, text)
 }
 
 func parseScrape(node string, text []byte) (scrape, error) {
@@ -106,4 +124,15 @@ func (s scrape) since(before scrape) figures.StoreCounts {
 		grown[series] = count
 	}
 	return grown
+}
+
+// over keeps the series that this reading lacks. A loop that is too busy to answer has none, and has not begun again.
+func (s scrape) over(before scrape) scrape {
+	if s.started != before.started {
+		return s
+	}
+	counts := figures.StoreCounts{}
+	maps.Copy(counts, before.counts)
+	maps.Copy(counts, s.counts)
+	return scrape{s.started, counts}
 }

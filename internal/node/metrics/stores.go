@@ -16,7 +16,7 @@ var schemas = view.Schemas()
 func (s series) stores(c *store.Counters) {
 	for pattern, reads := range map[string]*store.FileReads{"scattered": &c.Scattered, "sequential": &c.Sequential} {
 		s := s.with("pattern", pattern)
-		s.counter("store_file_reads_total", reads.Reads.Load(), "Reads of the stores' files, for whatever purpose.")
+		s.counter("store_file_reads_total", reads.Reads.Load(), "Reads of the stores' files, but for those of scrubs, snapshots and backups.")
 		s.counter("store_file_read_bytes_total", reads.Bytes.Load(), "The bytes of those.")
 	}
 	for id := range c.Tables {

@@ -14,7 +14,8 @@ import (
 type Counters struct {
 	// Tables are by the first byte of a key.
 	Tables [ownTable + 1]TableCounters
-	// Scattered and Sequential count every read of a file, whoever makes it. The second is for compactions and long scans.
+	// Scattered and Sequential count every read that a store makes of its files. The second is for compactions and long scans.
+	// The scrub, snapshots and backups read through file systems of their own, and count nowhere.
 	Scattered, Sequential FileReads
 }
 

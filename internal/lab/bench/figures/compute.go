@@ -26,7 +26,7 @@ type Run struct {
 	Costs []Cost
 	// Stored has the bytes of one copy of the state at the same times, if they are known.
 	Stored []int64
-	// Stores has what the nodes' stores have counted in each phase, if that is known.
+	// Stores has what the nodes' stores have counted in each phase, if that is known. A phase whose own are not known has nil.
 	Stores []StoreCounts
 	// Faults have their times, and nothing yet of what came of them.
 	Faults     []Fault
@@ -234,7 +234,7 @@ func (t *tally) result() *Result {
 				w.stored += t.Stored[i+1] - t.Stored[i]
 			}
 			if t.Stores != nil {
-				w.replicas = t.Replicas
+				w.replicas, w.uncounted = t.Replicas, w.uncounted || t.Stores[i] == nil
 				w.stores.Add(t.Stores[i])
 			}
 		}
@@ -245,7 +245,7 @@ func (t *tally) result() *Result {
 			Slowest: t.slowest(start, start+seconds), SlowUntil: t.slowUntil(start, start+seconds),
 		})
 	}
-	r.Figures = t.measured.figures()
+	r.Figures, r.Slowest = t.measured.figures(), t.slowestMeasured()
 	for i, w := range t.seconds {
 		r.Seconds = append(r.Seconds, Second{i, w.load()})
 	}

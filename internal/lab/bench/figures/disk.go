@@ -65,7 +65,7 @@ type Disk struct {
 }
 
 func (w *window) disk() *Disk {
-	if len(w.stores) == 0 {
+	if len(w.stores) == 0 || w.uncounted {
 		return nil
 	}
 	var wakeUps, newBookings, others, scattered struct{ reads, bytes float64 }
@@ -126,7 +126,7 @@ func (d *Disk) sum(table, words string) (sum float64) {
 
 // printDisk writes a table of the phases, and one of the busiest tables in the measured phases.
 func (r *Result) printDisk(w io.Writer) {
-	if r.Disk == nil {
+	if !slices.ContainsFunc(r.Phases, func(p Phase) bool { return p.Disk != nil }) {
 		return
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
@@ -138,8 +138,15 @@ func (r *Result) printDisk(w io.Writer) {
 				d.LoopReadsPerS, d.LoopReadsPerSMax, d.ReadsPerS, d.ScatteredReadsPerS)
 		}
 	}
-	fmt.Fprintln(table)
-	d := r.Disk
+	if r.Disk != nil {
+		fmt.Fprintln(table)
+		r.Disk.printTables(table)
+	}
+	_ = table.Flush() // as with every line that is printed
+	fmt.Fprintln(w)
+}
+
+func (d *Disk) printTables(table io.Writer) {
 	traffic := func(name string) float64 {
 		return d.sum(name, "disk_read_bytes") + d.sum(name, "flushed_bytes") + d.sum(name, "compacted_bytes")
 	}
@@ -150,6 +157,4 @@ func (r *Result) printDisk(w io.Writer) {
 		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t\n", name, of("disk_reads loop"), of("disk_reads beside"), of("disk_read_bytes")/1000,
 			max(of("fetched_rows")-of("fetched_rows_used"), 0), of("flushed_rows"), of("deleted_rows"), of("flushed_bytes")/1000, of("compacted_bytes")/1000)
 	}
-	_ = table.Flush() // as with every line that is printed
-	fmt.Fprintln(w)
 }

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"keelson.dev/keelson/internal/lab/bench/workload"
 )
 
 func TestReadsAreSharedOutAmongWakeUpsAndNewBookings(t *testing.T) {
@@ -33,6 +35,10 @@ func TestReadsAreSharedOutAmongWakeUpsAndNewBookings(t *testing.T) {
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
+	if w.uncounted = true; w.disk() != nil {
+		t.Error("phases of which one was not counted have figures")
+	}
+	w.uncounted = false
 	if w.stores = nil; w.disk() != nil {
 		t.Error("nodes that count nothing have figures")
 	}
@@ -52,5 +58,25 @@ func TestAPhasesWorstStretch(t *testing.T) {
 		if got := [2]float64{run.slowest(phase[0], phase[1]), run.slowUntil(phase[0], phase[1])}; got != want {
 			t.Errorf("in the seconds %v, the lowest rate and the end of slow bookings are %v, and not %v", phase, got, want)
 		}
+	}
+}
+
+func TestADipAcrossTwoPhasesIsSeenWhole(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"phases": [{"seconds": 10, "measure": false}, {"seconds": 20, "measure": true}, {"seconds": 20, "measure": true}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := tally{Run: Run{Schedule: w.Schedule()}}
+	for second := range 50 {
+		steps := 100
+		if second < 10 {
+			steps = 0
+		} else if second >= 25 && second < 35 {
+			steps = 84
+		}
+		run.seconds = append(run.seconds, &window{steps: steps})
+	}
+	if got := [3]float64{run.slowest(10, 30), run.slowest(30, 50), run.slowestMeasured()}; got != [3]float64{92, 92, 84} {
+		t.Errorf("the lowest rates of each phase, and of both, are %v", got)
 	}
 }

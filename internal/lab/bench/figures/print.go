@@ -62,6 +62,7 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 		line("reads_per_new_booking", d.ReadsPerNewBooking)
 		line("loop_reads_per_s_max", d.LoopReadsPerSMax)
 	}
+	line("slowest_10_s_steps_per_s", r.Slowest)
 	line("stolen_share", f.StolenShare)
 	line("longest_gap_ms", f.LongestGap)
 	line("generator_lag_p99_ms", f.GeneratorLag.P99)

@@ -12,6 +12,8 @@ type Result struct {
 	Audit string `json:"audit"`
 	// Figures are over the measured phases.
 	*Figures
+	// Slowest is as a Phase's, but its ten seconds may span measured phases that follow each other.
+	Slowest    float64     `json:"slowest_10_s_steps_per_s"`
 	Partitions int         `json:"partitions"`
 	Logs       Logs        `json:"logs"`
 	Slow       SlowEntries `json:"slow_entries"`
@@ -69,7 +71,7 @@ type Figures struct {
 	// StoredBytesPerBooking is the growth of one copy of the state on disk, without the log, for each booking that ended.
 	// It is null if nothing was flushed meanwhile.
 	StoredBytesPerBooking *float64 `json:"stored_bytes_per_booking"`
-	// Disk is null if the nodes do not count their reads.
+	// Disk is null if the nodes do not count their reads, or one did not answer at the edge of a phase.
 	Disk *Disk `json:"disk"`
 	// StolenShare is the part of the benchmark's machine that its host took.
 	StolenShare float64 `json:"stolen_share"`

@@ -40,6 +40,7 @@ type window struct {
 	nodeRSS, folderMB, written, stored     int64
 	stores                                 StoreCounts
 	replicas                               int
+	uncounted                              bool // stores lacks a phase
 }
 
 func (w *window) addStep(b *workload.Booking, step timeline.Step) {

@@ -1,6 +1,9 @@
 package figures
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// slowestSeconds is the length of a phase's worst stretch.
@@ -33,6 +36,23 @@ func (t *tally) slowest(from, to float64) float64 {
 		}
 	}
 	return ratio(float64(fewest), float64(span))
+}
+
+// slowestMeasured sees a dip that lies across the edge of two phases, of which each phase sees only a part.
+func (t *tally) slowestMeasured() float64 {
+	var rates []float64
+	s, first := t.Schedule, 0
+	for i, p := range s.Phases {
+		if !p.Measure {
+			first = i + 1
+		} else if i+1 == len(s.Phases) || !s.Phases[i+1].Measure {
+			rates = append(rates, t.slowest(s.PhaseStart(first).Seconds(), s.PhaseStart(i+1).Seconds()))
+		}
+	}
+	if len(rates) == 0 {
+		return 0
+	}
+	return slices.Min(rates)
 }
 
 func (t *tally) slowUntil(from, to float64) (until float64) {
