@@ -689,3 +689,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [fixes-of-values-in-format-13](fixes-of-values-in-format-13.md) | The fixes of values and keys, in format 13 |
 | [refunds-in-format-13](refunds-in-format-13.md) | Owed refunds in format 13: three wrong answers |
 | [fixes-of-runs-in-format-13](fixes-of-runs-in-format-13.md) | Holes in the fixes of the barrier, of popped jobs and of owed refunds |
+| [buckets-in-format-13](buckets-in-format-13.md) | Backups in a bucket: what an independent test found |
+| [instruments-in-format-13](instruments-in-format-13.md) | Ways in which the instruments for cold state misled |

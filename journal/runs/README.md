@@ -33,3 +33,6 @@
 | [tests-replaced-for-format-13-values](tests-replaced-for-format-13-values.md) | Tests replaced for format 13: values that are read in part |
 | [tests-replaced-for-format-13-fixes](tests-replaced-for-format-13-fixes.md) | Tests replaced for format 13: the fixes of keys |
 | [tests-replaced-for-format-13-refunds](tests-replaced-for-format-13-refunds.md) | Tests replaced for format 13: owed refunds and the console's actions |
+| [mutants-in-format-13](mutants-in-format-13.md) | The planted bugs against format 13 |
+| [tests-replaced-for-format-13-buckets](tests-replaced-for-format-13-buckets.md) | Tests replaced for format 13: backups |
+| [tests-replaced-for-format-13-instruments](tests-replaced-for-format-13-instruments.md) | Tests that the instruments for cold state changed |
