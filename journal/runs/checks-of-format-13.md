@@ -1,0 +1,48 @@
+# The checks of format 13's rules
+
+## The reproductions of known bugs
+
+The 192 checks of known bugs ran once at `c16c66bb`, seven at a time on a crowded machine. 178 held. These did not:
+
+| checks | result | why |
+|---|---|---|
+| LG2, LG3, OP4, OP7, OP9 | not checked | They are about one replica on several nodes, which is refused. LG3, OP4, OP7 and OP9 held on a build that was patched to found in format 12. LG2 needs the balancer to spread lone replicas, which it no longer does. |
+| LD12, LD14, PT24, PT29 | not checked | They use that shape only to stop one partition. Ports to six, seven and nine nodes held, and each showed its bug on a build from before its fix. |
+| BU11 | not checked | It needs the SDK of format 5 to connect, which is refused. |
+| KN13, KN21 | broken | They raise only to format 9, whose entries must apply as in their release. With a raise to 13 in its place, both held. |
+| TS8 | broken | It is an assumption now: the language runs `finally`. |
+| US2 | not checked | It could not tell at `c0b31c01` either. Its run neither ends 12 workers nor is paused within 80 s, or within 240. |
+
+Of the twelve newer cases, RD1, RD2, RD3, US, PB1 to PB5 and PB7 held. RD4 founds two nodes, which is refused. Its port to six held, and showed the bug at `c0b31c01`.
+PB6 is still broken: programs that meet a restored cluster wait in silence. It belongs with the archive. Controls were not run.
+
+## Independent tests
+
+Each rule was tested on real processes by a model that had not written it. Two more tests then aimed at the first ones' fixes, and found as much again in values and in the barrier.
+
+| test | its file |
+|---|---|
+| values that are read in part | [the rule](../bugs/values-in-format-13.md), [its fixes](../bugs/fixes-of-values-in-format-13.md) |
+| keys, pipes, bounds and old SDKs | [keys](../bugs/keys-in-format-13.md) |
+| races, popped jobs and time-outs | [branches](../bugs/branches-in-format-13.md) |
+| refunds and the calls before them | [the barrier](../bugs/barrier-in-format-13.md), [owed refunds](../bugs/refunds-in-format-13.md), [their fixes](../bugs/fixes-of-runs-in-format-13.md) |
+| one replica, logs and HTTP/2 | [nodes](../bugs/nodes-in-format-13.md) |
+| backups in a bucket | [buckets](../bugs/buckets-in-format-13.md) |
+| the instruments for cold state | [instruments](../bugs/instruments-in-format-13.md) |
+
+The fixes of those two later tests were only read afterwards. The check of every promise has not been repeated. The outside recorder of format 12 does not know the
+compensations that a terminate now lists, and reports each as a breach of D51.
+
+## A run of the tests that failed
+
+One `make test` at `89947adb` ran at a low priority beside eight other workloads, with a load average of over 400. Six trials failed in it by running out of time:
+two of upgrades, two of quarantines, one of a recovery, and the one with 40,000 unanswered steps. Nothing in them was changed.
+
+## What the rules cost the booking
+
+`sprint.json` ran three times in turn with `c0b31c01`, on 32 otherwise idle EPYC cores, each build with its own harness. Every audit passed, at 79,800 steps a second. No run was healthy.
+
+| build | stolen, % | p50 to reserve, ms | p99, ms | nodes, µs a step | workers, µs | longest gap, ms |
+|---|---|---|---|---|---|---|
+| `c0b31c01` | 1.1, 0.3, 0.3 | 15.3, 14.6, 14.0 | 38.4, 32.4, 31.6 | 123, 119, 118 | 107, 106, 105 | 206, 187, 146 |
+| `89947adb`, with all seven rules | 2.9, 0.3, 0.4 | 16.9, 15.3, 14.5 | 43.8, 36.1, 33.8 | 122, 122, 119 | 108, 108, 106 | 116, 212, 148 |
