@@ -120,7 +120,7 @@ mutants: ## Plant bugs, one at a time, and show that the simulator catches each
 	go run ./internal/lab/cmd/mutants
 
 FUZZ_SEED ?= 1
-FUZZ_SEEDS ?= 300
+FUZZ_SEEDS ?= 500
 fuzz: ## Send random commands through the views: FUZZ_SEEDS trials from FUZZ_SEED on (FUZZ has more flags: -steps, -large, -trace)
 	go test ./internal/lab/fuzz -count=1 -timeout=0 -first=$(FUZZ_SEED) -seeds=$(FUZZ_SEEDS) $(FUZZ)
 

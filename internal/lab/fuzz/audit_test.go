@@ -45,8 +45,11 @@ func (w *trial) drain() {
 	w.pass(hoursMs)
 	w.settle()
 	lasting := strings.Fields("chores sessions replies inbox change-logs streams records limits limit-versions limit-messages-sent limit-messages-received limit-gap")
-	if w.recovered > 0 { // Only such trials put keys, and release runs.
-		lasting = append(lasting, "gates", "keys", "releases")
+	if w.recovered > 0 { // Only such trials release runs.
+		lasting = append(lasting, "gates", "releases")
+	}
+	if w.tally["deposed leaders"] > 0 { // Nothing else puts keys.
+		lasting = append(lasting, "keys")
 	}
 	schemas := view.Schemas()
 	isLasting := func(table state.Table) bool { return slices.Contains(lasting, schemas[table].Name) }

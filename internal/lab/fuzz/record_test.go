@@ -140,7 +140,7 @@ func (w *trial) observe(p *partition) {
 			w.fail("steps", "%s has %d events and counts %d", r.ID, len(events), r.Steps)
 		}
 		places := map[string]bool{}
-		for _, e := range events {
+		for i, e := range events {
 			place := fmt.Sprint(e.Place.Branch, e.Place.Number)
 			if places[place] {
 				w.fail("place", "%s has %s twice", r.ID, place)
@@ -149,7 +149,7 @@ func (w *trial) observe(p *partition) {
 			switch token := generate.TokenOf(e.Result); {
 			case strings.HasPrefix(token, "step"):
 				w.recorded[token] = true
-			case strings.HasPrefix(token, "sig") && isLosers(e, events): // It may have been given back.
+			case strings.HasPrefix(token, "sig") && mayBeGivenBack(events, i):
 				if at, ok := w.readAt[token]; !ok || at == fmt.Sprint(place, "@", e.TimeMs) {
 					w.readAt[token] = ""
 				} else if at != "" && w.readMs[token] < e.TimeMs {
@@ -192,7 +192,15 @@ func (p *partition) awaited() map[state.Topic]string {
 	return all
 }
 
-// isLosers tells whether an event's branch has lost a race. A loser's compensation may read a signal after that.
+// mayBeGivenBack is for a wait that has read a signal. Once a branch has lost, only its compensations can read any.
+func mayBeGivenBack(events []*api.Event, i int) bool {
+	if events[i].Compensating {
+		return isLosers(events[i], events)
+	}
+	return isLosers(events[i], events[i:])
+}
+
+// isLosers tells whether these events show that an event's branch has lost a race.
 func isLosers(e *api.Event, events []*api.Event) bool {
 	return slices.ContainsFunc(events, func(l *api.Event) bool {
 		if l.Kind != api.StepKind_STEP_KIND_WIN {

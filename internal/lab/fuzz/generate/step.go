@@ -102,7 +102,9 @@ func (g *Generator) commit(r rows.Run, c *api.Command, visit *pb.Open) {
 	s.Kind = api.StepKind_STEP_KIND_COMMIT
 	route := Pick(g.Dice, api.Route(r.ID), g.Route())
 	if visit != nil {
-		s.AtSite, s.Compensating = true, visit.Compensating // Home has judged the step by what its opening said.
+		if s.AtSite = true; g.OnlyTame { // The order of effects is promised only to a worker that keeps to what its opening said.
+			s.Compensating = visit.Compensating
+		}
 		for _, other := range routes {
 			if api.RouteSlot(rows.Namespace, other) == visit.Site {
 				route = other
