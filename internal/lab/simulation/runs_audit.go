@@ -63,7 +63,7 @@ func (t *task) auditRuns() {
 		c.auditEnd(r, history.Run, recorded)
 	}
 	t.auditCarts(undelivered)
-	c.auditTenders(undelivered)
+	t.auditTenders(undelivered)
 	c.require(len(undelivered) == 0, signalsOnce, "nothing else should be undelivered: %v", undelivered)
 	for _, route := range c.routes {
 		count := numberOf(t.ask(&api.Query{Kind: get(counterOf(route))}).GetKey())

@@ -165,14 +165,14 @@ func (r *tenderRun) race(number uint32) {
 
 // auditTenders settles the fates of the writes: one has applied if and only if a carrier was given its token. It also checks that no
 // update is a dead letter.
-func (c *cluster) auditTenders(undelivered map[string][]*api.Job) {
+func (t *task) auditTenders(undelivered map[string][]*api.Job) {
+	c := t.c
 	for _, id := range c.tenders.ids {
-		mayOwe := slices.Contains(c.tenders.terminated, id)
-		for _, letter := range undelivered[id] {
-			if mayOwe && isOfCompensation(letter) && letter.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT {
-				mayOwe = false
-				continue
-			}
+		letters := undelivered[id]
+		if slices.Contains(c.tenders.terminated, id) {
+			letters = t.auditOwedByTender(id, letters)
+		}
+		for _, letter := range letters {
 			c.require(letter.Undelivered.Signal == "hurry", updatesOnce, "an update is a dead letter: %v", letter)
 		}
 		delete(undelivered, id)
@@ -191,4 +191,21 @@ func (c *cluster) auditTenders(undelivered map[string][]*api.Job) {
 		answer.applied()
 		c.counts["updates answered"]++
 	}
+}
+
+// auditOwedByTender gives the other letters of a tender that was sent a terminate. It has no compensations, so it can only be in doubt,
+// and only if that terminate has ended it.
+func (t *task) auditOwedByTender(id string, letters []*api.Job) (others []*api.Job) {
+	c, describe := t.c, &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}
+	info := t.ask(&api.Query{Kind: describe}, api.Code_CODE_NOT_FOUND).GetRun()
+	others = slices.DeleteFunc(slices.Clone(letters), isOfCompensation)
+	listed := len(letters) - len(others)
+	c.require(listed == int(min(info.GetOwedCompensation(), 1)), stepsOnce, "%v is listed as %v", info, letters)
+	if i := slices.IndexFunc(letters, isOfCompensation); i >= 0 {
+		owed := letters[i].Undelivered
+		c.require(info.Status == api.RunStatus_RUN_STATUS_TERMINATED && info.OwedCompensation == api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT &&
+			owed.Reason == api.Undelivered_REASON_IN_DOUBT && owed.Uid == info.Uid, stepsOnce, "%v is listed as %v", info, letters[i])
+		c.counts["tenders that a terminate left in doubt"]++
+	}
+	return others
 }
