@@ -127,6 +127,12 @@ def test_rows_that_are_sorted_and_changed_must_each_fit_into_all():
     assert unread(table(lambda row: {"fee": 0, "note": "", **row}), stored) == []
 
 
+def test_rows_that_stay_in_their_places_may_each_have_a_set():
+    rows = list[pydantic.create_model("Row", tags=(set[int], ...))]
+    assert unread(rows, '[{"tags":[2,1,3]},{"tags":[3,2]}]') == []
+    assert unread(rows, '[{"tags":[2,1,3]},{"tags":[3,2],"x":1}]') == ["x"]
+
+
 def test_a_default_does_not_pass_for_a_field_that_a_model_has_not_read():
     assert unread(pydantic.create_model("Plan", months=(int, 0)), '{"Months":5}') == ["Months"]
 

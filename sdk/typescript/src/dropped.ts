@@ -101,13 +101,13 @@ function fieldsOf(old: Record<string, unknown>, kept: unknown, path: string): Pa
  * A codec may sort an array. So each element that comes back whole is left out with its copy, and the others are paired in order.
  * If those have changed places too, nothing says which is which, and each must fit into all.
  */
-function elementsOf(old: unknown[], kept: unknown, path: string): Pair[] {
+function* elementsOf(old: unknown[], kept: unknown, path: string): Iterable<Pair> {
   const written: unknown[] = Array.isArray(kept) ? kept : [kept];
   const [before, after] = [old.map((each) => formOf(each)), written.map((each) => formOf(each))];
   const [changed, others] = [unmatched(old, before, after), unmatched(written, after, before)];
-  if (changed.length > others.length || !haveMoved(changed, others)) return changed.map((each, at) => [each, others[at], `${path}[]`]);
-  const shapes = [...new Map(others.map((each) => [formOf(each, () => ""), each])).values()];
-  return changed.flatMap((each) => shapes.map((other): Pair => [each, other, `${path}[]`]));
+  const inOrder = changed.length > others.length || !haveMoved(changed, others);
+  const shapes = inOrder ? undefined : [...new Map(others.map((each) => [formOf(each, () => ""), each])).values()];
+  for (const [at, each] of changed.entries()) for (const other of shapes ?? [others[at]]) yield [each, other, `${path}[]`];
 }
 
 /** The elements for which the other array has no copy left, in their place or elsewhere. */
@@ -125,7 +125,9 @@ function haveMoved(old: unknown[], kept: unknown[]): boolean {
   return old.some((each, at) => leavesOf(each, "").some((leaf) => all.has(leaf) && !own[at]!.has(leaf)));
 }
 
+/** The order within an inner array tells nothing, since that may be sorted too. */
 function leavesOf(value: unknown, path: string): string[] {
+  if (Array.isArray(value)) return value.flatMap((each) => leavesOf(each, `${path}[]`));
   if (isObject(value)) return Object.entries(value).flatMap(([name, part]) => leavesOf(part, `${path}.${name}`));
   return value === null ? [] : [`${path}=${JSON.stringify(value)}`];
 }

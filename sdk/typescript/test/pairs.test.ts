@@ -119,6 +119,12 @@ test("rows that are sorted and changed must each fit into all", () => {
   );
 });
 
+test("rows that stay in their places may each sort an array", () => {
+  const parse = (rows: any[]) => rows.map(({ tags }) => ({ tags: [...tags].sort() }));
+  assert.equal(dropped(parse, '[{"tags":["b","a","c"]},{"tags":["c","b"]}]'), undefined);
+  assert.equal(dropped(parse, '[{"tags":["b","a","c"]},{"tags":["c","b"],"x":1}]'), '"[].x"');
+});
+
 test("rows may become alike by a default, or by dropping a field", () => {
   const parse = (rows: any[]) => rows.map(({ to, tons = 1 }) => ({ to, tons }));
   assert.equal(dropped(parse, '[{"to":"a"},{"to":"a","tons":1}]'), undefined);

@@ -98,15 +98,20 @@ def _unmatched(forms: dict[int, object], others: dict[int, object]) -> Iterator[
 
 def _pairs(old: list[Any], kept: list[Any]) -> Iterator[tuple[Any, Any]]:
     """Pairs changed items in order. If they have changed places too, nothing says which is which, and each must fit into all."""
-    own = [set(_leaves(item)) for item in kept]
+    own = [_values_in(item) for item in kept]
     every: set[object] = set().union(*own)
-    if any(leaf in every and leaf not in leaves for item, leaves in zip(old, own, strict=False) for leaf in _leaves(item)):
-        shapes = {frozenset(path for path, _ in leaves): item for item, leaves in zip(kept, own, strict=True)}
+    if any((_values_in(item) - values) & every for item, values in zip(old, own, strict=False)):
+        shapes = {frozenset(path for path, _ in _leaves(item)): item for item in kept}
         return product(old, shapes.values())
     return zip(old, kept, strict=False)
 
 
-def _leaves(data: Any, path: tuple[object, ...] = ()) -> Iterator[tuple[object, object]]:
+def _values_in(item: Any) -> set[object]:
+    """The order within an inner list tells nothing, since that may be sorted too."""
+    return {(tuple(name for name in path if isinstance(name, str)), value) for path, value in _leaves(item)}
+
+
+def _leaves(data: Any, path: tuple[object, ...] = ()) -> Iterator[tuple[tuple[object, ...], object]]:
     if isinstance(data, dict | list):
         for name, part in data.items() if isinstance(data, dict) else enumerate(data):
             yield from _leaves(part, (*path, name))
