@@ -161,6 +161,7 @@ func TestMoreRunsThanOneBulkActionCanNameAreAllTakenAndNoOther(t *testing.T) {
 	s.press("Act on all…")
 	s.see("It takes these 1,101 unfinished runs, and no other.", "among 2 bulk actions", "bk-1101")
 	s.check(s.client.ResumeRun(t.Context(), "bk-500"))
+	must(keelson.NewWorkflow[int, int]("booking").Start(t.Context(), s.client, "late", 0))(t)
 	s.refuseSecond("Bulks/Start")
 	s.begin("T")
 	s.see("It is done only in part.", "sent for 550 of the runs")
@@ -168,6 +169,7 @@ func TestMoreRunsThanOneBulkActionCanNameAreAllTakenAndNoOther(t *testing.T) {
 	s.see("completed 550 0", "completed 551 0")
 	s.wantCount(keelson.RunFilter{Status: keelson.RunTerminated}, 1101)
 	s.wantCount(keelson.RunFilter{IDPrefix: "bk-500", Status: keelson.RunReady}, 1)
+	s.wantCount(keelson.RunFilter{IDPrefix: "late", Status: keelson.RunReady}, 1)
 }
 
 func TestThePartsOfAnActionShareItsRateAndAreStoppedTogether(t *testing.T) {
