@@ -36,4 +36,5 @@
 | [mutants-in-format-13](mutants-in-format-13.md) | The planted bugs against format 13 |
 | [tests-replaced-for-format-13-buckets](tests-replaced-for-format-13-buckets.md) | Tests replaced for format 13: backups |
 | [tests-replaced-for-format-13-instruments](tests-replaced-for-format-13-instruments.md) | Tests that the instruments for cold state changed |
+| [tests-replaced-for-format-13-last](tests-replaced-for-format-13-last.md) | Tests replaced for format 13: the last changes, and the audit of tenders |
 | [checks-of-format-13](checks-of-format-13.md) | The checks of format 13's rules |

@@ -9,7 +9,7 @@ A second reader, a model, read the diffs of the tests of backups and restores si
 | `internal/cli/restore_warning_test.go` | It names formats 9 and 12 in place of `format.Last`. | Stricter: it has both sides of the gate. |
 | `internal/node/restore_revoked_test.go` | It restores to three of four nodes, and not two of three. | Only a cluster of two nodes is ended. As strict. |
 
-That reader then changed three tests with [its own mends](../bugs/buckets-in-format-13.md). **Nobody else has confirmed these yet.**
+That reader then changed three tests with [its own mends](../bugs/buckets-in-format-13.md). [Another reader](tests-replaced-for-format-13-last.md) has confirmed them.
 
 - `TestARepeatToABucketMovesOnlyWhatIsNewAndARestoreReadsItOnce` demanded that the second backup not read the server's copies, which let rot
   reach both sides. That backup may read them once. All other bounds, and those of the other three backups, are unchanged.

@@ -11,4 +11,4 @@ Judged from the diffs by a second reader, a model, who wrote none of them.
 | Format 12's test of a loop of waits, folded into `TestALoserThatWaitedAgainListsItsSignal` | Its steps are the third row's. Format 12 has the three values of `c0b31c01`, and format 13 keeps its own. Confirmed. |
 | `TestAnotherLosersWaitDoesNotMakeASignalAHeartbeat`, in format 12 | Only that format has the excuse that it checks. Confirmed. |
 
-The reader's own change of `TestABookingAllocatesLittle` is described with the finds, and awaits another reader.
+The reader's own change of `TestABookingAllocatesLittle` is described with the finds, and [another reader](tests-replaced-for-format-13-last.md) has confirmed it.
