@@ -40,7 +40,7 @@ type ConsumeOptions struct {
 }
 
 // Consume calls handle for the queue's jobs until ctx ends, then waits for the calls under way and,
-// for at most a second more, for their acks. It then returns nil. It leases only as many jobs as it can start at once, and extends each lease while
+// for at most three seconds more, for their acks. It then returns nil. It leases only as many jobs as it can start at once, and extends each lease while
 // the codec and handle run. A job is acked if handle returns nil, and released if it fails or panics.
 // One that the [PayloadCodec] cannot open is given back, and loses no attempt.
 //

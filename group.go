@@ -44,7 +44,7 @@ type GroupOptions struct {
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
 // so a member leaves some to be handled again only if it dies or loses its lease. Once ctx has ended, the member
 // keeps each stream until the call of handle that is under way for it has returned: see [GroupOptions.StopTimeout]. Consume then
-// waits for at most a second to leave the group, and then goes on trying in the background until the client is closed.
+// waits for at most three seconds to leave the group, and then goes on trying in the background until the client is closed.
 //
 // A group's name has no prefix, so handles share it. Consume fails with ErrInvalid if the group has a
 // stream that is not this handle's.

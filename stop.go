@@ -11,7 +11,8 @@ const (
 	// defaultStopTimeout leaves time to hand work over before Kubernetes or ECS kills the process, which is after 30 seconds.
 	defaultStopTimeout = 25 * time.Second
 	// reportGrace is how long a consumer that was told to stop goes on trying to report what it has done.
-	reportGrace = time.Second
+	// It outlasts a change of leader or a few slow syncs, and with defaultStopTimeout stays below those 30 seconds.
+	reportGrace = 3 * time.Second
 )
 
 // stopTimeoutOf reads the option StopTimeout of a worker or a consumer.

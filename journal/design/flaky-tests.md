@@ -362,3 +362,10 @@ The limits are the same. To take a count again when it was over the limit was tr
 
 Under the race detector, the case "sleeps" of `TestAFullHistoryBlocksItsRunUntilACancelOrNewCode` takes 43 s of its 120 on three cores. Its profile
 shows no hot spot, only 20,000 steps. It is unchanged, so a machine that is three times slower would fail it.
+
+## A stopping consumer's last ack
+
+**`TestAStopLetsWorkFinishForATimeAndCostsNoAttempt`** failed once in a whole run at `97224e6b`: a Go consumer that was stopping gave up its ack after a second. The lone node's log
+showed syncs of up to 240 ms a moment before, and since KN6's fix each of its entries takes two. So we infer that the ack waited behind another entry for four of them. A change of leader
+would do the same to a user, whose finished job would run again. Go and TypeScript now wait three seconds, as Python did. The test is unchanged, and
+`TestAStoppedConsumersAckOutlastsAStallOfOverASecond` fails every time without the fix.

@@ -24,7 +24,7 @@ func TestAConsumerStopsThoughItsLastReportGetsNoAnswer(t *testing.T) {
 			own := client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}
 			began := time.Now()
 			play(t, "testdata/unanswered", own, own)
-			// Each of the two consumers waits a second for its answer. A slow machine can only add to that.
+			// Each of the two consumers waits at least a second for its answer. A slow machine can only add to that.
 			if time.Since(began) < 1900*time.Millisecond {
 				t.Error("a consumer did not wait for its report")
 			}

@@ -75,6 +75,22 @@ func TestAStoppedConsumerWaitsToGiveItsJobBackOverASlowLink(t *testing.T) {
 	f.gives(true)(info.Ready == 1, err)
 }
 
+func TestAStoppedConsumersAckOutlastsAStallOfOverASecond(t *testing.T) {
+	f := newFixture(t, nodetest.Options{Configure: nodetest.InMemory})
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 1)))
+	client, requests, _ := f.proxiedClient(nil)
+	ctx, stop := context.WithCancel(f.ctx)
+	defer stop()
+	f.ok(chores.Consume(ctx, client, keelson.ConsumeOptions{Concurrency: 1, Lease: time.Hour}, func(context.Context, keelson.Job[int]) error {
+		requests.Lock()
+		time.AfterFunc(1200*time.Millisecond, requests.Unlock)
+		stop()
+		return nil
+	}))
+	info, err := chores.Describe(f.ctx, f.client)
+	f.gives(true)(info.Ready+info.Leased == 0, err)
+}
+
 func TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
 	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1})))

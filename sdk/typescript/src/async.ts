@@ -195,8 +195,8 @@ export function outlive(parent: AbortSignal, ms: number): AbortController {
   return later;
 }
 
-/** How long a consumer that was told to stop goes on trying to report what it has done. */
-const STOP_GRACE_MS = 1000;
+/** How long a consumer that was told to stop goes on trying to report what it has done. It outlasts a change of leader. */
+const STOP_GRACE_MS = 3000;
 
 /**
  * Is `within` for a report that is worth making even while shutting down, but must not hold the shutdown up while the cluster is

@@ -143,7 +143,7 @@ export class Streams<T> {
    * order, and different streams' at the same time. Its signal aborts when the stream is to go to another member.
    *
    * Every record is handled at least once. Positions are saved every second and when a stream moves, so only a member that dies,
-   * or loses its lease, leaves some to be handled again. A member that is stopped waits at most a second to leave the group,
+   * or loses its lease, leaves some to be handled again. A member that is stopped waits at most 3 s to leave the group,
    * and then goes on trying in the background until the client is closed.
    *
    * A group's name has no prefix, so handles share it. It fails as `"invalid"` if the group has a stream that is not this handle's.
