@@ -23,8 +23,9 @@ import (
 var (
 	// spread has the names of the packages whose tests each get a process.
 	spread = []string{simulator, "replica", "partition", "view", "workflow", "store", "raftlog"}
-	// longest has those that take longest, and so begin first.
-	longest = []string{simulator, "trials", "node", "conformance", "bench", "release", "docs", "sdktest"}
+	// longest has those that take longest, and so begin first. The trials and the conformance suite each begin by starting hundreds
+	// of processes on one disk, so they are kept apart.
+	longest = []string{simulator, "trials", "node", "bench", "release", "docs", "conformance", "sdktest"}
 )
 
 // The simulator only computes, so it gives way to the tests that have real time-outs.
