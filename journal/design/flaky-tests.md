@@ -369,3 +369,8 @@ shows no hot spot, only 20,000 steps. It is unchanged, so a machine that is thre
 showed syncs of up to 240 ms a moment before, and since KN6's fix each of its entries takes two. So we infer that the ack waited behind another entry for four of them. A change of leader
 would do the same to a user, whose finished job would run again. Go and TypeScript now wait three seconds, as Python did. The test is unchanged, and
 `TestAStoppedConsumersAckOutlastsAStallOfOverASecond` fails every time without the fix.
+
+The next whole run, at `800b5fe2`, failed in another case of that test: a Python worker lost its lease during a call of 2.5 s, while the node reported slow syncs. **The cause is not proven.**
+With six copies on each pair of cores, no copy failed in either this build or `c0b31c01`: 46 and 43 of 48 passed, and the rest had not ended after 80 s. Beside six writers that kept the disk full of
+syncs, no copy of either build ended within 70 s. Both failures came in the suite's first minute, when the trials and the conformance suite started their processes together, and a lone node's
+two syncs for each entry may make a stall of the disk count double. So the conformance suite now begins after the first packages. No test changed, and nothing shows yet that this is enough.
