@@ -8,7 +8,7 @@ Found by an independent test of those fixes, on real processes. Each find was re
 | **AG4.** A parent was replaced twice while its child's partition was down. 10 of 10 refunds came before the child was terminated, and one child then charged. | The third run watched only the second's scope, for 20 s. | A run takes up the watches of the one that it replaces. | `TestARunWaitsForTheTerminatedChildOfARunThatWasReplacedBeforeTheLast` |
 | **AG5, a.** A run popped the same job twice, and later shipped it after a rival had. Go and TypeScript, no fault. | The [report](branches-in-format-13.md) of the first lease named the job's id, and so excused the second. | A job that is popped again is held under its later lease only. | rows of `TestAPoppedJobIsHeldUntilItIsAckedOrReleased` |
 | **AG5, b.** The same, after a race's loser was told of the loss and had popped another job. | That pop dropped the job, and the join took this for an ack. | No pop in an arm drops a job of the forking branch. | the same |
-| **AG6.** A run with a bug in its first compensation was paused and then terminated. It had no [mark or letter](refunds-in-format-13.md). | A pause forgot why the run was blocked. | A pause keeps a bug. | a case of `TestATerminateListsWhatTheRunWasUndoing` |
+| **AG6.** A run with a bug in its first compensation was paused and then terminated. It had no [mark or letter](refunds-in-format-13.md). | A pause forgot why the run was blocked. | A run remembers a bug until it gets further. The first fix kept only the pause's trouble, which a resume then forgot. | a case of `TestATerminateListsWhatTheRunWasUndoing` |
 
 **A wrong guess.** AG4 did not show at first: when the child's partition returned, the order came before any worker. It took a second
 outage, of the parent's partition.
@@ -24,8 +24,8 @@ outage, of the parent's partition.
 
 - **AG2.** A run that replaces one that has *ended*, as canceled or failed, does not wait for that one's canceled children: 6 of 6, in `c0b31c01` too.
   Nothing promises it, and it takes a first run without compensations. To wait could hang, since those children may need the new run's room.
+  It is no loss: unlike a terminated child, a canceled one lives on, and undoes its own charge by its own compensations.
 - A run passes on eight watches at most, and none once it has ended and is 20 s old.
-- A resume forgets a bug. A run that is terminated before a worker has tried it again is not listed.
 
 ## Leads, read and not tried
 

@@ -31,7 +31,8 @@ The same test found these, and left them.
 ## Left
 
 - Code that fails with no failed step just before, as after a time-out, a parallel step or a result that it dislikes, looks like code that goes
-  forward until it sends its first compensation. Only the SDK could tell.
+  forward until it sends its first compensation. Only the SDK could tell. Nobody has been told of that failure, so the terminate
+  simply comes before it.
 - A retry has only its error's text. So a refund that timed out is still marked `failed` if its run is terminated in the back-off, or if a later
   attempt fails otherwise. So is a parent that passes on its child's error. The guide says that `failed` means only that no success was recorded.
 - The count on the console's first page leaves out a run that was replaced, and one that ended before the raise. Their letters stay.

@@ -32,6 +32,7 @@ const (
 // depend on the number of workers.
 func (r *run) block(why *api.Failure) {
 	r.Trouble, r.BranchMovedAtMs = why, 0
+	r.StoppedByBug = r.StoppedByBug || r.tx.HasFormat(13) && why.GetKind() == api.Failure_KIND_PANIC
 	if r.WakeAtMs == 0 {
 		const enoughDoublings = 20
 		backOffMs := min(int64(firstBlockedBackOffMs)<<min(r.Blocks, enoughDoublings), maxBlockedBackOffMs)
@@ -40,8 +41,14 @@ func (r *run) block(why *api.Failure) {
 	}
 }
 
-// unblock is for a run that has got further, or that an operator wants tried again at once.
+// unblock is for a run that has got further.
 func (r *run) unblock() {
+	r.StoppedByBug = false
+	r.tryAgain()
+}
+
+// tryAgain cuts the back-off short. The bug may be in the first compensation, so a terminate must still know of it.
+func (r *run) tryAgain() {
 	if r.Blocks > 0 {
 		r.WakeAtMs, r.WakeDoubt = 0, nil
 	}

@@ -91,6 +91,7 @@ var phaseRules = []rule{
 		}
 		return r.Ending == nil && len(r.TriedBy) <= maxTriedBy && distinct(r.TriedBy, equal)
 	}},
+	{"stopped_by_bug", "only a live run of format 13 remembers a bug", func(r *run) bool { return !r.StoppedByBug || r.Ending == nil && r.tx.HasFormat(13) }},
 	{"trouble", "only a run that is blocked or paused has trouble", func(r *run) bool { return r.Trouble == nil || r.Blocks > 0 || r.Paused }},
 
 	// Paused.

@@ -82,7 +82,7 @@ func (r *run) mayHaveFailed(events []*api.Event) bool {
 	}
 	last := events[len(events)-1]
 	isAwake := last.Kind == api.StepKind_STEP_KIND_WAIT && last.Failure.GetKind() == api.Failure_KIND_TIMEOUT
-	return last.Failure != nil && !isAwake || r.Trouble.GetKind() == api.Failure_KIND_PANIC
+	return last.Failure != nil && !isAwake || r.StoppedByBug || r.Trouble.GetKind() == api.Failure_KIND_PANIC
 }
 
 func (r *run) listOpenCompensation(owed api.OwedCompensation, o *pb.Open, when, what string) {

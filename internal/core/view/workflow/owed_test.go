@@ -130,6 +130,18 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 			h.blockBy(api.Failure_KIND_PANIC)
 			c.control(h.id(), pause)
 		}, "in_doubt", "in_doubt:", "0:charge"},
+		"blocked by a bug, and then resumed": {func(c *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			h.blockBy(api.Failure_KIND_PANIC)
+			c.control(h.id(), pause)
+			c.control(h.id(), api.Control_ACTION_RESUME)
+		}, "in_doubt", "in_doubt:", "0:charge"},
+		"going forward after a bug was mended": {func(c *cluster, h *held) {
+			h.step("0", call("charge", ""))
+			h.blockBy(api.Failure_KIND_PANIC)
+			c.control(h.id(), api.Control_ACTION_RESUME)
+			c.worker(home, longLease).take().step("1", call("ship", ""))
+		}, "", "", "0:charge 1:ship"},
 		"blocked by a bug with nothing to undo": {func(_ *cluster, h *held) { h.blockBy(api.Failure_KIND_PANIC) }, "", "", ""},
 		"blocked by code that does not match": {func(_ *cluster, h *held) {
 			h.step("0", call("charge", ""))

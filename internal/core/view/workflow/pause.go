@@ -44,15 +44,7 @@ func (r *run) pause(kind pb.Pause_Kind, why *api.Failure) {
 			return
 		}
 	}
-	r.Paused, r.Trouble, r.Pauses = true, r.troubleToKeep(), append(slices.Clip(pauses), &pb.Pause{Kind: kind, Why: why})
-}
-
-// troubleToKeep is what a pause leaves of a block: a terminate must know of a bug, which may be in the first compensation.
-func (r *run) troubleToKeep() *api.Failure {
-	if r.tx.HasFormat(13) && r.Blocks > 0 && r.Trouble.GetKind() == api.Failure_KIND_PANIC {
-		return r.Trouble
-	}
-	return nil
+	r.Paused, r.Trouble, r.Pauses = true, nil, append(slices.Clip(pauses), &pb.Pause{Kind: kind, Why: why})
 }
 
 func (r *run) pauses() []*pb.Pause {
@@ -72,7 +64,7 @@ func (r *run) endPauses(kinds ...pb.Pause_Kind) {
 	if len(left) == 0 || !r.tx.HasFormat(12) {
 		r.resume()
 	} else {
-		r.Pauses, r.Trouble = left, r.troubleToKeep()
+		r.Pauses, r.Trouble = left, nil
 	}
 }
 
@@ -91,7 +83,7 @@ func (r *run) resume() {
 		r.Losses.Crashes = aloneAfter // It may not have been mended, so it is tried alone again.
 	}
 	r.Paused, r.Pauses = false, nil
-	r.unblock()
+	r.tryAgain()
 }
 
 // trouble says why the run is paused or blocked. Several reasons have no cause, since the code of a key in doubt
