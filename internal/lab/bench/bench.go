@@ -49,8 +49,9 @@ type Options struct {
 	Listen string
 	// GeneratorZone is one of Zones, or AwayFromLeader. Without it, the generator has the zone after the last worker's.
 	GeneratorZone string
-	// GeneratorCores is how many cores the generator has to itself. The calling process gives them up for good.
-	GeneratorCores int
+	// GeneratorCores is how many cores the generator has to itself, and NodeCores how many the nodes have together.
+	// The calling process gives them up until the run ends.
+	GeneratorCores, NodeCores int
 	// LeaderZones are preferred for the leaders of a cluster that the benchmark founds.
 	LeaderZones []string
 	// WorkerCommand starts a worker in place of `tidewell worker`, and is given the same flags.
@@ -82,7 +83,8 @@ type run struct {
 	crew        *crew
 	audit       *audit.Audit
 
-	generatorCores []int // none if it shares all
+	// allCores are those that this process had. Each list is empty unless some have been set apart.
+	allCores, generatorCores, nodeCores []int
 
 	// inPowerCut lets a test change the nodes' disks while their power is off.
 	inPowerCut func() error
@@ -109,7 +111,7 @@ func Run(ctx context.Context, opts Options) (result *figures.Result, err error) 
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		err = errors.Join(err, r.close(err == nil && result.Passed()))
+		err = errors.Join(err, r.close(err == nil && result.Passed()), r.reuniteCores())
 	}()
 	if err := r.setUp(ctx); err != nil {
 		return nil, err
@@ -183,7 +185,7 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 
 func (r *run) startCluster(ctx context.Context) (err error) {
 	r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
-	opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure}
+	opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure, Cores: r.nodeCores}
 	opts.Faulty, opts.Zones, opts.Network = needsFaultyNodes(r.Workload) || r.PowerCut, Zones, r.network()
 	opts.LeaderZones, opts.MemoryMB, opts.CachesSharedBy = r.LeaderZones, r.Workload.NodeMemoryMB, r.Workload.CachesSharedBy
 	founding, cancel := context.WithTimeout(ctx, startTimeout)

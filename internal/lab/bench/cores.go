@@ -18,8 +18,10 @@ const (
 	minCores, maxShare = 8, 0.25
 )
 
-// GeneratorCoresFor is the Options.GeneratorCores that suit a workload on this machine.
-func GeneratorCoresFor(w *workload.Workload) int { return coresToSpare(w, len(process.OwnCores())) }
+// GeneratorCoresFor is the Options.GeneratorCores that suit a workload on this machine, beside Options.NodeCores.
+func GeneratorCoresFor(w *workload.Workload, nodeCores int) int {
+	return coresToSpare(w, len(process.OwnCores())-nodeCores)
+}
 
 func coresToSpare(w *workload.Workload, have int) int {
 	bookings := 0.0
@@ -35,19 +37,34 @@ func coresToSpare(w *workload.Workload, have int) int {
 	return int(need)
 }
 
-// divideCores takes the generator's cores from this process, and so from all others that it will start.
+// divideCores takes the nodes' and the generator's cores from this process, and so from all others that it will start.
 func (r *run) divideCores() error {
 	all := process.OwnCores()
-	rest := len(all) - r.GeneratorCores
+	spare := max(len(all)-1, 0)
 	switch {
-	case r.GeneratorCores == 0:
+	case r.GeneratorCores == 0 && r.NodeCores == 0:
 		return nil
-	case r.Listen != "":
+	case r.GeneratorCores != 0 && r.Listen != "":
 		return errors.New("the benchmark can give cores only to a generator that it starts itself")
-	case r.GeneratorCores < 0 || rest < 1:
-		return fmt.Errorf("the generator is to have %d cores of its own, and can have from 0 to %d", r.GeneratorCores, max(len(all)-1, 0))
+	case r.NodeCores < 0 || r.NodeCores > spare:
+		return fmt.Errorf("the nodes are to have %d cores of their own, and can have from 0 to %d", r.NodeCores, spare)
+	case r.GeneratorCores < 0 || r.GeneratorCores > spare-r.NodeCores:
+		return fmt.Errorf("the generator is to have %d cores of its own, and can have from 0 to %d", r.GeneratorCores, spare-r.NodeCores)
 	}
-	r.generatorCores = all[rest:]
-	r.say("The generator has %d of the %d cores to itself.", r.GeneratorCores, len(all))
-	return process.Confine(all[:rest])
+	rest := all[r.NodeCores : len(all)-r.GeneratorCores]
+	r.allCores, r.nodeCores, r.generatorCores = all, all[:r.NodeCores], all[len(all)-r.GeneratorCores:]
+	if r.NodeCores > 0 {
+		r.say("The nodes have %d of the %d cores to themselves.", r.NodeCores, len(all))
+	}
+	if r.GeneratorCores > 0 {
+		r.say("The generator has %d of the %d cores to itself.", r.GeneratorCores, len(all))
+	}
+	return process.Confine(rest)
+}
+
+func (r *run) reuniteCores() error {
+	if len(r.allCores) == 0 {
+		return nil
+	}
+	return process.Confine(r.allCores)
 }

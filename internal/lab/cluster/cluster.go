@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -57,6 +58,8 @@ type Options struct {
 	Network delay.Network
 	// MemoryMB is the memory that each node is told it has. 0 leaves them to find out.
 	MemoryMB int
+	// Cores are those that the nodes share, on Linux. None means those of this process.
+	Cores []int
 	// CachesSharedBy is node.Config's. Unless it is 0, the nodes are faultynode too.
 	CachesSharedBy int
 	// Secure turns on TLS and tokens.
@@ -69,6 +72,15 @@ func (o Options) Zone(node int) string {
 		return ""
 	}
 	return o.Zones[node%len(o.Zones)]
+}
+
+// environment gives one of so many nodes its share of the cores.
+func (o Options) environment(nodes int) []string {
+	nodes = max(nodes, o.Nodes)
+	if len(o.Cores) > 0 { // As many would crowd this process's cores as these do theirs.
+		nodes = max(nodes*runtime.GOMAXPROCS(0)/len(o.Cores), 1)
+	}
+	return dev.NodeEnvironment(nodes)
 }
 
 func (o Options) needsFaultyNode() bool {
@@ -182,7 +194,7 @@ func (c *Cluster) newNode(zone string) (_ *Node, err error) {
 	name := "node" + strconv.Itoa(len(c.all)+1)
 	n := &Node{
 		Process: &process.Process{
-			Name: name, Env: dev.NodeEnvironment(max(c.opts.Nodes, len(c.all)+1)), Log: filepath.Join(c.opts.Dir, name+".log"), MayEnd: true,
+			Name: name, Env: c.opts.environment(len(c.all) + 1), Log: filepath.Join(c.opts.Dir, name+".log"), MayEnd: true, Cores: c.opts.Cores,
 		},
 		Addr:    port.Addr,
 		Dir:     filepath.Join(c.opts.Dir, name),

@@ -55,7 +55,7 @@ func benchCommand() *cobra.Command {
 			}
 			opts.Progress, opts.WorkerCommand = cmd.OutOrStdout(), strings.Fields(command)
 			if !cmd.Flags().Changed("generator-cores") && opts.Listen == "" {
-				opts.GeneratorCores = bench.GeneratorCoresFor(opts.Workload)
+				opts.GeneratorCores = bench.GeneratorCoresFor(opts.Workload, opts.NodeCores)
 			}
 			result, err := bench.Run(cmd.Context(), opts)
 			if err != nil {
@@ -100,8 +100,10 @@ func benchCommand() *cobra.Command {
 		`"a", "b" or "c"; or "away", for one that the busiest partition's leader is not in (default: the next after the last worker's)`)
 	flags.IntVar(&opts.GeneratorCores, "generator-cores", 0,
 		"cores that the generator has to itself, or 0 to share all (default: what the load needs, if the machine can spare that)")
+	flags.IntVar(&opts.NodeCores, "node-cores", 0, "cores that the nodes share, while all else runs on the others (default: all share all)")
 	flags.StringVar(&command, "worker-command", "", "start each worker with these words, such as \"node sdk/typescript/dist/test/bench-worker.js\"")
 	cmd.MarkFlagsMutuallyExclusive("addr", "nodes")
+	cmd.MarkFlagsMutuallyExclusive("addr", "node-cores")
 	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
 	cmd.MarkFlagsMutuallyExclusive("addr", "partitions")
 	return cmd

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -25,6 +26,7 @@ var columns = []column{
 	{"wake lag: p99", 1, false, func(f *figures.Figures) float64 { return f.WakeLag.P99 }},
 	{"generator lag: p99", 1, false, func(f *figures.Figures) float64 { return f.GeneratorLag.P99 }},
 	{"longest gap", 0, false, func(f *figures.Figures) float64 { return f.LongestGap }},
+	{"backlog gone after, s", 1, false, func(f *figures.Figures) float64 { return cmp.Or(f.Burst, new(figures.Burst)).BacklogGoneAfter }},
 	{"CPU a step: nodes, µs", 1, false, func(f *figures.Figures) float64 { return 1000 * orZero(f.CPU.Nodes) }},
 	{"workers", 1, false, func(f *figures.Figures) float64 { return 1000 * f.CPU.Workers }},
 	{"node memory, MB", 0, false, func(f *figures.Figures) float64 { return orZero(f.NodeRSSMax) }},

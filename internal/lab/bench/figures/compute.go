@@ -54,6 +54,7 @@ type tally struct {
 	links    map[link]activity
 	longGaps []gap
 	waves    map[waveName]waveTally
+	burst    *burstTally // nil without one
 }
 
 // Compute works out every figure.
@@ -61,6 +62,7 @@ func Compute(run Run) *Result {
 	s := run.Schedule
 	t := &tally{
 		Run: run, length: s.Length(), phases: make([]window, len(s.Phases)), links: map[link]activity{}, waves: map[waveName]waveTally{},
+		burst: newBurstTally(s),
 	}
 	for i := range s.Len() {
 		t.addBooking(i)
@@ -138,6 +140,7 @@ func (t *tally) addBooking(i int) {
 	t.acknowledge(link{home, carriers}, b.SignalAt, seen.Signaled)
 	end := t.addSteps(&b, seen, receipt, inGateway, home)
 	t.addInFlight(b.Arrival, seen.Acked[timeline.Take], end)
+	t.burst.addBooking(b.Arrival, end)
 	t.at(end, func(w *window) { w.finished++ })
 }
 
@@ -162,7 +165,11 @@ func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt ti
 	// A step is ready when the one before it is acknowledged.
 	ready, readyKnown := b.Arrival, true
 	var room [timeline.Steps]timeline.Step
-	for _, step := range timeline.Path(b, receipt, room[:]) {
+	path := timeline.Path(b, receipt, room[:])
+	if !b.Sleeper {
+		t.at(b.Arrival, func(w *window) { w.offered += len(path) })
+	}
+	for _, step := range path {
 		if b.Sleeper && step < timeline.Wait {
 			ready = b.SignalAt
 			continue
@@ -193,6 +200,11 @@ func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt ti
 			}
 		case timeline.Charge:
 			took -= inGateway
+		}
+		if step == timeline.Wait {
+			t.burst.addStep(waitingSince, acked.Duration())
+		} else {
+			t.burst.addStep(acked.Duration()-took, acked.Duration())
 		}
 		if readyKnown {
 			if !b.Sleeper || step != timeline.Wait { // A sleeper's wait was opened before the first phase.
@@ -246,6 +258,7 @@ func (t *tally) result() *Result {
 		})
 	}
 	r.Figures, r.Slowest = t.measured.figures(), t.slowestMeasured()
+	r.Burst = t.burst.figures()
 	for i, w := range t.seconds {
 		r.Seconds = append(r.Seconds, Second{i, w.load()})
 	}

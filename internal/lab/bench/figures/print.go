@@ -108,6 +108,9 @@ func (r *Result) Summary() string {
 	if r.GeneratorLate {
 		line.WriteString(" generator_late=true")
 	}
+	if b := r.Burst; b != nil {
+		fmt.Fprintf(&line, " offered=%.0f episode_steps_per_s=%.0f backlog_gone_s=%.1f", r.OfferedStepsPerS, b.EpisodeStepsPerS, b.BacklogGoneAfter)
+	}
 	return line.String()
 }
 

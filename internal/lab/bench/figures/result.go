@@ -51,6 +51,10 @@ type Load struct {
 // nodes that the benchmark did not start.
 type Figures struct {
 	Bookings map[string]int `json:"bookings"`
+	// OfferedStepsPerS counts each step where its booking arrived. A cluster that keeps up with an even load does as many.
+	OfferedStepsPerS float64 `json:"offered_steps_per_s"`
+	// Burst is set if a single phase is measured, and has more bookings a second than the one before it.
+	Burst *Burst `json:"burst,omitempty"`
 	Load
 	// GeneratorLate means that much of the time to reserve passed before the push was sent.
 	GeneratorLate bool `json:"generator_late"`

@@ -28,6 +28,7 @@ type window struct {
 	length       time.Duration
 	latencies    [measures]Histogram
 	steps        int
+	offered      int // steps, by when their bookings arrived
 	unobserved   int
 	payloadBytes float64 // on all replicas together
 	ended        [tidewell.Declined + 1]int
@@ -85,6 +86,7 @@ func (w *window) figures() *Figures {
 	for status := tidewell.Paid; status <= tidewell.Declined; status++ {
 		f.Bookings[status.String()] = w.ended[status]
 	}
+	f.OfferedStepsPerS = ratio(float64(w.offered), w.length.Seconds())
 	f.GeneratorLate = f.GeneratorLag.P99 > max(lateMs, lateShare*f.TimeToReserve.P99)
 	f.StolenShare = ratio(w.stolen.Seconds(), w.length.Seconds())
 	if w.stored != 0 {
