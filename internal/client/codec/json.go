@@ -142,7 +142,7 @@ func timeWithOddOffset(value textInTwoWays, isName bool) (at time.Time, odd bool
 func DroppedPart[T any](data []byte, decoded T, dropping FieldSet) string {
 	data = withoutMark(data)
 	t := reflect.TypeFor[T]()
-	if !MayReadInPart[T]() || !hidesFields(t) && !hasParts(data) {
+	if !planOf(t).parts.mayLose() || !hidesFields(t) && !hasParts(data) {
 		return ""
 	}
 	again, err := spell(&decoded)

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 OPAQUE = "\0opaque"
 """Stands for a part that the type has read, and cannot write."""
 _LONG_NUMBER = re.compile(r"[\d.]{16}|\d[eE]-\d{3}")
-_NUMBER = re.compile(r"-?\d+(\.\d+)?([eE][-+]?\d{1,9})?", re.ASCII)
+NUMBER = re.compile(r"-?\d+(\.\d+)?([eE][-+]?\d{1,9})?", re.ASCII)
 
 
 class Unread(NamedTuple):
@@ -31,6 +31,11 @@ class Unread(NamedTuple):
     @classmethod
     def digits(cls, path: str) -> "Unread":
         return cls("number", path, "the type would round that, so store it as a string, or if it may be rounded, name it in dropping")
+
+    @classmethod
+    def converted(cls, path: str) -> "Unread":
+        advice = "the type turns that into another value, so read it as it is stored, or if it may be replaced, name it in dropping"
+        return cls("value", path, advice)
 
     def is_among(self, patterns: Collection[str]) -> bool:
         """A name also stands for all that lies within. A path here has no "[]" for a list's items, which a name may have."""
@@ -54,10 +59,10 @@ def missing(old: Any, kept: Any, path: str = "", *, exact: bool = False) -> Iter
         yield path
     elif isinstance(old, dict):
         kept = kept if isinstance(kept, dict) else {}
-        respelled = {_meaning(name): name for name in kept if name not in old}
+        respelled = {meaning_of(name): name for name in kept if name not in old}
         for name, part in old.items():
             at = f"{path}.{name}" if path else name
-            if (label := name if name in kept else respelled.pop(_meaning(name), None)) is not None:
+            if (label := name if name in kept else respelled.pop(meaning_of(name), None)) is not None:
                 may_be_unread = isinstance(label, _OfModel) and label.lower() == name.lower()
                 yield from missing(part, kept[label], at, exact=exact or may_be_unread)
             elif part is not None:
@@ -76,17 +81,17 @@ def _differs(old: Any, kept: Any) -> bool:
     """It looks at no items, and lets a time or a number be spelled otherwise."""
     if isinstance(old, dict | list):
         return not isinstance(kept, type(old)) or len(kept) > len(old)
-    one, other = (Decimal(text) if _NUMBER.fullmatch(text) else _meaning(text) for text in map(str, (old, kept)))
+    one, other = (Decimal(text) if NUMBER.fullmatch(text) else meaning_of(text) for text in map(str, (old, kept)))
     return one != other
 
 
 def _changed_items(old: list[Any], kept: list[Any]) -> tuple[list[Any], list[Any]]:
     """A type may sort a list. So each item that comes back whole is left out with its copy."""
-    before, after = dict(enumerate(map(_form, old))), dict(enumerate(map(_form, kept)))
-    return [old[at] for at in _unmatched(before, after)], [kept[at] for at in _unmatched(after, before)]
+    before, after = dict(enumerate(map(form_of, old))), dict(enumerate(map(form_of, kept)))
+    return [old[at] for at in unmatched(before, after)], [kept[at] for at in unmatched(after, before)]
 
 
-def _unmatched(forms: dict[int, object], others: dict[int, object]) -> Iterator[int]:
+def unmatched(forms: dict[int, object], others: dict[int, object]) -> Iterator[int]:
     """Yields the places of the items for which the other list has no copy left, in their place or elsewhere."""
     spare = Counter(form for at, form in others.items() if form != forms.get(at))
     for at, form in forms.items():
@@ -119,7 +124,7 @@ def _leaves(data: Any, path: tuple[object, ...] = ()) -> Iterator[tuple[tuple[ob
         yield path, data
 
 
-def _meaning(name: str) -> object:
+def meaning_of(name: str) -> object:
     """The case of a name does not matter, and other SDKs spell a time otherwise."""
     if name[:4].isdigit():
         with suppress(ValueError):
@@ -127,10 +132,10 @@ def _meaning(name: str) -> object:
     return name.lower()
 
 
-def _form(data: Any) -> object:
+def form_of(data: Any) -> object:
     if isinstance(data, dict):
-        return frozenset((name, _form(part)) for name, part in data.items() if part is not None)
-    return tuple(map(_form, data)) if isinstance(data, list) else data
+        return frozenset((name, form_of(part)) for name, part in data.items() if part is not None)
+    return tuple(map(form_of, data)) if isinstance(data, list) else data
 
 
 def is_spelling_of_float(text: str) -> bool:
@@ -158,7 +163,7 @@ def _numbers(text: str) -> Iterator[tuple[str, str]]:
     parts = [("", json.loads(text, parse_float=_Digits, parse_int=_Digits))]
     while parts:
         path, part = parts.pop()
-        if isinstance(part, str) and _NUMBER.fullmatch(part):
+        if isinstance(part, str) and NUMBER.fullmatch(part):
             yield path, part
         elif isinstance(part, dict):
             parts += ((f"{path}.{name}" if path else name, item) for name, item in part.items())

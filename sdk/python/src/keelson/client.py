@@ -202,6 +202,8 @@ class Client(Scope):
             if not stored.version or stored.value == own.put.if_value or not write.is_respelling(stored.value, own.put.if_value):
                 return None
             own.put.if_value = stored.value
+            if write.check_old:
+                own.put.value = write.check_old(stored.value, own.put.value)
             return own
         return None if (other := _as_go(write)) == own else other
 
@@ -215,7 +217,13 @@ class Client(Scope):
         if write.check_old and effect.put.if_version:
             old = (await connection.ask(get={"key": effect.put.key})).key
             if old.version == effect.put.if_version:
-                write.check_old(self._sealer.open(old.value))
+                kept = write.check_old(self._sealer.open(old.value), effect.put.value)
+                if key and not is_sealed and kept != effect.put.value:  # A repeat would not find the old value, and be another command.
+                    raise invalid(
+                        f'writing the key "{effect.put.key}" would erase a value that its type converts, which a swap with an '
+                        "idempotency key cannot keep: give the key to a transaction, or name the value in dropping"
+                    )
+                effect.put.value = kept
         if is_sealed:
             if effect.put.HasField("if_value"):  # Equal values have different bytes, so the node cannot compare them.
                 return (await self.transact(lambda tx: tx._write(write))).value

@@ -455,10 +455,11 @@ class Run:
                     raise invalid(f'a run of "{workflow.name}" cannot continue as "{again.workflow}": start that as a child') from None
                 if self._undo and branch.canceled:  # The next generation could no longer undo the steps of this one.
                     raise Failure("canceled", "the run was canceled", {"keelson.canceled": b""}) from None
-                if maker is None:  # A caller may send more than a run reads, which loses nothing as long as the input stays.
-                    for part in workflow._inputs.unread_parts(stored, dropping):
-                        raise branch.mismatch(f'continuing as new would erase "{part.path}" of its input: {part.advice}') from None
                 field, data = "continue_as_new", again.input
+                if maker is None or maker >= version:  # A caller may send more than a run reads, which loses nothing while the input stays.
+                    data, lost = workflow._inputs.written_over(stored, data, dropping)
+                    for part in lost:
+                        raise branch.mismatch(f'continuing as new would erase "{part.path}" of its input: {part.advice}') from None
             if len(data := branch.sealer.seal(data)) > _MAX_VALUE_BYTES:
                 why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
                 raise _failures.as_failure([KeelsonError("too_large", why)])

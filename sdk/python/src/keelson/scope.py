@@ -74,8 +74,8 @@ class Write:
     idempotency_key: str | None = None
     plain: bool = False
     """The node must be able to read the value, so it passes the payload codec by."""
-    check_old: Callable[[bytes], None] | None = None
-    """Is shown the value that a put replaces, if the put rests on a read of that."""
+    check_old: Callable[[bytes, bytes], bytes] | None = None
+    """Is shown the value that a put replaces and the new one, if the put rests on a read. It gives what to store."""
     is_respelling: Callable[[bytes, bytes], bool] = lambda stored, own: False
     """Tells whether a stored value meets a put's `if_value`, though another SDK has given it other bytes."""
 

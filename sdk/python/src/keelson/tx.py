@@ -123,7 +123,7 @@ class Tx(Scope):
             effect = _effect_of(write)
             await self._judge(write, effect)
             if write.check_old and effect.put.key in self._keys and (old := await self._key(effect.put.key, versioned=False)).version:
-                write.check_old(self._sealer.open(old.value))
+                effect.put.value = write.check_old(self._sealer.open(old.value), effect.put.value)
             self._effects.append(self._sealed(write, effect))
             return Pending(write.answer, self._results, len(self._effects) - 1)
 
