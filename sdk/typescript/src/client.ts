@@ -13,7 +13,7 @@ import { Popper } from "./driver/pop.js";
 import type { Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
 import { invalid, KeelsonError } from "./errors.js";
-import { isExpected } from "./expected.js";
+import { isExpected, replacementOf } from "./expected.js";
 import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import type { Start } from "./gen/api/runs_pb.js";
@@ -267,6 +267,7 @@ export class Client {
         return this.write(() => respelled, { idempotencyKey, signal, plain });
       if (!expected || !current?.version || !isExpected(expected, current.value)) throw error;
       // The key has the expected value in another spelling.
+      replacementOf(expected, current.value); // A loss is the first thing to say.
       if (idempotencyKey) throw invalid(`the key "${current.key}" has that value in another spelling: use ifVersion or transactOnce`);
       return this.transact((tx) => tx.write(copy, { plain }), { signal });
     }

@@ -21,7 +21,8 @@ export function isJson(data: Uint8Array): boolean {
   }
 }
 
-const textOf = (data: Uint8Array): string => new TextDecoder().decode(data);
+/** @internal */
+export const textOf = (data: Uint8Array): string => new TextDecoder().decode(data);
 
 /** @internal A part of a stored value, and what to do about its loss. */
 export interface Dropped {
@@ -52,10 +53,10 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: read
 }
 
 /**
- * A codec may refuse a value until the code has changed it, as one with a default of Infinity. The value then shows what would be
+ * @internal A codec may refuse a value until the code has changed it, as one with a default of Infinity. The value then shows what would be
  * written, unless the codec may pick or rename its fields. Then nothing is known to come back.
  */
-function writtenBack<T>(codec: Codec<T>, value: T): string | undefined {
+export function writtenBack<T>(codec: Codec<T>, value: T): string | undefined {
   try {
     return textOf(codec.encode(value));
   } catch {
@@ -93,9 +94,12 @@ function fieldsOf(old: Record<string, unknown>, kept: unknown, path: string): Pa
   return Object.entries(old).map(([name, field]) => [
     field,
     isObject(kept) && !Array.isArray(kept) && Object.hasOwn(kept, name) ? kept[name] : undefined,
-    (path && `${path}.`) + name.replaceAll(".", "\\."),
+    pathOf(path, name),
   ]);
 }
+
+/** @internal */
+export const pathOf = (parent: string, name: string): string => (parent && `${parent}.`) + name.replaceAll(".", "\\.");
 
 /**
  * A codec may sort an array. So each element that comes back whole is left out with its copy, and the others are paired in order.
@@ -149,6 +153,7 @@ export function checkDropping(dropping: unknown = []): void {
 /** A dot within a name, as of an address that is a record's key, is escaped in a path. */
 const WILDCARDS: Record<string, string> = { "*": String.raw`(?:\\\.|[^.])*`, ".": String.raw`\\?\.` };
 
-function patternOf(field: string): RegExp {
+/** @internal */
+export function patternOf(field: string): RegExp {
   return new RegExp(`^${field.replace(/\W/g, (mark) => WILDCARDS[mark] ?? `\\${mark}`)}$`);
 }

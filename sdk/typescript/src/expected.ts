@@ -3,12 +3,12 @@
 import { isDeepStrictEqual } from "node:util";
 import { encode, json, type Codec } from "./codec.js";
 
-const judges = new WeakMap<Uint8Array, (stored: Uint8Array) => boolean>();
+const judges = new WeakMap<Uint8Array, { isAlike(stored: Uint8Array): boolean; replacing(stored: Uint8Array): Uint8Array }>();
 
-/** @internal Encodes the condition of a swap. `check` is shown another spelling of it, and throws if that must not be replaced. */
-export function expecting<T>(codec: Codec<T>, value: T, check: (stored: Uint8Array) => void): Uint8Array {
+/** @internal Encodes the condition of a swap. `replacing` is shown another spelling of it, and gives what to write over that, or throws. */
+export function expecting<T>(codec: Codec<T>, value: T, replacing: (stored: Uint8Array) => Uint8Array): Uint8Array {
   const expected = encode(codec, value).subarray();
-  judges.set(expected, (stored) => readAlike(codec, expected, stored) && (check(stored), true));
+  judges.set(expected, { isAlike: (stored) => readAlike(codec, expected, stored), replacing });
   return expected;
 }
 
@@ -24,5 +24,10 @@ function readAlike<T>(codec: Codec<T>, expected: Uint8Array, stored: Uint8Array)
 
 /** @internal */
 export function isExpected(expected: Uint8Array, stored: Uint8Array): boolean {
-  return Buffer.compare(expected, stored) === 0 || !!judges.get(expected)?.(stored);
+  return Buffer.compare(expected, stored) === 0 || !!judges.get(expected)?.isAlike(stored);
+}
+
+/** @internal What a swap writes over the value that it has expected, if that is stored in another spelling. It throws for a loss. */
+export function replacementOf(expected: Uint8Array, stored: Uint8Array): Uint8Array | undefined {
+  return Buffer.compare(expected, stored) === 0 ? undefined : judges.get(expected)?.replacing(stored);
 }

@@ -5,6 +5,7 @@ import { partOf } from "./driver/driver.js";
 import { UNCOMMITTED } from "./driver/guess.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { Watcher } from "./driver/watch.js";
+import { withStoredForms } from "./converted.js";
 import { checkDropping, droppedPart, isJson, keepsAll } from "./dropped.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
@@ -130,35 +131,38 @@ export class Keys<T> {
 
   /** Sets a key, and answers with its new version. */
   put<S extends Scope>(scope: S, key: string, value: T, options: PutOptions<T> = {}): Promise<Answer<S, number>> {
+    let replacing: (stored: Uint8Array) => Uint8Array;
     const make = () => {
       checkOptions(options, "ttlMs", "ifVersion", "ifValue", "dropping");
       checkDropping(options.dropping);
       const [name, written] = [fullName(this.#prefix, key), encode(this.#codec, value)];
-      const replacing = (stored: Uint8Array) => this.#refuseLoss(name, stored, options);
+      replacing = (stored) => this.#replacement(name, stored, written, options);
       const ifValue = options.ifValue === undefined ? undefined : expecting(this.#codec, options.ifValue, replacing);
       return { case: "put", value: { key: name, value: written, ttlMs: ttlOf(options), ifVersion: versionOf(options), ifValue } } as const;
     };
     if (keepsAll(this.#codec) || options?.plain) return write<S, number>(scope, make, options);
-    const check = (old: KeyValue) => this.#refuseLoss(old.key, (scope as ReadScope).sealer.open(old.value), options);
-    if ("replace" in scope) return scope.replace(make, options, check) as Promise<Answer<S, number>>;
+    const over = (old: KeyValue) => replacing((scope as ReadScope).sealer.open(old.value));
+    if ("replace" in scope) return scope.replace(make, options, over) as Promise<Answer<S, number>>;
     if (!("readKey" in scope) || !options?.ifVersion) return write<S, number>(scope, make, options);
     // The version may have been looked up by another process, so only a read tells what the swap replaces.
     const swap = async (): Promise<Answer<S, number>> => {
       enclosing.getStore()?.check("write");
       const effect = make();
+      let { value } = effect.value;
       if (isJson(effect.value.value)) {
         const old = await scope.readKey(effect.value.key, true, { signal: options.signal });
-        if (old.version === effect.value.ifVersion) check(old);
+        if (old.version === effect.value.ifVersion) value = over(old);
       }
-      return write<S, number>(scope, () => effect, options);
+      return write<S, number>(scope, () => ({ case: "put", value: { ...effect.value, value } }), options);
     };
     return swap();
   }
 
-  /** Throws if what the codec has read of a stored value is not all of it. */
-  #refuseLoss(key: string, stored: Uint8Array, { dropping }: PutOptions<T>): void {
-    const dropped = droppedPart(this.#codec, stored, dropping);
-    if (dropped) throw invalid(`writing the key "${key}" would erase its ${dropped.kind} ${dropped.part}: ${dropped.advice}`);
+  /** Gives what to write over a stored value. It throws if what the codec has read of that is not all of it. */
+  #replacement(key: string, stored: Uint8Array, written: Uint8Array, { dropping }: PutOptions<T>): Uint8Array {
+    const next = droppedPart(this.#codec, stored, dropping) ?? withStoredForms(this.#codec, stored, written, dropping);
+    if ("advice" in next) throw invalid(`writing the key "${key}" would erase its ${next.kind} ${next.part}: ${next.advice}`);
+    return next;
   }
 
   /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version, as in `PutOptions`. */

@@ -1,7 +1,8 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
 import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
-import { checkDropping, droppedPart } from "./dropped.js";
+import { withStoredForms } from "./converted.js";
+import { checkDropping, droppedPart, keepsAll } from "./dropped.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
@@ -264,11 +265,15 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
     if (unread)
       return main.run.mismatch(`version ${maker} has made its input, of which this code would drop ${unread.part}: ${unread.advice}`);
     // A caller may send more than a run reads, which loses nothing as long as the input stays.
-    const loss = () => {
+    const replacing = (sealed: Uint8Array) => {
+      if (keepsAll(this.input) || (maker !== undefined && maker < this.version)) return sealed;
       const lost = maker === undefined ? droppedPart(this.input, data, this.#dropping) : undefined;
-      return lost && `continuing as new would erase ${lost.part} of its input: ${lost.advice}`;
+      const written = sealer.open(sealed);
+      const next = lost ?? withStoredForms(this.input, data, written, this.#dropping);
+      if ("advice" in next) return `continuing as new would erase ${next.part} of its input: ${next.advice}`;
+      return next === written ? sealed : sealer.seal(next);
     };
-    return Run.play(client, sealer, main, this.input, loss, async (run) => encode(this.output, await this.#code(run, decoded)));
+    return Run.play(client, sealer, main, this.input, replacing, async (run) => encode(this.output, await this.#code(run, decoded)));
   }
 }
 
