@@ -33,6 +33,7 @@ type link struct {
 	// trickled is set when more of a slow answer has come, and cleared by a sweep.
 	trickled  atomic.Bool
 	abandoned abandonedWaits
+	forsaken  forsakenReads
 
 	// These belong to the supervisor. The first two say what the last sweep found on the link: any attempt,
 	// and one that a leader should answer at once.
@@ -76,6 +77,9 @@ func (d *Driver) receive(l *link) {
 					heard: true, reply: a.Reply, index: a.Index, partition: a.Partition, leader: a.Leader,
 					resent: a.Resent, withheld: int(a.Withheld),
 				})
+				if !awaited {
+					d.handBackTurn(l, &a)
+				}
 				if !awaited && a.Leader != 0 && a.Index != 0 { // Its caller has left, and there may be no other to show that the link works.
 					l.trouble.end()
 				}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
 )
 
 func (d *desk) read(turn api.Turn) (tag uint64) {
@@ -41,6 +42,17 @@ func TestSwapsInTurnNeedNotWaitForEachOthersCommits(t *testing.T) {
 		want(t, "swapped", d.reply(swap) != nil, true)
 	}
 	want(t, "the key", string(d.reply(d.read(0)).GetKey().Value), "abc")
+	d.pass(time.Minute)
+	want(t, "turns that have run out", d.p.Work().TurnsRunOut, 0)
+}
+
+func TestAReaderWhoHasGoneGetsNoTurn(t *testing.T) {
+	d := newDesk(t)
+	first, gone, last := d.read(api.Turn_TURN_AFTER_CONFLICT), d.read(api.Turn_TURN_IF_BUSY), d.read(api.Turn_TURN_IF_BUSY)
+	d.p.Submit(partition.Decode(d, &api.Call{Tag: gone}))
+	d.advance()
+	d.appendTo(first, 'a')
+	want(t, "the last has its turn", d.reply(last).GetTurn() != 0, true)
 }
 
 func TestATurnThatIsNotUsedRunsOutAndAQuietKeyIsForgotten(t *testing.T) {
@@ -50,6 +62,7 @@ func TestATurnThatIsNotUsedRunsOutAndAQuietKeyIsForgotten(t *testing.T) {
 	d.pass(time.Second)
 	want(t, "the next has its turn", d.reply(next).GetTurn() != 0, true)
 	d.pass(time.Minute)
+	want(t, "turns that have run out", d.p.Work().TurnsRunOut, 2)
 	want(t, "turn on a key that has calmed down", d.reply(d.read(api.Turn_TURN_IF_BUSY)).Turn, 0)
 }
 

@@ -17,6 +17,8 @@ type Work struct {
 	Ended [len(state.Tally{}.Ended)]uint64
 	// Undelivered counts messages by their api.Undelivered_Reason.
 	Undelivered [len(state.Tally{}.Undelivered)]uint64
+	// TurnsRunOut counts the turns on keys that their readers did not end in time.
+	TurnsRunOut uint64
 	// Commits has each entry's time from proposed to applied.
 	Commits latency.Histogram
 	Slow    slow.Totals

@@ -80,6 +80,7 @@ func (s series) replica(v *hosting.Vitals) {
 	}
 	s.counter("commands_total", v.Commands, "Commands applied while it led.")
 	s.counter("steps_total", v.Steps, "Workflow steps recorded while it led.")
+	s.counter("turns_run_out_total", v.TurnsRunOut, "Turns on keys that their readers did not end in time while it led. Each can hold up its key for 250 ms.")
 	s.counter("runs_started_total", v.Started, "Runs that started while it led.")
 	for number, runs := range v.Ended {
 		if status := api.RunStatus(number); status.Ended() {

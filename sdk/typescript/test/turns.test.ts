@@ -55,6 +55,27 @@ describe("a turn", () => {
     assert.equal(await numbers.get(client, "k"), 200);
   });
 
+  test("that comes late does not take the place of a later one", async (t) => {
+    const client = await open(t);
+    const ends = t.mock.method(client.driver.turns, "end");
+    for (const run of [bring(client, "k", 9n), bring(client, "k", 7n)]) run.drop();
+    assert.deepEqual(
+      ends.mock.calls.map((call) => call.arguments[1]),
+      [7n, 9n],
+    );
+  });
+
+  test("is handed back if its reader has given up", async (t) => {
+    const client = await open(t);
+    const { turns } = client.driver;
+    const handedBack = new Promise((resolve) => t.mock.method(turns, "end", resolve));
+    const reader = new AbortController();
+    const read = turns.take("k", Wish.AFTER_CONFLICT, reader.signal);
+    setImmediate(() => reader.abort()); // just after the read has been written
+    await assert.rejects(Promise.resolve(read));
+    assert.equal(await handedBack, "k");
+  });
+
   test("is taken from a reader whose code never returns", async (t) => {
     const client = await open(t);
     const { turns } = client.driver;

@@ -25,10 +25,16 @@ type StoreSeries struct {
 	Loop string
 }
 
+// turnsRunOut is none of those, but is read with them.
+var turnsRunOut = StoreSeries{Name: "keelson_turns_run_out_total"}
+
 // StoreSeriesOf is false for any other metric.
 func StoreSeriesOf(metric, node string, labels map[string]string) (StoreSeries, bool) {
 	if metric == "keelson_loop_disk_reads_total" {
 		return StoreSeries{Loop: node + "/" + labels["partition"]}, labels["partition"] != "0"
+	}
+	if metric == turnsRunOut.Name {
+		return turnsRunOut, true
 	}
 	name, ok := strings.CutPrefix(strings.TrimSuffix(metric, "_total"), "keelson_store_")
 	return StoreSeries{Name: name, Table: labels["table"], Place: labels["place"], Outcome: labels["outcome"], Pattern: labels["pattern"]}, ok

@@ -75,6 +75,8 @@ type Figures struct {
 	// StoredBytesPerBooking is the growth of one copy of the state on disk, without the log, for each booking that ended.
 	// It is null if nothing was flushed meanwhile.
 	StoredBytesPerBooking *float64 `json:"stored_bytes_per_booking"`
+	// TurnsRunOut is null if the nodes do not count them, or one did not answer at the edge of a phase.
+	TurnsRunOut *float64 `json:"turns_run_out"`
 	// Disk is null if the nodes do not count their reads, or one did not answer at the edge of a phase.
 	Disk *Disk `json:"disk"`
 	// StolenShare is the part of the benchmark's machine that its host took.

@@ -101,6 +101,9 @@ func (w *window) figures() *Figures {
 		f.DiskBytesPerPayloadByte = new(ratio(float64(w.written), w.payloadBytes))
 	}
 	f.Disk = w.disk()
+	if count, ok := w.stores[turnsRunOut]; ok && !w.uncounted {
+		f.TurnsRunOut = &count
+	}
 	if w.folderMB > 0 {
 		f.NodeFolderMax = new(float64(w.folderMB))
 	}

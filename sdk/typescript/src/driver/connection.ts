@@ -13,6 +13,8 @@ import { Links, PARTITION_PATIENCE_MS, SWEEP_MS, type Owner, type Reach } from "
 
 /** Bounds the first dialing, if its caller gives no signal. */
 const CONNECT_TIMEOUT_MS = 10_000;
+/** A leader keeps no reader in line for a turn for so long. */
+const LATE_REPLY_MS = 2500;
 
 /** What the attempts of one request are made from. */
 export interface Sendable extends Call {
@@ -26,6 +28,8 @@ export interface Sendable extends Call {
   renewal?: "urgent" | "idle";
   /** It is large, and its last link may have been left only for that. */
   excusesLink: boolean;
+  /** Takes the reply to an attempt that has been given up. */
+  onLateReply?: (reply: Reply) => void;
 }
 
 /** One sending of a call. */
@@ -64,6 +68,8 @@ export class Connection implements Owner {
   readonly #life = new AbortController();
   readonly #attempts = new YoungMap<number, Attempt>();
   readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
+  /** What is to take the replies to attempts that have been given up, by tag. */
+  readonly #forsaken = new Map<number, (reply: Reply) => void>();
   #lastTag = 0;
   /** For each partition, the oldest attempt that its log has answered since the last sweep. */
   readonly #served = new Map<number, { tag: number; link: Link }>();
@@ -154,6 +160,10 @@ export class Connection implements Owner {
   #end(tag: number, attempt: Attempt, outcome: Answered | Unanswered): void {
     this.#attempts.delete(tag);
     attempt.forget();
+    if (attempt.call.onLateReply && (outcome === "cut" || outcome === "timed out")) {
+      this.#forsaken.set(tag, attempt.call.onLateReply);
+      setTimeout(() => this.#forsaken.delete(tag), LATE_REPLY_MS).unref();
+    }
     attempt.resolve(outcome);
   }
 
@@ -168,7 +178,7 @@ export class Connection implements Owner {
     if (answer.cutOff) return this.#links.leave(link);
     const tag = Number(answer.tag);
     const attempt = this.#attempts.get(tag);
-    if (!attempt) return;
+    if (!attempt) return this.#forsaken.get(tag)?.(fromBinary(ReplySchema, answer.reply));
     const { call } = attempt;
     const reply = fromBinary(ReplySchema, answer.reply);
     this.#end(tag, attempt, { answer, reply });

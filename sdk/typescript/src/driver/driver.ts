@@ -260,6 +260,7 @@ export class Driver {
       }
       const kind = query.consistency === Consistency.STALE ? "stale query" : "query";
       const request = new Request(this, lane, kind, query, encode(QuerySchema, query), query.kind.case === "awaitStep", signal);
+      if (query.turn) request.onLateReply = (reply) => this.turns.handBack(reply);
       try {
         let reply;
         while (!(reply = request.judge(await request.attempt())));

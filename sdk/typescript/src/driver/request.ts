@@ -48,6 +48,7 @@ export class Request implements Sendable {
   mainOnly = false;
   renewal?: Sendable["renewal"];
   excusesLink = false;
+  onLateReply?: Sendable["onLateReply"];
   direct = false;
   suspect = 0;
   /** Some copy of a command may have been applied without our hearing of it. */

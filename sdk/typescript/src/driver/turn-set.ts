@@ -1,4 +1,4 @@
-import { ignore, Room, type Abort } from "../async.js";
+import { Room, type Abort } from "../async.js";
 import { Consistency, Turn as Wish } from "../gen/api/command_pb.js";
 import type { KeyValue } from "../gen/api/keys_pb.js";
 import { partOf, type Driver } from "./driver.js";
@@ -38,7 +38,7 @@ export class TurnSets {
     const held = new Map<string, bigint>();
     const get = (key: string) => ({ consistency: Consistency.HINT, kind: { case: "get", value: { key } } }) as const;
     const pass = (): void => {
-      for (const [key, endsTurn] of held) driver.ask({ ...get(key), endsTurn }).catch(ignore);
+      for (const [key, turn] of held) driver.turns.end(key, turn);
       held.clear();
     };
     try {

@@ -6,7 +6,7 @@
 // a conflict.
 
 import { ignore, onAbort, type Abort } from "../async.js";
-import { Consistency, Turn as Wish, type Command, type Query } from "../gen/api/command_pb.js";
+import { Consistency, Turn as Wish, type Command, type Query, type Reply } from "../gen/api/command_pb.js";
 import type { KeyValue } from "../gen/api/keys_pb.js";
 import type { Prefetched as Brought } from "../gen/api/workers_pb.js";
 import { YoungMap } from "../young.js";
@@ -66,6 +66,19 @@ export class Turns {
   noteQuery({ kind, turn, endsTurn }: Query): void {
     if (kind.case === "get" && (turn || !endsTurn)) this.#lines.get(kind.value.key)?.hear();
     if (kind.case === "scan" || kind.case === "changes") for (const line of this.#lines.values()) line.hear();
+  }
+
+  /**
+   * Ends the turn of a reader who has given up. Left to run out, it would hold up the key for long enough that the readers behind it
+   * give up too, and so on without end.
+   */
+  handBack({ turn, kind }: Reply): void {
+    if (turn && kind.case === "key") this.end(kind.value.key, turn);
+  }
+
+  /** Ends a turn for which no command will come. If this fails, the turn runs out. */
+  end(key: string, endsTurn: bigint): void {
+    this.driver.ask({ consistency: Consistency.HINT, endsTurn, kind: { case: "get", value: { key } } }).catch(ignore);
   }
 
   lineOf(key: string): Line {
@@ -145,9 +158,8 @@ class Line {
     this.#prefetched++;
     if (!turn) return;
     this.#expected++;
-    if (!follows) this.#beginChain(fresh ? key : undefined);
-    else if (follows !== this.#latest) this.#beginChain(undefined);
-    this.#hold(turn);
+    if (follows && follows === this.#latest) this.#hold(turn);
+    else this.#begin(turn, fresh && !follows ? key : undefined);
     this.#advance();
   }
 
@@ -194,10 +206,8 @@ class Line {
     this.#dismiss((waiter) => nowMs - Math.max(waiter.sinceMs, this.#movedMs) > LINE_PATIENCE_MS);
   }
 
-  /** Ends a turn for which no command will come. If this fails, the turn runs out. */
-  end(endsTurn: bigint): void {
-    const kind = { case: "get", value: { key: this.key } } as const;
-    this.turns.driver.ask({ consistency: Consistency.HINT, endsTurn, kind }).catch(ignore);
+  end(turn: bigint): void {
+    this.turns.end(this.key, turn);
   }
 
   /** Lets the first in line go on, with the value or to ask for it, unless it must wait. */
@@ -217,6 +227,9 @@ class Line {
       const reply = await this.turns.driver.ask(query, reader.signal);
       value = partOf(reply, "key");
       turn = reply.turn;
+    } catch (error) {
+      if (query.endsTurn) this.end(query.endsTurn); // The query may not have been sent.
+      throw error;
     } finally {
       if (inLine) this.#asking = false;
       // Nobody needs to wait for a key that is not busy.
@@ -224,8 +237,7 @@ class Line {
     }
     if (!turn) return { value };
     const line = inLine ? this : this.turns.lineOf(this.key);
-    line.#beginChain(value);
-    line.#hold(turn);
+    line.#begin(turn, value);
     line.#shares++; // for this reader
     return line.take(reader, true);
   }
@@ -251,6 +263,16 @@ class Line {
   #beginChain(value: KeyValue | undefined): void {
     this.#value = value;
     this.#chain++;
+  }
+
+  /**
+   * Takes a turn that goes on from no other. One that has come after a later one must not take that one's place, which nobody would
+   * then end. It is handed back and not simply dropped, since a new leader counts from 1 again.
+   */
+  #begin(turn: bigint, value: KeyValue | undefined): void {
+    if (this.#held && turn < this.#latest) return this.end(turn);
+    this.#beginChain(value);
+    this.#hold(turn);
   }
 
   #hold(turn: bigint): void {
