@@ -45,7 +45,6 @@ Python's own tests have one more.
 - KN55\*: A node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
 - Six hundred waits hold up their HTTP/2 connection, where 250 did
 - A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`
-- A lead: under one planted bug that seems unrelated, [runs queued on a hot key](../runs/mutants-in-format-13.md) while its turns ran out unused
 
 ## What left this list with format 13
 

@@ -10,9 +10,9 @@ All 72 still applied to the source. After the changes below, all are caught.
 
 With workers that open their calls, 16 plain seeds, 16 with tight limits, 16 that begin in format 12 and 12 that begin in format 5 broke no promise.
 
-## An open lead: a convoy on a hot key
+## A convoy on a hot key
 
 That seed 144, at `ec370481` with the mutant, broke the check of progress. It passes without the mutant, but the steps' reads are hints either way, so the mutant
 probably only changed the order of events. The runs were not stuck. A backlog of them wanted one counter, which rose only once or twice a second for three minutes.
 At the end, a read waited 2.4 s for its turn, by when its visit of 1.5 s was over, and 16 turns in a row ran out without appearing in any answer that a worker took.
-One guess is that they went to copies of reads which the simulated client had given up on. Whether the real driver can do the same was not looked into.
+One guess is that they went to copies of reads which the simulated client had given up on. The real drivers [could do the same](../bugs/lost-turns.md#the-convoy).
