@@ -687,6 +687,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [nodes-in-format-13](nodes-in-format-13.md) | What an independent test of nodes found in format 13 |
 | [values-in-format-13](values-in-format-13.md) | Values that are read in part, in format 13 |
 | [fixes-of-values-in-format-13](fixes-of-values-in-format-13.md) | The fixes of values and keys, in format 13 |
+| [converted-values](converted-values.md) | Values that a type converts |
 | [refunds-in-format-13](refunds-in-format-13.md) | Owed refunds in format 13: three wrong answers |
 | [fixes-of-runs-in-format-13](fixes-of-runs-in-format-13.md) | Holes in the fixes of the barrier, of popped jobs and of owed refunds |
 | [buckets-in-format-13](buckets-in-format-13.md) | Backups in a bucket: what an independent test found |

@@ -36,7 +36,7 @@ different shapes, and loses nothing. One assertion in each SDK demanded that a s
 ## Leads
 
 - A Go type that decodes itself rounds a long text in a `big.Float` that it holds in an unexported field.
-- A Python union takes a fraction in an `int` for a misfit, however long it is, and so may read the value as its next type.
+- A Python union takes a fraction in an `int` for a misfit, however long it is, and so may read the value as its next type. Both [were mended](converted-values.md).
 - With a payload codec, a Python worker logs why a run is blocked in the encoded form. Go and TypeScript log the text.
 - A start and then a signal with another workflow's start, in one transaction, are told of "a live run" that was undone with them.
 - The leads of the two earlier files were read, and not tried again.

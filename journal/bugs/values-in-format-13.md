@@ -18,7 +18,7 @@ An independent test of the rule found these on real processes, before the releas
 ## An assumption
 
 A type that turns a value into another counts as having read it, since nothing tells that from a respelling. So a fallback for an unknown enum is written back,
-and a JavaScript `Date` or a pydantic `datetime` cuts off Go's nanoseconds. To refuse those would stop most programs that share times with Go. The guide says so.
+and a JavaScript `Date` or a pydantic `datetime` cuts off Go's nanoseconds. To refuse those would stop most programs that share times with Go. [A later rule](converted-values.md) ended this assumption.
 
 ## What held
 
