@@ -693,3 +693,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [buckets-in-format-13](buckets-in-format-13.md) | Backups in a bucket: what an independent test found |
 | [instruments-in-format-13](instruments-in-format-13.md) | Ways in which the instruments for cold state misled |
 | [lost-turns](lost-turns.md) | Four ways in which a turn on a key was never ended |
+| [converted-values-in-typescript](converted-values-in-typescript.md) | What a TypeScript schema converts, or moves within a list |

@@ -46,6 +46,7 @@ Python's own tests have one more.
 - [Converted values](converted-values.md#what-is-left): To set a field to the fallback that it was read as leaves the stored value, unless `dropping` names it. No fix is possible but to refuse every conversion
 - A converted value is still written back within a binary encoding or a changed text, and into a next input by a higher version. A Go type with a `big.Float` of its own precision rounds a number that the code changes
 - A union within a pydantic model may read a long fraction for an `int` as its next type
+- The limits of converted values [hold in TypeScript too](converted-values-in-typescript.md#what-remains)
 - Six hundred waits hold up their HTTP/2 connection, where 250 did
 - A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`
 

@@ -153,6 +153,9 @@ export class Keys<T> {
         const old = await scope.readKey(effect.value.key, true, { signal: options.signal });
         if (old.version === effect.value.ifVersion) value = over(old);
       }
+      // A repeat would find another version, and so could not send the same bytes.
+      if (options.idempotencyKey && value !== effect.value.value)
+        throw invalid(`the key "${effect.value.key}" has a value that its codec converts: use transactOnce, or the option "dropping"`);
       return write<S, number>(scope, () => ({ case: "put", value: { ...effect.value, value } }), options);
     };
     return swap();

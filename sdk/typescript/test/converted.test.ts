@@ -38,6 +38,7 @@ test("so it does in a swap, and in a next input", async (t) => {
   );
   const [client, whole, typed] = [await serve(t, [loop]), keys<object>("k/"), keys("k/", checked(row))];
   const ifVersion = await whole.put(client, "a", stored);
+  await assert.rejects(typed.put(client, "a", row(stored), { ifVersion, idempotencyKey: "once" }), /use transactOnce/);
   await typed.put(client, "a", { ...row(stored), n: 2 }, { ifVersion });
   assert.deepEqual(await whole.get(client, "a"), { ...stored, n: 2 });
   await typed.put(client, "a", { ...row(stored), n: 3 }, { ifValue: { ...row(stored), n: 2 } });
