@@ -2643,6 +2643,167 @@ func (x *Scrub) GetMaxAgeMs() int64 {
 	return 0
 }
 
+// SumRows has a replica read all of its rows, as of the next entry at which its group compares digests. A leader that is asked logs such
+// an entry in a moment. So ask all replicas at once, and ask again if their indexes differ.
+type SumRows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumRows) Reset() {
+	*x = SumRows{}
+	mi := &file_api_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumRows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumRows) ProtoMessage() {}
+
+func (x *SumRows) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumRows.ProtoReflect.Descriptor instead.
+func (*SumRows) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SumRows) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+// RowSums are equal on all replicas of a partition at the same index.
+type RowSums struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Only the tables that have rows, in order.
+	Tables        []*TableSum `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowSums) Reset() {
+	*x = RowSums{}
+	mi := &file_api_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowSums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowSums) ProtoMessage() {}
+
+func (x *RowSums) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowSums.ProtoReflect.Descriptor instead.
+func (*RowSums) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RowSums) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RowSums) GetTables() []*TableSum {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type TableSum struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint32                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Rows  uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// A hash of their keys and values.
+	Sum           uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableSum) Reset() {
+	*x = TableSum{}
+	mi := &file_api_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableSum) ProtoMessage() {}
+
+func (x *TableSum) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableSum.ProtoReflect.Descriptor instead.
+func (*TableSum) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *TableSum) GetTable() uint32 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *TableSum) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *TableSum) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2651,7 +2812,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2824,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2837,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 // LoweredRetentions are the retentions that were in force until one of them was lowered.
@@ -2692,7 +2853,7 @@ type LoweredRetentions struct {
 
 func (x *LoweredRetentions) Reset() {
 	*x = LoweredRetentions{}
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2865,7 @@ func (x *LoweredRetentions) String() string {
 func (*LoweredRetentions) ProtoMessage() {}
 
 func (x *LoweredRetentions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2878,7 @@ func (x *LoweredRetentions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredRetentions.ProtoReflect.Descriptor instead.
 func (*LoweredRetentions) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+	return file_api_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LoweredRetentions) GetVersion() uint64 {
@@ -3004,7 +3165,16 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05Scrub\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\x02 \x01(\x03R\bmaxAgeMs\"\a\n" +
+	"max_age_ms\x18\x02 \x01(\x03R\bmaxAgeMs\"'\n" +
+	"\aSumRows\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\"M\n" +
+	"\aRowSums\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12,\n" +
+	"\x06tables\x18\x02 \x03(\v2\x14.keelson.v1.TableSumR\x06tables\"F\n" +
+	"\bTableSum\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\rR\x05table\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"\a\n" +
 	"\x05Empty\"\x91\x01\n" +
 	"\x11LoweredRetentions\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
@@ -3014,7 +3184,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tDUTY_HOST\x10\x00\x12\x0e\n" +
 	"\n" +
 	"DUTY_DRAIN\x10\x01\x12\x0f\n" +
-	"\vDUTY_REMOVE\x10\x022\x93\a\n" +
+	"\vDUTY_REMOVE\x10\x022\xc8\a\n" +
 	"\aCluster\x12,\n" +
 	"\x04Init\x12\x10.keelson.v1.Init\x1a\x12.keelson.v1.Layout\x126\n" +
 	"\x06Status\x12\x11.keelson.v1.Empty\x1a\x19.keelson.v1.ClusterStatus\x128\n" +
@@ -3024,6 +3194,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05Vouch\x12\x11.keelson.v1.Vouch\x1a\x11.keelson.v1.Empty\x128\n" +
 	"\bVouchAll\x12\x14.keelson.v1.VouchAll\x1a\x16.keelson.v1.Standstill\x12-\n" +
 	"\x05Scrub\x12\x11.keelson.v1.Scrub\x1a\x11.keelson.v1.Empty\x123\n" +
+	"\aSumRows\x12\x13.keelson.v1.SumRows\x1a\x13.keelson.v1.RowSums\x123\n" +
 	"\bHandOver\x12\x14.keelson.v1.HandOver\x1a\x11.keelson.v1.Empty\x122\n" +
 	"\aSetDuty\x12\x13.keelson.v1.SetDuty\x1a\x12.keelson.v1.Layout\x12:\n" +
 	"\vSetReplicas\x12\x17.keelson.v1.SetReplicas\x1a\x12.keelson.v1.Layout\x12.\n" +
@@ -3047,7 +3218,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_cluster_proto_goTypes = []any{
 	(Duty)(0),                 // 0: keelson.v1.Duty
 	(*Layout)(nil),            // 1: keelson.v1.Layout
@@ -3079,31 +3250,34 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Standstill)(nil),        // 27: keelson.v1.Standstill
 	(*WaitingGroup)(nil),      // 28: keelson.v1.WaitingGroup
 	(*Scrub)(nil),             // 29: keelson.v1.Scrub
-	(*Empty)(nil),             // 30: keelson.v1.Empty
-	(*LoweredRetentions)(nil), // 31: keelson.v1.LoweredRetentions
-	(*Token)(nil),             // 32: keelson.v1.Token
-	(*EntryItem)(nil),         // 33: keelson.v1.EntryItem
-	(*Holding)(nil),           // 34: keelson.v1.Holding
-	(*Quarantine)(nil),        // 35: keelson.v1.Quarantine
-	(*AppliedBounds)(nil),     // 36: keelson.v1.AppliedBounds
-	(*Recover)(nil),           // 37: keelson.v1.Recover
-	(*Refuse)(nil),            // 38: keelson.v1.Refuse
-	(*Reopen)(nil),            // 39: keelson.v1.Reopen
-	(*Recovery)(nil),          // 40: keelson.v1.Recovery
+	(*SumRows)(nil),           // 30: keelson.v1.SumRows
+	(*RowSums)(nil),           // 31: keelson.v1.RowSums
+	(*TableSum)(nil),          // 32: keelson.v1.TableSum
+	(*Empty)(nil),             // 33: keelson.v1.Empty
+	(*LoweredRetentions)(nil), // 34: keelson.v1.LoweredRetentions
+	(*Token)(nil),             // 35: keelson.v1.Token
+	(*EntryItem)(nil),         // 36: keelson.v1.EntryItem
+	(*Holding)(nil),           // 37: keelson.v1.Holding
+	(*Quarantine)(nil),        // 38: keelson.v1.Quarantine
+	(*AppliedBounds)(nil),     // 39: keelson.v1.AppliedBounds
+	(*Recover)(nil),           // 40: keelson.v1.Recover
+	(*Refuse)(nil),            // 41: keelson.v1.Refuse
+	(*Reopen)(nil),            // 42: keelson.v1.Reopen
+	(*Recovery)(nil),          // 43: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	4,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	5,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	32, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	35, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	2,  // 4: keelson.v1.Layout.ancestors:type_name -> keelson.v1.Ancestor
-	31, // 5: keelson.v1.Layout.lowered_retentions:type_name -> keelson.v1.LoweredRetentions
+	34, // 5: keelson.v1.Layout.lowered_retentions:type_name -> keelson.v1.LoweredRetentions
 	0,  // 6: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	33, // 7: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
+	36, // 7: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
 	8,  // 8: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	34, // 9: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
-	35, // 10: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
-	36, // 11: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
+	37, // 9: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	38, // 10: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
+	39, // 11: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
 	7,  // 12: keelson.v1.ReplicaStatus.ailment:type_name -> keelson.v1.Ailment
 	10, // 13: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
 	9,  // 14: keelson.v1.Work.slow:type_name -> keelson.v1.SlowEntries
@@ -3119,45 +3293,48 @@ var file_api_cluster_proto_depIdxs = []int32{
 	19, // 24: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
 	0,  // 25: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
 	28, // 26: keelson.v1.Standstill.groups:type_name -> keelson.v1.WaitingGroup
-	17, // 27: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	30, // 28: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	30, // 29: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	30, // 30: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	18, // 31: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	25, // 32: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	26, // 33: keelson.v1.Cluster.VouchAll:input_type -> keelson.v1.VouchAll
-	29, // 34: keelson.v1.Cluster.Scrub:input_type -> keelson.v1.Scrub
-	24, // 35: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	20, // 36: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	21, // 37: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	22, // 38: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	30, // 39: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	23, // 40: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
-	37, // 41: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	38, // 42: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
-	39, // 43: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
-	1,  // 44: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	14, // 45: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	11, // 46: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 47: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	5,  // 48: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	30, // 49: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	27, // 50: keelson.v1.Cluster.VouchAll:output_type -> keelson.v1.Standstill
-	30, // 51: keelson.v1.Cluster.Scrub:output_type -> keelson.v1.Empty
-	30, // 52: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 53: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 54: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 55: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	16, // 56: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	1,  // 57: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
-	40, // 58: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	35, // 59: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
-	1,  // 60: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
-	44, // [44:61] is the sub-list for method output_type
-	27, // [27:44] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	32, // 27: keelson.v1.RowSums.tables:type_name -> keelson.v1.TableSum
+	17, // 28: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	33, // 29: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	33, // 30: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	33, // 31: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	18, // 32: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	25, // 33: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	26, // 34: keelson.v1.Cluster.VouchAll:input_type -> keelson.v1.VouchAll
+	29, // 35: keelson.v1.Cluster.Scrub:input_type -> keelson.v1.Scrub
+	30, // 36: keelson.v1.Cluster.SumRows:input_type -> keelson.v1.SumRows
+	24, // 37: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	20, // 38: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	21, // 39: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	22, // 40: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	33, // 41: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	23, // 42: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	40, // 43: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	41, // 44: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
+	42, // 45: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
+	1,  // 46: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	14, // 47: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	11, // 48: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 49: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	5,  // 50: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	33, // 51: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	27, // 52: keelson.v1.Cluster.VouchAll:output_type -> keelson.v1.Standstill
+	33, // 53: keelson.v1.Cluster.Scrub:output_type -> keelson.v1.Empty
+	31, // 54: keelson.v1.Cluster.SumRows:output_type -> keelson.v1.RowSums
+	33, // 55: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 56: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 57: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 58: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	16, // 59: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 60: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	43, // 61: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	38, // 62: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
+	1,  // 63: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
+	46, // [46:64] is the sub-list for method output_type
+	28, // [28:46] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -3178,7 +3355,7 @@ func file_api_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,6 +49,8 @@ const (
 	ClusterVouchAllProcedure = "/keelson.v1.Cluster/VouchAll"
 	// ClusterScrubProcedure is the fully-qualified name of the Cluster's Scrub RPC.
 	ClusterScrubProcedure = "/keelson.v1.Cluster/Scrub"
+	// ClusterSumRowsProcedure is the fully-qualified name of the Cluster's SumRows RPC.
+	ClusterSumRowsProcedure = "/keelson.v1.Cluster/SumRows"
 	// ClusterHandOverProcedure is the fully-qualified name of the Cluster's HandOver RPC.
 	ClusterHandOverProcedure = "/keelson.v1.Cluster/HandOver"
 	// ClusterSetDutyProcedure is the fully-qualified name of the Cluster's SetDuty RPC.
@@ -85,6 +87,8 @@ type ClusterClient interface {
 	VouchAll(context.Context, *api.VouchAll) (*api.Standstill, error)
 	// Scrub is about the node that is called, and returns at once.
 	Scrub(context.Context, *api.Scrub) (*api.Empty, error)
+	// SumRows is about the node that is called, and takes as long as reading the partition does.
+	SumRows(context.Context, *api.SumRows) (*api.RowSums, error)
 	// HandOver is about the node that is called.
 	HandOver(context.Context, *api.HandOver) (*api.Empty, error)
 	// These three return as soon as the wish is in the layout. The cluster then works on it by itself.
@@ -160,6 +164,12 @@ func NewClusterClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(clusterMethods.ByName("Scrub")),
 			connect.WithClientOptions(opts...),
 		),
+		sumRows: connect.NewClient[api.SumRows, api.RowSums](
+			httpClient,
+			baseURL+ClusterSumRowsProcedure,
+			connect.WithSchema(clusterMethods.ByName("SumRows")),
+			connect.WithClientOptions(opts...),
+		),
 		handOver: connect.NewClient[api.HandOver, api.Empty](
 			httpClient,
 			baseURL+ClusterHandOverProcedure,
@@ -227,6 +237,7 @@ type clusterClient struct {
 	vouch          *connect.Client[api.Vouch, api.Empty]
 	vouchAll       *connect.Client[api.VouchAll, api.Standstill]
 	scrub          *connect.Client[api.Scrub, api.Empty]
+	sumRows        *connect.Client[api.SumRows, api.RowSums]
 	handOver       *connect.Client[api.HandOver, api.Empty]
 	setDuty        *connect.Client[api.SetDuty, api.Layout]
 	setReplicas    *connect.Client[api.SetReplicas, api.Layout]
@@ -304,6 +315,15 @@ func (c *clusterClient) VouchAll(ctx context.Context, req *api.VouchAll) (*api.S
 // Scrub calls keelson.v1.Cluster.Scrub.
 func (c *clusterClient) Scrub(ctx context.Context, req *api.Scrub) (*api.Empty, error) {
 	response, err := c.scrub.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SumRows calls keelson.v1.Cluster.SumRows.
+func (c *clusterClient) SumRows(ctx context.Context, req *api.SumRows) (*api.RowSums, error) {
+	response, err := c.sumRows.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -407,6 +427,8 @@ type ClusterHandler interface {
 	VouchAll(context.Context, *api.VouchAll) (*api.Standstill, error)
 	// Scrub is about the node that is called, and returns at once.
 	Scrub(context.Context, *api.Scrub) (*api.Empty, error)
+	// SumRows is about the node that is called, and takes as long as reading the partition does.
+	SumRows(context.Context, *api.SumRows) (*api.RowSums, error)
 	// HandOver is about the node that is called.
 	HandOver(context.Context, *api.HandOver) (*api.Empty, error)
 	// These three return as soon as the wish is in the layout. The cluster then works on it by itself.
@@ -476,6 +498,12 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 		ClusterScrubProcedure,
 		svc.Scrub,
 		connect.WithSchema(clusterMethods.ByName("Scrub")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterSumRowsHandler := connect.NewUnaryHandlerSimple(
+		ClusterSumRowsProcedure,
+		svc.SumRows,
+		connect.WithSchema(clusterMethods.ByName("SumRows")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterHandOverHandler := connect.NewUnaryHandlerSimple(
@@ -550,6 +578,8 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 			clusterVouchAllHandler.ServeHTTP(w, r)
 		case ClusterScrubProcedure:
 			clusterScrubHandler.ServeHTTP(w, r)
+		case ClusterSumRowsProcedure:
+			clusterSumRowsHandler.ServeHTTP(w, r)
 		case ClusterHandOverProcedure:
 			clusterHandOverHandler.ServeHTTP(w, r)
 		case ClusterSetDutyProcedure:
@@ -607,6 +637,10 @@ func (UnimplementedClusterHandler) VouchAll(context.Context, *api.VouchAll) (*ap
 
 func (UnimplementedClusterHandler) Scrub(context.Context, *api.Scrub) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Scrub is not implemented"))
+}
+
+func (UnimplementedClusterHandler) SumRows(context.Context, *api.SumRows) (*api.RowSums, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.SumRows is not implemented"))
 }
 
 func (UnimplementedClusterHandler) HandOver(context.Context, *api.HandOver) (*api.Empty, error) {

@@ -36,6 +36,7 @@ type Message struct {
 	Digest   *Digest                `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Goes with any part, if the sender's log has an entry from after a vouch.
 	Lineage       *Lineage `protobuf:"bytes,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Stretch       *Stretch `protobuf:"bytes,10,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +134,145 @@ func (x *Message) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *Message) GetStretch() *Stretch {
+	if x != nil {
+		return x.Stretch
+	}
+	return nil
+}
+
+// Stretch tells a follower what the entries after from, up to to, have done on the leader. It is never stored, and goes only to an equal build.
+type Stretch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Build uint64                 `protobuf:"fixed64,1,opt,name=build,proto3" json:"build,omitempty"`
+	// Of all those entries, and of the one at from.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	From uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To   uint64 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	// The state's digests at from and at to.
+	Before uint64 `protobuf:"fixed64,5,opt,name=before,proto3" json:"before,omitempty"`
+	After  uint64 `protobuf:"fixed64,6,opt,name=after,proto3" json:"after,omitempty"`
+	// Unless set, the follower must execute the entries.
+	HasRows bool `protobuf:"varint,7,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
+	// The store's notes of its writes.
+	Rows []byte `protobuf:"bytes,8,opt,name=rows,proto3" json:"rows,omitempty"`
+	// What the Machine has to tell besides.
+	Recap []byte `protobuf:"bytes,9,opt,name=recap,proto3" json:"recap,omitempty"`
+	// Of after, rows and recap.
+	Crc32C uint32 `protobuf:"fixed32,10,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
+	// No stretch follows, so the follower should not wait for one.
+	Last          bool `protobuf:"varint,11,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stretch) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *Stretch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Stretch) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Stretch) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Stretch) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Stretch) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Stretch) GetHasRows() bool {
+	if x != nil {
+		return x.HasRows
+	}
+	return false
+}
+
+func (x *Stretch) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Stretch) GetRecap() []byte {
+	if x != nil {
+		return x.Recap
+	}
+	return nil
+}
+
+func (x *Stretch) GetCrc32C() uint32 {
+	if x != nil {
+		return x.Crc32C
+	}
+	return 0
+}
+
+func (x *Stretch) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 // Lineage tells which vouches a log descends from.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -148,7 +288,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[1]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +300,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[1]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +313,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lineage) GetStarts() []*Position {
@@ -228,6 +368,8 @@ type Raft struct {
 	Past *Past `protobuf:"bytes,19,opt,name=past,proto3" json:"past,omitempty"`
 	// The sender's disk is nearly full.
 	ShortOfRoom bool `protobuf:"varint,40,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	// Unless 0, the sender asks for stretches, and this names its build.
+	WantsRows uint64 `protobuf:"fixed64,50,opt,name=wants_rows,json=wantsRows,proto3" json:"wants_rows,omitempty"`
 	// In an acknowledgment: for how long the entries waited for the sender's disk, and for its loop. These only explain slow entries.
 	SyncingUs     uint32 `protobuf:"varint,30,opt,name=syncing_us,json=syncingUs,proto3" json:"syncing_us,omitempty"`
 	StalledUs     uint32 `protobuf:"varint,31,opt,name=stalled_us,json=stalledUs,proto3" json:"stalled_us,omitempty"`
@@ -237,7 +379,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +391,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +404,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Raft) GetType() uint32 {
@@ -398,6 +540,13 @@ func (x *Raft) GetShortOfRoom() bool {
 	return false
 }
 
+func (x *Raft) GetWantsRows() uint64 {
+	if x != nil {
+		return x.WantsRows
+	}
+	return 0
+}
+
 func (x *Raft) GetSyncingUs() uint32 {
 	if x != nil {
 		return x.SyncingUs
@@ -423,7 +572,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +584,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +597,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -498,7 +647,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +659,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +672,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RollCall) GetRound() uint64 {
@@ -603,7 +752,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +764,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +777,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Standing) GetMember() uint64 {
@@ -664,7 +813,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +825,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +838,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Roster) GetSaves() uint64 {
@@ -719,7 +868,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +880,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +893,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Past) GetCommitted() *Position {
@@ -775,7 +924,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +936,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +949,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verdict) GetMember() uint64 {
@@ -860,7 +1009,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1021,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1034,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetRound() uint64 {
@@ -1010,7 +1159,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1171,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1184,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -1073,7 +1222,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1234,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1247,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Offer) GetId() uint64 {
@@ -1176,7 +1325,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1337,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1350,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Page) GetFirst() uint32 {
@@ -1236,7 +1385,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1397,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1410,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *File) GetName() string {
@@ -1303,7 +1452,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1464,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1477,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fetch) GetOffer() uint64 {
@@ -1387,7 +1536,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1548,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1561,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Chunk) GetFetch() *Fetch {
@@ -1455,7 +1604,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1616,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1629,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Clock) GetRound() uint64 {
@@ -1510,7 +1659,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1671,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1684,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1587,7 +1736,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1748,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1761,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *State) GetFormat() uint32 {
@@ -1711,7 +1860,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1872,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1885,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fork) GetChild() uint32 {
@@ -1780,7 +1929,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1941,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1954,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Members) GetVersion() uint32 {
@@ -1871,7 +2020,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2032,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2045,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1972,7 +2121,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2133,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2146,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -2032,7 +2181,7 @@ var File_internal_core_replica_replicapb_replica_proto protoreflect.FileDescript
 
 const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"-internal/core/replica/replicapb/replica.proto\x12\x0fkeelson.replica\"\xba\x03\n" +
+	"-internal/core/replica/replicapb/replica.proto\x12\x0fkeelson.replica\"\xee\x03\n" +
 	"\aMessage\x12)\n" +
 	"\x04raft\x18\x01 \x01(\v2\x15.keelson.replica.RaftR\x04raft\x126\n" +
 	"\troll_call\x18\x02 \x01(\v2\x19.keelson.replica.RollCallR\brollCall\x12/\n" +
@@ -2042,11 +2191,26 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05chunk\x18\x06 \x01(\v2\x16.keelson.replica.ChunkR\x05chunk\x12,\n" +
 	"\x05clock\x18\a \x01(\v2\x16.keelson.replica.ClockR\x05clock\x12/\n" +
 	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\x122\n" +
-	"\alineage\x18\t \x01(\v2\x18.keelson.replica.LineageR\alineage\"v\n" +
+	"\alineage\x18\t \x01(\v2\x18.keelson.replica.LineageR\alineage\x122\n" +
+	"\astretch\x18\n" +
+	" \x01(\v2\x18.keelson.replica.StretchR\astretch\"\xf6\x01\n" +
+	"\aStretch\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x06R\x05build\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06before\x18\x05 \x01(\x06R\x06before\x12\x14\n" +
+	"\x05after\x18\x06 \x01(\x06R\x05after\x12\x19\n" +
+	"\bhas_rows\x18\a \x01(\bR\ahasRows\x12\x12\n" +
+	"\x04rows\x18\b \x01(\fR\x04rows\x12\x14\n" +
+	"\x05recap\x18\t \x01(\fR\x05recap\x12\x16\n" +
+	"\x06crc32c\x18\n" +
+	" \x01(\aR\x06crc32c\x12\x12\n" +
+	"\x04last\x18\v \x01(\bR\x04last\"v\n" +
 	"\aLineage\x121\n" +
 	"\x06starts\x18\x01 \x03(\v2\x19.keelson.replica.PositionR\x06starts\x12 \n" +
 	"\vuncommitted\x18\x02 \x01(\rR\vuncommitted\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\xdf\x04\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\xfe\x04\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -2069,6 +2233,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\brefusals\x18\x12 \x01(\rR\brefusals\x12)\n" +
 	"\x04past\x18\x13 \x01(\v2\x15.keelson.replica.PastR\x04past\x12\"\n" +
 	"\rshort_of_room\x18( \x01(\bR\vshortOfRoom\x12\x1d\n" +
+	"\n" +
+	"wants_rows\x182 \x01(\x06R\twantsRows\x12\x1d\n" +
 	"\n" +
 	"syncing_us\x18\x1e \x01(\rR\tsyncingUs\x12\x1d\n" +
 	"\n" +
@@ -2218,78 +2384,80 @@ func file_internal_core_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_core_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_core_replica_replicapb_replica_proto_goTypes = []any{
 	(*Message)(nil),   // 0: keelson.replica.Message
-	(*Lineage)(nil),   // 1: keelson.replica.Lineage
-	(*Raft)(nil),      // 2: keelson.replica.Raft
-	(*Entry)(nil),     // 3: keelson.replica.Entry
-	(*RollCall)(nil),  // 4: keelson.replica.RollCall
-	(*Standing)(nil),  // 5: keelson.replica.Standing
-	(*Roster)(nil),    // 6: keelson.replica.Roster
-	(*Past)(nil),      // 7: keelson.replica.Past
-	(*Verdict)(nil),   // 8: keelson.replica.Verdict
-	(*Report)(nil),    // 9: keelson.replica.Report
-	(*Position)(nil),  // 10: keelson.replica.Position
-	(*Offer)(nil),     // 11: keelson.replica.Offer
-	(*Page)(nil),      // 12: keelson.replica.Page
-	(*File)(nil),      // 13: keelson.replica.File
-	(*Fetch)(nil),     // 14: keelson.replica.Fetch
-	(*Chunk)(nil),     // 15: keelson.replica.Chunk
-	(*Clock)(nil),     // 16: keelson.replica.Clock
-	(*Digest)(nil),    // 17: keelson.replica.Digest
-	(*State)(nil),     // 18: keelson.replica.State
-	(*Fork)(nil),      // 19: keelson.replica.Fork
-	(*Members)(nil),   // 20: keelson.replica.Members
-	(*Member)(nil),    // 21: keelson.replica.Member
-	(*Placement)(nil), // 22: keelson.replica.Placement
+	(*Stretch)(nil),   // 1: keelson.replica.Stretch
+	(*Lineage)(nil),   // 2: keelson.replica.Lineage
+	(*Raft)(nil),      // 3: keelson.replica.Raft
+	(*Entry)(nil),     // 4: keelson.replica.Entry
+	(*RollCall)(nil),  // 5: keelson.replica.RollCall
+	(*Standing)(nil),  // 6: keelson.replica.Standing
+	(*Roster)(nil),    // 7: keelson.replica.Roster
+	(*Past)(nil),      // 8: keelson.replica.Past
+	(*Verdict)(nil),   // 9: keelson.replica.Verdict
+	(*Report)(nil),    // 10: keelson.replica.Report
+	(*Position)(nil),  // 11: keelson.replica.Position
+	(*Offer)(nil),     // 12: keelson.replica.Offer
+	(*Page)(nil),      // 13: keelson.replica.Page
+	(*File)(nil),      // 14: keelson.replica.File
+	(*Fetch)(nil),     // 15: keelson.replica.Fetch
+	(*Chunk)(nil),     // 16: keelson.replica.Chunk
+	(*Clock)(nil),     // 17: keelson.replica.Clock
+	(*Digest)(nil),    // 18: keelson.replica.Digest
+	(*State)(nil),     // 19: keelson.replica.State
+	(*Fork)(nil),      // 20: keelson.replica.Fork
+	(*Members)(nil),   // 21: keelson.replica.Members
+	(*Member)(nil),    // 22: keelson.replica.Member
+	(*Placement)(nil), // 23: keelson.replica.Placement
 }
 var file_internal_core_replica_replicapb_replica_proto_depIdxs = []int32{
-	2,  // 0: keelson.replica.Message.raft:type_name -> keelson.replica.Raft
-	4,  // 1: keelson.replica.Message.roll_call:type_name -> keelson.replica.RollCall
-	9,  // 2: keelson.replica.Message.report:type_name -> keelson.replica.Report
-	11, // 3: keelson.replica.Message.offer:type_name -> keelson.replica.Offer
-	14, // 4: keelson.replica.Message.fetch:type_name -> keelson.replica.Fetch
-	15, // 5: keelson.replica.Message.chunk:type_name -> keelson.replica.Chunk
-	16, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
-	17, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
-	1,  // 8: keelson.replica.Message.lineage:type_name -> keelson.replica.Lineage
-	10, // 9: keelson.replica.Lineage.starts:type_name -> keelson.replica.Position
-	3,  // 10: keelson.replica.Raft.entries:type_name -> keelson.replica.Entry
-	7,  // 11: keelson.replica.Raft.past:type_name -> keelson.replica.Past
-	20, // 12: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
-	5,  // 13: keelson.replica.RollCall.roster:type_name -> keelson.replica.Standing
-	7,  // 14: keelson.replica.RollCall.past:type_name -> keelson.replica.Past
-	5,  // 15: keelson.replica.Roster.list:type_name -> keelson.replica.Standing
-	10, // 16: keelson.replica.Past.committed:type_name -> keelson.replica.Position
-	7,  // 17: keelson.replica.Verdict.past:type_name -> keelson.replica.Past
-	10, // 18: keelson.replica.Report.last:type_name -> keelson.replica.Position
-	20, // 19: keelson.replica.Report.members:type_name -> keelson.replica.Members
-	10, // 20: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
-	22, // 21: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
-	5,  // 22: keelson.replica.Report.roster:type_name -> keelson.replica.Standing
-	8,  // 23: keelson.replica.Report.verdict:type_name -> keelson.replica.Verdict
-	18, // 24: keelson.replica.Offer.state:type_name -> keelson.replica.State
-	13, // 25: keelson.replica.Offer.files:type_name -> keelson.replica.File
-	5,  // 26: keelson.replica.Offer.roster:type_name -> keelson.replica.Standing
-	12, // 27: keelson.replica.Offer.page:type_name -> keelson.replica.Page
-	13, // 28: keelson.replica.Page.files:type_name -> keelson.replica.File
-	14, // 29: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
-	10, // 30: keelson.replica.State.applied:type_name -> keelson.replica.Position
-	20, // 31: keelson.replica.State.members:type_name -> keelson.replica.Members
-	19, // 32: keelson.replica.State.forks:type_name -> keelson.replica.Fork
-	10, // 33: keelson.replica.State.born:type_name -> keelson.replica.Position
-	1,  // 34: keelson.replica.State.lineage:type_name -> keelson.replica.Lineage
-	10, // 35: keelson.replica.Fork.at:type_name -> keelson.replica.Position
-	20, // 36: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
-	21, // 37: keelson.replica.Members.list:type_name -> keelson.replica.Member
-	10, // 38: keelson.replica.Members.at:type_name -> keelson.replica.Position
-	22, // 39: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	3,  // 0: keelson.replica.Message.raft:type_name -> keelson.replica.Raft
+	5,  // 1: keelson.replica.Message.roll_call:type_name -> keelson.replica.RollCall
+	10, // 2: keelson.replica.Message.report:type_name -> keelson.replica.Report
+	12, // 3: keelson.replica.Message.offer:type_name -> keelson.replica.Offer
+	15, // 4: keelson.replica.Message.fetch:type_name -> keelson.replica.Fetch
+	16, // 5: keelson.replica.Message.chunk:type_name -> keelson.replica.Chunk
+	17, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
+	18, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
+	2,  // 8: keelson.replica.Message.lineage:type_name -> keelson.replica.Lineage
+	1,  // 9: keelson.replica.Message.stretch:type_name -> keelson.replica.Stretch
+	11, // 10: keelson.replica.Lineage.starts:type_name -> keelson.replica.Position
+	4,  // 11: keelson.replica.Raft.entries:type_name -> keelson.replica.Entry
+	8,  // 12: keelson.replica.Raft.past:type_name -> keelson.replica.Past
+	21, // 13: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
+	6,  // 14: keelson.replica.RollCall.roster:type_name -> keelson.replica.Standing
+	8,  // 15: keelson.replica.RollCall.past:type_name -> keelson.replica.Past
+	6,  // 16: keelson.replica.Roster.list:type_name -> keelson.replica.Standing
+	11, // 17: keelson.replica.Past.committed:type_name -> keelson.replica.Position
+	8,  // 18: keelson.replica.Verdict.past:type_name -> keelson.replica.Past
+	11, // 19: keelson.replica.Report.last:type_name -> keelson.replica.Position
+	21, // 20: keelson.replica.Report.members:type_name -> keelson.replica.Members
+	11, // 21: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
+	23, // 22: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
+	6,  // 23: keelson.replica.Report.roster:type_name -> keelson.replica.Standing
+	9,  // 24: keelson.replica.Report.verdict:type_name -> keelson.replica.Verdict
+	19, // 25: keelson.replica.Offer.state:type_name -> keelson.replica.State
+	14, // 26: keelson.replica.Offer.files:type_name -> keelson.replica.File
+	6,  // 27: keelson.replica.Offer.roster:type_name -> keelson.replica.Standing
+	13, // 28: keelson.replica.Offer.page:type_name -> keelson.replica.Page
+	14, // 29: keelson.replica.Page.files:type_name -> keelson.replica.File
+	15, // 30: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
+	11, // 31: keelson.replica.State.applied:type_name -> keelson.replica.Position
+	21, // 32: keelson.replica.State.members:type_name -> keelson.replica.Members
+	20, // 33: keelson.replica.State.forks:type_name -> keelson.replica.Fork
+	11, // 34: keelson.replica.State.born:type_name -> keelson.replica.Position
+	2,  // 35: keelson.replica.State.lineage:type_name -> keelson.replica.Lineage
+	11, // 36: keelson.replica.Fork.at:type_name -> keelson.replica.Position
+	21, // 37: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
+	22, // 38: keelson.replica.Members.list:type_name -> keelson.replica.Member
+	11, // 39: keelson.replica.Members.at:type_name -> keelson.replica.Position
+	23, // 40: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_replica_replicapb_replica_proto_init() }
@@ -2297,14 +2465,14 @@ func file_internal_core_replica_replicapb_replica_proto_init() {
 	if File_internal_core_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_replica_replicapb_replica_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_core_replica_replicapb_replica_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
