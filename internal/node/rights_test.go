@@ -43,7 +43,7 @@ var routeNeeds = map[access.Need]string{
 		Workflows/Start Workflows/Signal Workflows/Update Workflows/Cancel Workflows/Schedule`,
 	access.Admin:   `Streams/Retain Queues/Redrive Queues/EndLease Limits/Set Limits/Remove Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/StopWaiting Workflows/Fork Bulks/Start Bulks/Stop`,
 	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations /metrics`,
-	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/VouchAll Cluster/Scrub Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
+	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/VouchAll Cluster/Scrub Cluster/SumRows Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
 		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
 		Cluster/Refuse Cluster/Reopen Cluster/Recover Cluster/Upgrade Tokens/Create Tokens/List Tokens/Revoke Tokens/Reinstate /debug/pprof/ /debug/pprof/profile /debug/pprof/trace`,
 	access.Peer: `/keelson.node/links/{partition}/{purpose} /keelson.node.Founding/Reserve /keelson.node.Founding/Found

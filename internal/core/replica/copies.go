@@ -26,12 +26,16 @@ const (
 	CopyLife = 30 * time.Second
 	// With maxCopies that have been asked for, a replica makes no further one.
 	maxCopies = 16
+	// copyNoticeTicks is how long a leader lets pass after CopyAtComparison.
+	copyNoticeTicks = second / 4
 )
 
 type copies struct {
 	kept []*stateCopy
 	// due is the last of them, from when its entry is applied until its flush begins.
 	due *stateCopy
+	// wanted is the last that CopyAtComparison has asked for, until it is begun.
+	wanted *stateCopy
 }
 
 type stateCopy struct {
@@ -59,10 +63,28 @@ func (r *Replica) ProposeCopy(id uint64, data []byte) (index uint64, err error) 
 }
 
 func (r *Replica) applyCopy(header []byte) {
-	c, id := &r.copies, binary.BigEndian.Uint64(header)
-	if binary.BigEndian.Uint32(header[8:]) == r.cfg.Node {
-		return
+	if binary.BigEndian.Uint32(header[8:]) != r.cfg.Node {
+		r.beginCopy(binary.BigEndian.Uint64(header))
 	}
+}
+
+// CopyAtComparison has the state copied at the next entry at which digests are compared, unless CopyLife passes first.
+// A leader logs such an entry as soon as its followers, asked at the same time, are likely to have heard. KeepCopy gives the copy.
+func (r *Replica) CopyAtComparison(id uint64) {
+	r.copies.wanted = &stateCopy{id: id, until: r.host.Mono() + CopyLife}
+	r.digests.asked = r.ticks - digestTicks + copyNoticeTicks
+	r.wake()
+}
+
+func (r *Replica) beginWantedCopy() {
+	if wanted := r.copies.wanted; wanted != nil {
+		r.copies.wanted = nil
+		r.beginCopy(wanted.id)
+	}
+}
+
+func (r *Replica) beginCopy(id uint64) {
+	c := &r.copies
 	// Nobody ever asks for those of a cut that has failed in another partition.
 	if i := slices.IndexFunc(c.kept, func(old *stateCopy) bool { return old.made && !old.asked }); i >= 0 && len(c.kept) == maxCopies {
 		r.removeLater(c.kept[i].dir)
@@ -99,6 +121,9 @@ func (r *Replica) KeepCopy(id, index uint64, life time.Duration) (dir string, er
 }
 
 func (r *Replica) tickCopies() {
+	if wanted := r.copies.wanted; wanted != nil && r.host.Mono() >= wanted.until {
+		r.copies.wanted = nil
+	}
 	r.copies.kept = slices.DeleteFunc(r.copies.kept, func(c *stateCopy) bool {
 		expired := c.made && r.host.Mono() >= c.until
 		if expired {

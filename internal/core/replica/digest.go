@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/internal/core/replica/replicapb"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 const (
@@ -27,7 +28,7 @@ type comparison struct {
 }
 
 func (r *Replica) requestDigests() {
-	if d := &r.digests; d.stale && r.ticks-d.asked >= digestTicks && len(r.peers) > 0 {
+	if d := &r.digests; (d.stale && len(r.peers) > 0 || r.copies.wanted != nil) && r.ticks-d.asked >= digestTicks {
 		d.asked = r.ticks
 		_, _ = r.propose(kindDigest, nil) // if it is refused, stale stays set
 	}
@@ -93,3 +94,6 @@ func (r *Replica) compare(c comparison) {
 		r.Fail(fmt.Errorf("%w: %s", errDamaged, r.digests.mismatch))
 	}
 }
+
+// RowSums reads every row on the loop, which suits only a small state. It panics with a store.Failure as other reads do.
+func (r *Replica) RowSums() store.Sums { return r.store.Sums() }

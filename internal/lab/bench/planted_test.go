@@ -74,6 +74,23 @@ func TestTheAuditFindsAReplicaThatDiffers(t *testing.T) {
 	wantBroken(ctx, t, r, "ended with the same state")
 }
 
+// The row is written as an overlay would, which leaves the digest alone. So the replica is like one that took wrong rows.
+func TestTheAuditFindsARowThatNoDigestShows(t *testing.T) {
+	t.Parallel()
+	ctx, r := setUpRun(t, options(t, small+`}`))
+	must(t, r.play(ctx))
+	n, err := r.cluster.Follower(ctx, 1)
+	must(t, err)
+	must(t, n.Terminate())
+	dirs, err := filepath.Glob(filepath.Join(n.Dir, "partition-1", "member-*", "state-*"))
+	must(t, err)
+	state, err := store.Open(vfs.Default, dirs[len(dirs)-1], store.Options{})
+	must(t, err)
+	state.WriteBack([]byte("\x1fplanted"), []byte("row"), false, true)
+	must(t, state.Freeze().Write(), state.Close(), n.Start(ctx))
+	wantBroken(ctx, t, r, "replicas have different rows")
+}
+
 func TestTheAuditPassesAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	opts := options(t, small+`}`)

@@ -158,7 +158,10 @@ func playFaults(ctx context.Context, c *cluster.Cluster, workers *crew, opts Opt
 	if err != nil {
 		return nil, err
 	}
-	return nil, load.Settle(ctx, c)
+	if err := load.Settle(ctx, c); err != nil {
+		return nil, err
+	}
+	return nil, c.CompareRows(ctx)
 }
 
 func save(path string, ops []history.Op) error {

@@ -1,14 +1,18 @@
 package simulation
 
 import (
+	"slices"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // group is what a partition's replicas have said, in all of their lives.
 type group struct {
-	leaders map[uint64]uint32 // by term
-	digests map[uint64]uint64 // by index
+	leaders map[uint64]uint32     // by term
+	digests map[uint64]uint64     // by index
+	rows    map[uint64]store.Sums // likewise
 	// By node: the highest index that it has answered from, and that it has shared a digest of.
 	shown, compared map[uint32]uint64
 	// logIndexes has the index in the log for each index in an answer that differs from it.
@@ -22,7 +26,7 @@ type group struct {
 func newGroup() *group {
 	return &group{
 		leaders: map[uint64]uint32{}, digests: map[uint64]uint64{}, shown: map[uint32]uint64{}, compared: map[uint32]uint64{},
-		logIndexes: map[uint64]uint64{},
+		logIndexes: map[uint64]uint64{}, rows: map[uint64]store.Sums{},
 	}
 }
 
@@ -71,8 +75,14 @@ func (h *hosted) checkDigest(digest *replicapb.Digest) {
 	}
 	sum, known := g.digests[digest.Index]
 	c.require(!known || sum == digest.Sum, agreement, "node %d has another digest at index %d of partition %d", h.s.id, digest.Index, h.Group)
-	if known && g.compared[h.s.id] != digest.Index {
-		c.counts["digests"]++
+	if g.compared[h.s.id] != digest.Index { // A follower that has taken its leader's rows has taken the digest too, so that proves nothing.
+		rows := h.partition.RowSums()
+		if known {
+			c.counts["digests"]++
+			c.require(slices.Equal(rows, g.rows[digest.Index]), agreement, "node %d has other rows at index %d of partition %d: %v, and not %v",
+				h.s.id, digest.Index, h.Group, rows, g.rows[digest.Index])
+		}
+		g.rows[digest.Index] = rows
 	}
 	g.digests[digest.Index], g.compared[h.s.id] = digest.Sum, digest.Index
 }

@@ -57,7 +57,7 @@ func Register(mux *access.Mux, n *Node) {
 		"Status": monitor, "LocalStatus": monitor, "GetLayout": monitor, "ListOperations": monitor,
 		"Init": admin, "Configure": admin, "Vouch": admin, "HandOver": admin, "SetDuty": admin,
 		"SetReplicas": admin, "Split": admin, "Upgrade": admin, "Recover": admin, "Refuse": admin, "Reopen": admin,
-		"Scrub": admin, "VouchAll": admin,
+		"Scrub": admin, "SumRows": admin, "VouchAll": admin,
 	})(apiconnect.NewClusterHandler(clusterService{n}, options, connect.WithInterceptors(hideTokens)))
 	mux.Service(access.Methods{
 		"WhoAmI": access.AnyToken, "Create": admin, "List": admin, "Revoke": admin, "Reinstate": admin,

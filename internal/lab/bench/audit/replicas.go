@@ -30,6 +30,7 @@ func (a *Audit) readReplicas(ctx context.Context, src Source) error {
 			return fmt.Errorf("ask for the replicas' digests: %w", err)
 		}
 		if err == nil && a.compareReplicas(c, status, late) {
+			a.compareRows(ctx, src, status.Layout)
 			break
 		}
 	}
