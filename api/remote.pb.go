@@ -531,10 +531,12 @@ type RemoteStep struct {
 	// Each arm ends with a win.
 	Race bool `protobuf:"varint,13,opt,name=race,proto3" json:"race,omitempty"`
 	// For a commit or a call. 0 is the default.
-	TimeoutMs     int64  `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	MaxAttempts   uint32 `protobuf:"varint,10,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
-	FirstDelayMs  int64  `protobuf:"varint,11,opt,name=first_delay_ms,json=firstDelayMs,proto3" json:"first_delay_ms,omitempty"`
-	MaxDelayMs    int64  `protobuf:"varint,12,opt,name=max_delay_ms,json=maxDelayMs,proto3" json:"max_delay_ms,omitempty"`
+	TimeoutMs    int64  `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	MaxAttempts  uint32 `protobuf:"varint,10,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	FirstDelayMs int64  `protobuf:"varint,11,opt,name=first_delay_ms,json=firstDelayMs,proto3" json:"first_delay_ms,omitempty"`
+	MaxDelayMs   int64  `protobuf:"varint,12,opt,name=max_delay_ms,json=maxDelayMs,proto3" json:"max_delay_ms,omitempty"`
+	// For a call: a cancel of the run aborts its attempt, and a failure after that becomes the cancel's.
+	Cancelable    bool `protobuf:"varint,14,opt,name=cancelable,proto3" json:"cancelable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *RemoteStep) GetMaxDelayMs() int64 {
 	return 0
 }
 
+func (x *RemoteStep) GetCancelable() bool {
+	if x != nil {
+		return x.Cancelable
+	}
+	return false
+}
+
 // RemoteRead is a read by a commit's code. The node makes it a condition of the commit.
 type RemoteRead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +771,9 @@ type RemoteResult struct {
 	Effects   []*Effect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	Sent      []*Effect `protobuf:"bytes,5,rep,name=sent,proto3" json:"sent,omitempty"`
 	// The code will never begin, or the end of its program has cut it short.
-	Late          bool `protobuf:"varint,6,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,6,opt,name=late,proto3" json:"late,omitempty"`
+	// The code has been given RemoteAttempt.token, or has checkpointed with it. The worker must do neither after this.
+	UsedToken     bool `protobuf:"varint,7,opt,name=used_token,json=usedToken,proto3" json:"used_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +846,13 @@ func (x *RemoteResult) GetSent() []*Effect {
 func (x *RemoteResult) GetLate() bool {
 	if x != nil {
 		return x.Late
+	}
+	return false
+}
+
+func (x *RemoteResult) GetUsedToken() bool {
+	if x != nil {
+		return x.UsedToken
 	}
 	return false
 }
@@ -1184,8 +1202,10 @@ type RemoteAttempt struct {
 	BeginByUs int64 `protobuf:"varint,1,opt,name=begin_by_us,json=beginByUs,proto3" json:"begin_by_us,omitempty"`
 	// For a call.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a call: what its checkpoints send as Condition.attempt.
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoteAttempt) Reset() {
@@ -1228,6 +1248,13 @@ func (x *RemoteAttempt) GetBeginByUs() int64 {
 func (x *RemoteAttempt) GetIdempotencyKey() string {
 	if x != nil {
 		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *RemoteAttempt) GetToken() string {
+	if x != nil {
+		return x.Token
 	}
 	return ""
 }
@@ -1427,7 +1454,7 @@ const file_api_remote_proto_rawDesc = "" +
 	"blocked_by\x18\x03 \x01(\x04R\tblockedBy\"\"\n" +
 	"\n" +
 	"RemoteStop\x12\x14\n" +
-	"\x05hurry\x18\x01 \x01(\bR\x05hurry\"\xa3\x03\n" +
+	"\x05hurry\x18\x01 \x01(\bR\x05hurry\"\xc3\x03\n" +
 	"\n" +
 	"RemoteStep\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.keelson.v1.StepKindR\x04kind\x12\x12\n" +
@@ -1445,20 +1472,25 @@ const file_api_remote_proto_rawDesc = "" +
 	" \x01(\rR\vmaxAttempts\x12$\n" +
 	"\x0efirst_delay_ms\x18\v \x01(\x03R\ffirstDelayMs\x12 \n" +
 	"\fmax_delay_ms\x18\f \x01(\x03R\n" +
-	"maxDelayMs\"l\n" +
+	"maxDelayMs\x12\x1e\n" +
+	"\n" +
+	"cancelable\x18\x0e \x01(\bR\n" +
+	"cancelable\"l\n" +
 	"\n" +
 	"RemoteRead\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12$\n" +
 	"\rend_of_stream\x18\x02 \x01(\tH\x00R\vendOfStream\x12\x1c\n" +
 	"\tversioned\x18\x03 \x01(\bR\tversionedB\x06\n" +
-	"\x04kind\"\xdd\x01\n" +
+	"\x04kind\"\xfc\x01\n" +
 	"\fRemoteResult\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12\x1c\n" +
 	"\tpermanent\x18\x03 \x01(\bR\tpermanent\x12,\n" +
 	"\aeffects\x18\x04 \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12&\n" +
 	"\x04sent\x18\x05 \x03(\v2\x12.keelson.v1.EffectR\x04sent\x12\x12\n" +
-	"\x04late\x18\x06 \x01(\bR\x04late\"\xc4\x03\n" +
+	"\x04late\x18\x06 \x01(\bR\x04late\x12\x1d\n" +
+	"\n" +
+	"used_token\x18\a \x01(\bR\tusedToken\"\xc4\x03\n" +
 	"\bToWorker\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.keelson.v1.RemoteBranchH\x00R\x05begin\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x19.keelson.v1.RemoteAttemptH\x00R\aattempt\x12'\n" +
@@ -1484,10 +1516,11 @@ const file_api_remote_proto_rawDesc = "" +
 	"\x05index\x18\b \x01(\rR\x05index\x12\x1b\n" +
 	"\tpassed_on\x18\n" +
 	" \x01(\fR\bpassedOnB\x10\n" +
-	"\x0e_input_version\"X\n" +
+	"\x0e_input_version\"n\n" +
 	"\rRemoteAttempt\x12\x1e\n" +
 	"\vbegin_by_us\x18\x01 \x01(\x03R\tbeginByUs\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"\x82\x01\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\x82\x01\n" +
 	"\rRemoteOutcome\x12'\n" +
 	"\x05event\x18\x01 \x01(\v2\x11.keelson.v1.EventR\x05event\x12\x1a\n" +
 	"\brecorded\x18\x02 \x01(\rR\brecorded\x12\x1a\n" +
