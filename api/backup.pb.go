@@ -381,6 +381,360 @@ func (x *KeepCopies) GetRelease() bool {
 	return false
 }
 
+type MarkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Have copies kept, as Cut does, and make as many attempts. Otherwise nothing is copied, and there is one attempt.
+	Copies bool `protobuf:"varint,1,opt,name=copies,proto3" json:"copies,omitempty"`
+	// Without copies: the longest that writes are held up, if a leader does not answer.
+	PauseMs       uint32 `protobuf:"varint,2,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkRequest) Reset() {
+	*x = MarkRequest{}
+	mi := &file_api_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkRequest) ProtoMessage() {}
+
+func (x *MarkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
+func (*MarkRequest) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MarkRequest) GetCopies() bool {
+	if x != nil {
+		return x.Copies
+	}
+	return false
+}
+
+func (x *MarkRequest) GetPauseMs() uint32 {
+	if x != nil {
+		return x.PauseMs
+	}
+	return 0
+}
+
+// Mark is one instant of the whole cluster.
+type Mark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It lists no files.
+	Manifest *Manifest `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// One for each of the manifest's copies, in their order.
+	Entries       []*MarkedEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_api_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Mark) GetManifest() *Manifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *Mark) GetEntries() []*MarkedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// MarkedEntry is the last entry of a partition that a mark includes.
+type MarkedEntry struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index     uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Of the state after it.
+	Digest        uint64 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkedEntry) Reset() {
+	*x = MarkedEntry{}
+	mi := &file_api_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkedEntry) ProtoMessage() {}
+
+func (x *MarkedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkedEntry.ProtoReflect.Descriptor instead.
+func (*MarkedEntry) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MarkedEntry) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *MarkedEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *MarkedEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MarkedEntry) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+// LogRange names the entries after one, up to and including to_index.
+type LogRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	AfterTerm     uint64                 `protobuf:"varint,2,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	AfterIndex    uint64                 `protobuf:"varint,3,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	ToIndex       uint64                 `protobuf:"varint,4,opt,name=to_index,json=toIndex,proto3" json:"to_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRange) Reset() {
+	*x = LogRange{}
+	mi := &file_api_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRange) ProtoMessage() {}
+
+func (x *LogRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
+func (*LogRange) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LogRange) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *LogRange) GetAfterTerm() uint64 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
+}
+
+func (x *LogRange) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *LogRange) GetToIndex() uint64 {
+	if x != nil {
+		return x.ToIndex
+	}
+	return 0
+}
+
+// LogEntries are consecutive. An archive stores them in this form.
+type LogEntries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*LogEntry            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEntries) Reset() {
+	*x = LogEntries{}
+	mi := &file_api_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEntries) ProtoMessage() {}
+
+func (x *LogEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEntries.ProtoReflect.Descriptor instead.
+func (*LogEntries) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogEntries) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type LogEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// It begins with its format. It is empty in the entry that begins a term.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEntry) Reset() {
+	*x = LogEntry{}
+	mi := &file_api_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEntry) ProtoMessage() {}
+
+func (x *LogEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
+func (*LogEntry) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LogEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogEntry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its copies may be left out.
@@ -398,7 +752,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_backup_proto_msgTypes[5]
+	mi := &file_api_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +764,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[5]
+	mi := &file_api_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +777,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Restore) GetManifest() *Manifest {
@@ -467,7 +821,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_api_backup_proto_msgTypes[6]
+	mi := &file_api_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +833,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[6]
+	mi := &file_api_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +846,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restoration) GetLayout() *Layout {
@@ -522,16 +876,18 @@ type CutOrder struct {
 	// Make no entry for this long. The answer has the term and index of the last that was made.
 	PauseMs uint32 `protobuf:"varint,1,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
 	// Unless 0: log this backup's cut and go on, if the last entry is still the one at term and index.
-	Backup        uint64 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Backup uint64 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index  uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// In place of backup: log a cut at which nothing is copied. A build that does not know this takes the order for a pause of no length.
+	Mark          bool `protobuf:"varint,5,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutOrder) Reset() {
 	*x = CutOrder{}
-	mi := &file_api_backup_proto_msgTypes[7]
+	mi := &file_api_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +899,7 @@ func (x *CutOrder) String() string {
 func (*CutOrder) ProtoMessage() {}
 
 func (x *CutOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[7]
+	mi := &file_api_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +912,7 @@ func (x *CutOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOrder.ProtoReflect.Descriptor instead.
 func (*CutOrder) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CutOrder) GetPauseMs() uint32 {
@@ -585,6 +941,13 @@ func (x *CutOrder) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *CutOrder) GetMark() bool {
+	if x != nil {
+		return x.Mark
+	}
+	return false
 }
 
 var File_api_backup_proto protoreflect.FileDescriptor
@@ -620,7 +983,32 @@ const file_api_backup_proto_rawDesc = "" +
 	"\n" +
 	"KeepCopies\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease\"\x97\x01\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"@\n" +
+	"\vMarkRequest\x12\x16\n" +
+	"\x06copies\x18\x01 \x01(\bR\x06copies\x12\x19\n" +
+	"\bpause_ms\x18\x02 \x01(\rR\apauseMs\"k\n" +
+	"\x04Mark\x120\n" +
+	"\bmanifest\x18\x01 \x01(\v2\x14.keelson.v1.ManifestR\bmanifest\x121\n" +
+	"\aentries\x18\x02 \x03(\v2\x17.keelson.v1.MarkedEntryR\aentries\"m\n" +
+	"\vMarkedEntry\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\"\x83\x01\n" +
+	"\bLogRange\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\x02 \x01(\x04R\tafterTerm\x12\x1f\n" +
+	"\vafter_index\x18\x03 \x01(\x04R\n" +
+	"afterIndex\x12\x19\n" +
+	"\bto_index\x18\x04 \x01(\x04R\atoIndex\"<\n" +
+	"\n" +
+	"LogEntries\x12.\n" +
+	"\aentries\x18\x01 \x03(\v2\x14.keelson.v1.LogEntryR\aentries\"H\n" +
+	"\bLogEntry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x97\x01\n" +
 	"\aRestore\x120\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x14.keelson.v1.ManifestR\bmanifest\x12\x14\n" +
 	"\x05addrs\x18\x02 \x03(\tR\x05addrs\x12\x1a\n" +
@@ -629,19 +1017,22 @@ const file_api_backup_proto_rawDesc = "" +
 	"\vRestoration\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x18\n" +
 	"\afounded\x18\x02 \x01(\bR\afounded\x12\x1a\n" +
-	"\brepeated\x18\x03 \x01(\bR\brepeated\"g\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\"{\n" +
 	"\bCutOrder\x12\x19\n" +
 	"\bpause_ms\x18\x01 \x01(\rR\apauseMs\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x06R\x06backup\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index2\xa4\x03\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04mark\x18\x05 \x01(\bR\x04mark2\x90\x04\n" +
 	"\aBackups\x12.\n" +
 	"\x03Cut\x12\x11.keelson.v1.Empty\x1a\x14.keelson.v1.Manifest\x127\n" +
 	"\n" +
 	"KeepCopies\x12\x16.keelson.v1.KeepCopies\x1a\x11.keelson.v1.Empty\x12.\n" +
 	"\bListCopy\x12\x10.keelson.v1.Copy\x1a\x10.keelson.v1.Copy\x120\n" +
 	"\bReadCopy\x12\x11.keelson.v1.Chunk\x1a\x11.keelson.v1.Chunk\x121\n" +
-	"\x06Record\x12\x14.keelson.v1.Manifest\x1a\x11.keelson.v1.Empty\x127\n" +
+	"\x06Record\x12\x14.keelson.v1.Manifest\x1a\x11.keelson.v1.Empty\x121\n" +
+	"\x04Mark\x12\x17.keelson.v1.MarkRequest\x1a\x10.keelson.v1.Mark\x127\n" +
+	"\aReadLog\x12\x14.keelson.v1.LogRange\x1a\x16.keelson.v1.LogEntries\x127\n" +
 	"\aRestore\x12\x13.keelson.v1.Restore\x1a\x17.keelson.v1.Restoration\x12/\n" +
 	"\tStageCopy\x12\x10.keelson.v1.Copy\x1a\x10.keelson.v1.Copy\x121\n" +
 	"\tWriteCopy\x12\x11.keelson.v1.Chunk\x1a\x11.keelson.v1.EmptyB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
@@ -658,46 +1049,59 @@ func file_api_backup_proto_rawDescGZIP() []byte {
 	return file_api_backup_proto_rawDescData
 }
 
-var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_backup_proto_goTypes = []any{
 	(*Manifest)(nil),    // 0: keelson.v1.Manifest
 	(*Copy)(nil),        // 1: keelson.v1.Copy
 	(*CopyFile)(nil),    // 2: keelson.v1.CopyFile
 	(*Chunk)(nil),       // 3: keelson.v1.Chunk
 	(*KeepCopies)(nil),  // 4: keelson.v1.KeepCopies
-	(*Restore)(nil),     // 5: keelson.v1.Restore
-	(*Restoration)(nil), // 6: keelson.v1.Restoration
-	(*CutOrder)(nil),    // 7: keelson.v1.CutOrder
-	(*Layout)(nil),      // 8: keelson.v1.Layout
-	(*Empty)(nil),       // 9: keelson.v1.Empty
+	(*MarkRequest)(nil), // 5: keelson.v1.MarkRequest
+	(*Mark)(nil),        // 6: keelson.v1.Mark
+	(*MarkedEntry)(nil), // 7: keelson.v1.MarkedEntry
+	(*LogRange)(nil),    // 8: keelson.v1.LogRange
+	(*LogEntries)(nil),  // 9: keelson.v1.LogEntries
+	(*LogEntry)(nil),    // 10: keelson.v1.LogEntry
+	(*Restore)(nil),     // 11: keelson.v1.Restore
+	(*Restoration)(nil), // 12: keelson.v1.Restoration
+	(*CutOrder)(nil),    // 13: keelson.v1.CutOrder
+	(*Layout)(nil),      // 14: keelson.v1.Layout
+	(*Empty)(nil),       // 15: keelson.v1.Empty
 }
 var file_api_backup_proto_depIdxs = []int32{
-	8,  // 0: keelson.v1.Manifest.layout:type_name -> keelson.v1.Layout
+	14, // 0: keelson.v1.Manifest.layout:type_name -> keelson.v1.Layout
 	1,  // 1: keelson.v1.Manifest.copies:type_name -> keelson.v1.Copy
 	2,  // 2: keelson.v1.Copy.files:type_name -> keelson.v1.CopyFile
-	0,  // 3: keelson.v1.Restore.manifest:type_name -> keelson.v1.Manifest
-	8,  // 4: keelson.v1.Restoration.layout:type_name -> keelson.v1.Layout
-	9,  // 5: keelson.v1.Backups.Cut:input_type -> keelson.v1.Empty
-	4,  // 6: keelson.v1.Backups.KeepCopies:input_type -> keelson.v1.KeepCopies
-	1,  // 7: keelson.v1.Backups.ListCopy:input_type -> keelson.v1.Copy
-	3,  // 8: keelson.v1.Backups.ReadCopy:input_type -> keelson.v1.Chunk
-	0,  // 9: keelson.v1.Backups.Record:input_type -> keelson.v1.Manifest
-	5,  // 10: keelson.v1.Backups.Restore:input_type -> keelson.v1.Restore
-	1,  // 11: keelson.v1.Backups.StageCopy:input_type -> keelson.v1.Copy
-	3,  // 12: keelson.v1.Backups.WriteCopy:input_type -> keelson.v1.Chunk
-	0,  // 13: keelson.v1.Backups.Cut:output_type -> keelson.v1.Manifest
-	9,  // 14: keelson.v1.Backups.KeepCopies:output_type -> keelson.v1.Empty
-	1,  // 15: keelson.v1.Backups.ListCopy:output_type -> keelson.v1.Copy
-	3,  // 16: keelson.v1.Backups.ReadCopy:output_type -> keelson.v1.Chunk
-	9,  // 17: keelson.v1.Backups.Record:output_type -> keelson.v1.Empty
-	6,  // 18: keelson.v1.Backups.Restore:output_type -> keelson.v1.Restoration
-	1,  // 19: keelson.v1.Backups.StageCopy:output_type -> keelson.v1.Copy
-	9,  // 20: keelson.v1.Backups.WriteCopy:output_type -> keelson.v1.Empty
-	13, // [13:21] is the sub-list for method output_type
-	5,  // [5:13] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	0,  // 3: keelson.v1.Mark.manifest:type_name -> keelson.v1.Manifest
+	7,  // 4: keelson.v1.Mark.entries:type_name -> keelson.v1.MarkedEntry
+	10, // 5: keelson.v1.LogEntries.entries:type_name -> keelson.v1.LogEntry
+	0,  // 6: keelson.v1.Restore.manifest:type_name -> keelson.v1.Manifest
+	14, // 7: keelson.v1.Restoration.layout:type_name -> keelson.v1.Layout
+	15, // 8: keelson.v1.Backups.Cut:input_type -> keelson.v1.Empty
+	4,  // 9: keelson.v1.Backups.KeepCopies:input_type -> keelson.v1.KeepCopies
+	1,  // 10: keelson.v1.Backups.ListCopy:input_type -> keelson.v1.Copy
+	3,  // 11: keelson.v1.Backups.ReadCopy:input_type -> keelson.v1.Chunk
+	0,  // 12: keelson.v1.Backups.Record:input_type -> keelson.v1.Manifest
+	5,  // 13: keelson.v1.Backups.Mark:input_type -> keelson.v1.MarkRequest
+	8,  // 14: keelson.v1.Backups.ReadLog:input_type -> keelson.v1.LogRange
+	11, // 15: keelson.v1.Backups.Restore:input_type -> keelson.v1.Restore
+	1,  // 16: keelson.v1.Backups.StageCopy:input_type -> keelson.v1.Copy
+	3,  // 17: keelson.v1.Backups.WriteCopy:input_type -> keelson.v1.Chunk
+	0,  // 18: keelson.v1.Backups.Cut:output_type -> keelson.v1.Manifest
+	15, // 19: keelson.v1.Backups.KeepCopies:output_type -> keelson.v1.Empty
+	1,  // 20: keelson.v1.Backups.ListCopy:output_type -> keelson.v1.Copy
+	3,  // 21: keelson.v1.Backups.ReadCopy:output_type -> keelson.v1.Chunk
+	15, // 22: keelson.v1.Backups.Record:output_type -> keelson.v1.Empty
+	6,  // 23: keelson.v1.Backups.Mark:output_type -> keelson.v1.Mark
+	9,  // 24: keelson.v1.Backups.ReadLog:output_type -> keelson.v1.LogEntries
+	12, // 25: keelson.v1.Backups.Restore:output_type -> keelson.v1.Restoration
+	1,  // 26: keelson.v1.Backups.StageCopy:output_type -> keelson.v1.Copy
+	15, // 27: keelson.v1.Backups.WriteCopy:output_type -> keelson.v1.Empty
+	18, // [18:28] is the sub-list for method output_type
+	8,  // [8:18] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_backup_proto_init() }
@@ -712,7 +1116,7 @@ func file_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_backup_proto_rawDesc), len(file_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

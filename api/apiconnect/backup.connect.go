@@ -43,6 +43,10 @@ const (
 	BackupsReadCopyProcedure = "/keelson.v1.Backups/ReadCopy"
 	// BackupsRecordProcedure is the fully-qualified name of the Backups's Record RPC.
 	BackupsRecordProcedure = "/keelson.v1.Backups/Record"
+	// BackupsMarkProcedure is the fully-qualified name of the Backups's Mark RPC.
+	BackupsMarkProcedure = "/keelson.v1.Backups/Mark"
+	// BackupsReadLogProcedure is the fully-qualified name of the Backups's ReadLog RPC.
+	BackupsReadLogProcedure = "/keelson.v1.Backups/ReadLog"
 	// BackupsRestoreProcedure is the fully-qualified name of the Backups's Restore RPC.
 	BackupsRestoreProcedure = "/keelson.v1.Backups/Restore"
 	// BackupsStageCopyProcedure is the fully-qualified name of the Backups's StageCopy RPC.
@@ -62,6 +66,12 @@ type BackupsClient interface {
 	ReadCopy(context.Context, *api.Chunk) (*api.Chunk, error)
 	// Record notes a whole backup in the layout. It needs only the manifest's time.
 	Record(context.Context, *api.Manifest) (*api.Empty, error)
+	// Mark is a cut for an archive, which says where each partition's log stood. See docs/archive.md.
+	Mark(context.Context, *api.MarkRequest) (*api.Mark, error)
+	// ReadLog is about the node that is called. It gives the next entries that its replica has applied, and at least one.
+	// It fails with NOT_FOUND if the replica has dropped them, with CONFLICT if it has another entry at after_index,
+	// and with UNAVAILABLE if they may yet come.
+	ReadLog(context.Context, *api.LogRange) (*api.LogEntries, error)
 	// Restore founds a cluster from a backup, once its nodes have their copies. It is safe to repeat.
 	Restore(context.Context, *api.Restore) (*api.Restoration, error)
 	// These two are about the empty node that is called. StageCopy answers with the files that it
@@ -111,6 +121,18 @@ func NewBackupsClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(backupsMethods.ByName("Record")),
 			connect.WithClientOptions(opts...),
 		),
+		mark: connect.NewClient[api.MarkRequest, api.Mark](
+			httpClient,
+			baseURL+BackupsMarkProcedure,
+			connect.WithSchema(backupsMethods.ByName("Mark")),
+			connect.WithClientOptions(opts...),
+		),
+		readLog: connect.NewClient[api.LogRange, api.LogEntries](
+			httpClient,
+			baseURL+BackupsReadLogProcedure,
+			connect.WithSchema(backupsMethods.ByName("ReadLog")),
+			connect.WithClientOptions(opts...),
+		),
 		restore: connect.NewClient[api.Restore, api.Restoration](
 			httpClient,
 			baseURL+BackupsRestoreProcedure,
@@ -139,6 +161,8 @@ type backupsClient struct {
 	listCopy   *connect.Client[api.Copy, api.Copy]
 	readCopy   *connect.Client[api.Chunk, api.Chunk]
 	record     *connect.Client[api.Manifest, api.Empty]
+	mark       *connect.Client[api.MarkRequest, api.Mark]
+	readLog    *connect.Client[api.LogRange, api.LogEntries]
 	restore    *connect.Client[api.Restore, api.Restoration]
 	stageCopy  *connect.Client[api.Copy, api.Copy]
 	writeCopy  *connect.Client[api.Chunk, api.Empty]
@@ -189,6 +213,24 @@ func (c *backupsClient) Record(ctx context.Context, req *api.Manifest) (*api.Emp
 	return nil, err
 }
 
+// Mark calls keelson.v1.Backups.Mark.
+func (c *backupsClient) Mark(ctx context.Context, req *api.MarkRequest) (*api.Mark, error) {
+	response, err := c.mark.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadLog calls keelson.v1.Backups.ReadLog.
+func (c *backupsClient) ReadLog(ctx context.Context, req *api.LogRange) (*api.LogEntries, error) {
+	response, err := c.readLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Restore calls keelson.v1.Backups.Restore.
 func (c *backupsClient) Restore(ctx context.Context, req *api.Restore) (*api.Restoration, error) {
 	response, err := c.restore.CallUnary(ctx, connect.NewRequest(req))
@@ -227,6 +269,12 @@ type BackupsHandler interface {
 	ReadCopy(context.Context, *api.Chunk) (*api.Chunk, error)
 	// Record notes a whole backup in the layout. It needs only the manifest's time.
 	Record(context.Context, *api.Manifest) (*api.Empty, error)
+	// Mark is a cut for an archive, which says where each partition's log stood. See docs/archive.md.
+	Mark(context.Context, *api.MarkRequest) (*api.Mark, error)
+	// ReadLog is about the node that is called. It gives the next entries that its replica has applied, and at least one.
+	// It fails with NOT_FOUND if the replica has dropped them, with CONFLICT if it has another entry at after_index,
+	// and with UNAVAILABLE if they may yet come.
+	ReadLog(context.Context, *api.LogRange) (*api.LogEntries, error)
 	// Restore founds a cluster from a backup, once its nodes have their copies. It is safe to repeat.
 	Restore(context.Context, *api.Restore) (*api.Restoration, error)
 	// These two are about the empty node that is called. StageCopy answers with the files that it
@@ -272,6 +320,18 @@ func NewBackupsHandler(svc BackupsHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(backupsMethods.ByName("Record")),
 		connect.WithHandlerOptions(opts...),
 	)
+	backupsMarkHandler := connect.NewUnaryHandlerSimple(
+		BackupsMarkProcedure,
+		svc.Mark,
+		connect.WithSchema(backupsMethods.ByName("Mark")),
+		connect.WithHandlerOptions(opts...),
+	)
+	backupsReadLogHandler := connect.NewUnaryHandlerSimple(
+		BackupsReadLogProcedure,
+		svc.ReadLog,
+		connect.WithSchema(backupsMethods.ByName("ReadLog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	backupsRestoreHandler := connect.NewUnaryHandlerSimple(
 		BackupsRestoreProcedure,
 		svc.Restore,
@@ -302,6 +362,10 @@ func NewBackupsHandler(svc BackupsHandler, opts ...connect.HandlerOption) (strin
 			backupsReadCopyHandler.ServeHTTP(w, r)
 		case BackupsRecordProcedure:
 			backupsRecordHandler.ServeHTTP(w, r)
+		case BackupsMarkProcedure:
+			backupsMarkHandler.ServeHTTP(w, r)
+		case BackupsReadLogProcedure:
+			backupsReadLogHandler.ServeHTTP(w, r)
 		case BackupsRestoreProcedure:
 			backupsRestoreHandler.ServeHTTP(w, r)
 		case BackupsStageCopyProcedure:
@@ -335,6 +399,14 @@ func (UnimplementedBackupsHandler) ReadCopy(context.Context, *api.Chunk) (*api.C
 
 func (UnimplementedBackupsHandler) Record(context.Context, *api.Manifest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Backups.Record is not implemented"))
+}
+
+func (UnimplementedBackupsHandler) Mark(context.Context, *api.MarkRequest) (*api.Mark, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Backups.Mark is not implemented"))
+}
+
+func (UnimplementedBackupsHandler) ReadLog(context.Context, *api.LogRange) (*api.LogEntries, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Backups.ReadLog is not implemented"))
 }
 
 func (UnimplementedBackupsHandler) Restore(context.Context, *api.Restore) (*api.Restoration, error) {

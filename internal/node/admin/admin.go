@@ -64,7 +64,7 @@ func Register(mux *access.Mux, n *Node) {
 	})(apiconnect.NewTokensHandler(tokenService{n}, options))
 	mux.Service(access.Methods{
 		"Cut": admin, "KeepCopies": admin, "ListCopy": admin, "ReadCopy": admin,
-		"Record": admin, "Restore": admin, "StageCopy": admin, "WriteCopy": admin,
+		"Record": admin, "Restore": admin, "StageCopy": admin, "WriteCopy": admin, "Mark": admin, "ReadLog": admin,
 	})(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, options))
 }
 
