@@ -115,7 +115,7 @@ func runNode(ctx context.Context, cfg node.Config, listen, certs string, adjust 
 		cfg.Logger.Warn("the node has too little memory, and may be killed under load", "memory", cfg.Memory, "least", resources.MinMemory)
 	}
 	collector.KeepWithin(cfg.Memory)
-	go collector.Run(ctx)
+	go collector.Run(ctx, cfg.Memory)
 	n, err := node.Start(cfg)
 	if errors.Is(err, node.ErrRemoved) {
 		cfg.Logger.Warn(err.Error())

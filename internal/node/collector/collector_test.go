@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"testing"
 	"time"
+
+	"keelson.dev/keelson/internal/node/resources"
 )
 
 var sink []byte
@@ -22,7 +24,7 @@ func runBusy(t *testing.T) {
 	t.Setenv("GOGC", "")
 	done := make(chan struct{})
 	go func() {
-		Run(t.Context())
+		Run(t.Context(), resources.MinMemory)
 		close(done)
 	}()
 	t.Cleanup(func() { <-done })
@@ -96,5 +98,5 @@ func TestABusyHeapIsNotGivenBackBetweenCycles(t *testing.T) {
 
 func TestTheEnvironmentHasTheLastWord(t *testing.T) {
 	t.Setenv("GOGC", "50")
-	Run(t.Context()) // returns only if it does nothing
+	Run(t.Context(), resources.MinMemory) // returns only if it does nothing
 }

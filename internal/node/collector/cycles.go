@@ -10,7 +10,7 @@ import (
 // collecting is set during a cycle that was started from here.
 var collecting atomic.Bool
 
-// cyclePercent is the runtime's goal during such a cycle, which is still far away.
+// cyclePercent is the runtime's goal during such a cycle, which is still far away, and which the share moves further.
 const cyclePercent = 140
 
 // collect runs a cycle for a busy node, and keeps the memory that it frees.

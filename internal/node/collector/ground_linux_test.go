@@ -39,7 +39,7 @@ func TestLeavingGivesBackWhatWasOnlyPrepared(t *testing.T) {
 		}
 		return
 	}
-	g := newGround()
+	g := newGround(0)
 	before := residentBytes(t)
 	for g.take(); g.prepared < 2*maxAhead; g.prepared += hugePage {
 		populate(g.start+uintptr(g.prepared), hugePage)

@@ -11,7 +11,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/beat"
-	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/wire/transport"
 )
 
@@ -195,8 +194,6 @@ func (s *served) send(answers []*api.Answer, writeNow bool) {
 const (
 	delayPerCall    = time.Millisecond
 	maxRefusalDelay = time.Second
-	// A client that has earned floodDelay is a sign of a flood.
-	floodDelay = 100 * time.Millisecond
 )
 
 func isOverloaded(answer *api.Answer) bool {
@@ -216,9 +213,6 @@ func (s *served) delayRefusals(answers []*api.Answer, delay time.Duration) (prom
 		} else {
 			prompt = append(prompt, a)
 		}
-	}
-	if delay >= floodDelay {
-		collector.Tighten()
 	}
 	cost := len(late) * callBytes
 	s.unanswered.Add(int64(cost))

@@ -91,7 +91,7 @@ func replayPeak(b *testing.B, path string) {
 	s, err := store.Open(vfs.Default, b.TempDir(), store.Options{BlockCache: cache, RowCache: store.NewRowCache(384 << 20)})
 	check(b, err)
 	defer s.Close()
-	go collector.Run(b.Context())
+	go collector.Run(b.Context(), 0)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 
