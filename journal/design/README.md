@@ -176,6 +176,8 @@ In about the order of the work.
 | [self-dozing-leases](self-dozing-leases.md) | Leases that doze by themselves |
 | [remote-workers](remote-workers.md) | A node runs the Go worker for a worker in another language |
 | [overload](overload.md) | Working off an overload |
+| [The collector's share](collector-share.md) | A node that would collect often lets more garbage gather, as far as its memory has room. |
+| [A window of steps](window-of-steps.md) | A saturated leader finishes runs before it starts others. |
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
 | [one-link](one-link.md) | One link and one clock for a node's partitions |

@@ -24,6 +24,9 @@ type supply struct {
 // takers stands for the parked polls of one supply.
 type takers struct {
 	parked int
+	// heldSince is when the window began to hold them all back, or 0. admittedIn is the look at which it last let one through.
+	heldSince  time.Duration
+	admittedIn uint64
 	// The rest is what the look with this number has found.
 	look uint64
 	// work is what the polls taken so far would not use up.

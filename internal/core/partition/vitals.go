@@ -13,6 +13,8 @@ import (
 // what a cluster has done is the sum over its replicas.
 type Work struct {
 	Commands, Steps, Started uint64
+	// ClaimsHeld counts the entries from which the window has held a claim back.
+	ClaimsHeld uint64
 	// Ended counts runs by their api.RunStatus.
 	Ended [len(state.Tally{}.Ended)]uint64
 	// Undelivered counts messages by their api.Undelivered_Reason.
@@ -49,6 +51,8 @@ type Backlog struct {
 	QueuedFor time.Duration
 	// Parked requests wait for work or for news, as they have asked to.
 	Parked int
+	// ClaimsHeldFor is the Partition's.
+	ClaimsHeldFor time.Duration
 	// How long the first of each agenda was overdue at the last entry.
 	Deadlines, Chores time.Duration
 	// Relay counts the messages on their way to other partitions, as far as they are in memory.
@@ -65,6 +69,7 @@ func (p *Partition) Backlog() *Backlog {
 	}
 	defer p.failOnBadRead()
 	b := &Backlog{Queued: l.queue.len + l.intake.held.len, Parked: l.polls.len() + p.reads.parked.len()}
+	b.ClaimsHeldFor = p.ClaimsHeldFor()
 	b.Deadlines, b.Chores = p.views.Overdue()
 	for _, line := range l.queue.order {
 		b.QueuedFor = max(b.QueuedFor, now-line.requests[0].since)

@@ -10,6 +10,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
@@ -40,6 +41,8 @@ type shape struct {
 	filePerTable bool
 	// wander is the chance that a call goes to any replica, and not to the supposed leader.
 	wander float64
+	// window, unless it is nil, takes the place of the leaders' own.
+	window *partition.Window
 }
 
 // cluster is one run: the servers, and what is known to be true about them.

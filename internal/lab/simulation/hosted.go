@@ -65,6 +65,8 @@ func (h *hosted) open() {
 	if err != nil {
 		h.note("cannot open: %v", err)
 		h.After(reopenDelay, h.open)
+	} else if window := h.s.c.window; window != nil {
+		p.SetWindow(*window)
 	}
 }
 
@@ -94,6 +96,7 @@ func (h *hosted) advance() {
 		h.After(reopenDelay, h.open)
 		return
 	}
+	h.checkWindow()
 	if c, strike := h.s.c, h.s.c.onFork; strike != nil && h.partition.Forking() {
 		c.onFork = nil
 		c.After(c.upTo(5*time.Millisecond), func() { strike(h.s.id) })

@@ -24,6 +24,7 @@ type Result struct {
 func Run(w *virtual.World, seed uint64, log io.Writer, verbose bool) (Result, error) {
 	s := drawShape(w)
 	s.olderFormat = olderFormatOf(seed)
+	s.window = windowOf(seed)
 	s.filePerTable = seed%8 == 0 // Those cost half as much again.
 	c := newCluster(w, s, log)
 	c.verbose = verbose

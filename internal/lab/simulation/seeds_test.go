@@ -104,7 +104,8 @@ func TestSeeds(t *testing.T) {
 		for _, name := range []string{"faults", "digests", "key operations", "records", "ages", "job leases", "runs", "fenced steps", "turns", "prefetched keys", "attempts at the site",
 			"visits asked for", "waits for a message", "visible effects", "moves", "splits", "folders deleted", "cuts", "cuts refused", "limits reached",
 			"calls that carry a wait", "waits in memory", "signals read", "undelivered signals", "replaced runs",
-			"updates answered", "updates unanswered", "races", "shared syncs before a crash", "calls opened", "compensations that a terminate left owed"} {
+			"updates answered", "updates unanswered", "races", "shared syncs before a crash", "calls opened", "compensations that a terminate left owed",
+			"claims held back"} {
 			if total[name] == 0 {
 				t.Errorf("there were no %s to check", name)
 			}

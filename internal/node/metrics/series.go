@@ -81,6 +81,7 @@ func (s series) replica(v *hosting.Vitals) {
 	s.counter("commands_total", v.Commands, "Commands applied while it led.")
 	s.counter("steps_total", v.Steps, "Workflow steps recorded while it led.")
 	s.counter("turns_run_out_total", v.TurnsRunOut, "Turns on keys that their readers did not end in time while it led. Each can hold up its key for 250 ms.")
+	s.counter("claims_held_total", v.ClaimsHeld, "Entries in which it held workers' claims back, because too many steps were waiting for it.")
 	s.counter("runs_started_total", v.Started, "Runs that started while it led.")
 	for number, runs := range v.Ended {
 		if status := api.RunStatus(number); status.Ended() {
@@ -108,6 +109,7 @@ func (s series) replica(v *hosting.Vitals) {
 func (s series) backlog(b *partition.Backlog) {
 	s.gauge("backlog_requests", float64(b.Queued), "Requests that wait for an entry.")
 	s.gauge("backlog_seconds", b.QueuedFor.Seconds(), "How long the first of them has waited.")
+	s.gauge("claims_held_seconds", b.ClaimsHeldFor.Seconds(), "How long it has held back all claims for some workflows.")
 	s.gauge("parked_requests", float64(b.Parked), "Pops, claims, watches and other requests that wait for something to happen.")
 	s.gauge("timers_overdue_seconds", b.Deadlines.Seconds(), "How late the next timer, delay or end of a job's lease is.")
 	s.gauge("cleanup_overdue_seconds", b.Chores.Seconds(), "How late expiry and retention are.")

@@ -156,6 +156,12 @@ var bugs = []bug{
 	{"bad-sector-is-no-damage", []edit{
 		{"internal/node/hosting/sectors.go", "if !b.before[name] ||", "if true ||"},
 	}},
+	{"held-claim-is-forgotten", []edit{
+		{"internal/core/partition/window.go", "k.held = append(k.held, r.topic)", ""},
+	}},
+	{"window-has-no-patience", []edit{
+		{"internal/core/partition/window.go", "if !overdue && ", "if _ = overdue; "},
+	}},
 	{"stale-read-goes-back", []edit{
 		{"internal/core/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.ShownIndex()", "p.Serving()"},
 	}},

@@ -1,0 +1,207 @@
+package partition_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
+)
+
+const (
+	testWindow, runsPerClaim, parkedClaims = 32, 4, 16
+	forEver                                = 1 << 30
+)
+
+// fleet is the workers of one workflow. They follow each answer at once with the next claim or step.
+type fleet struct {
+	d                         *desk
+	namespace, workflow, zone string
+	stepsPerRun               uint32
+	// farKey, if set, is written by each step, in a partition that never answers.
+	farKey string
+
+	lease  uint64
+	claims []uint64
+	steps  []fleetStep
+	// runs counts those that were claimed.
+	runs int
+}
+
+type fleetStep struct {
+	tag    uint64
+	hold   *api.Hold
+	number uint32
+}
+
+func newWindowDesk(t *testing.T) *desk {
+	t.Parallel()
+	halves := []*api.Partition{{Id: 1, SlotEnd: api.Slots / 2}, {Id: 2, Slot: api.Slots / 2, SlotEnd: api.Slots}}
+	d := newDeskOf(t, 1, halves...)
+	d.p.SetLayout(&api.Layout{Version: 1, Settings: api.DefaultSettings(), Nodes: []*api.Node{{Id: 1, Zone: "a"}}, Partitions: halves})
+	d.p.SetWindow(partition.Window{Steps: testWindow, Delay: 5 * time.Millisecond, Patience: time.Second})
+	d.glance = time.Microsecond // The quickest entry must take some time.
+	d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}})
+	return d
+}
+
+// nameIn finds the first name from a number on that is in one of the two partitions.
+func nameIn(half uint32, namespace, prefix string, from int) (name string, next int) {
+	for ; ; from++ {
+		if name = prefix + strconv.Itoa(from); api.NameSlot(namespace, name)/(api.Slots/2) == half {
+			return name, from + 1
+		}
+	}
+}
+
+// join gives a fleet a lease and a backlog. It claims nothing until its first turn.
+func (d *desk) join(f fleet, backlog int) *fleet {
+	f.d = d
+	for id, next := "", 0; backlog > 0; backlog-- {
+		id, next = nameIn(0, f.namespace, f.workflow, next)
+		f.send(only(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: id, Workflow: f.workflow}}}))
+	}
+	tag := f.send(only(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}}))
+	d.commit()
+	f.lease = d.reply(tag).Results[0].GetRenew().Lease
+	return &f
+}
+
+func (f *fleet) send(cmd *api.Command) (tag uint64) {
+	cmd.Namespace, cmd.Zone = f.namespace, f.zone
+	return f.d.send(cmd)
+}
+
+func (f *fleet) step(hold *api.Hold, number uint32) {
+	if number == f.stepsPerRun {
+		return
+	}
+	cmd := &api.Command{Step: &api.Step{Hold: hold, Place: &api.Place{Number: number}, Name: "s", Kind: api.StepKind_STEP_KIND_VALUE}}
+	if f.farKey != "" {
+		cmd.Step.Kind, cmd.Effects = api.StepKind_STEP_KIND_COMMIT, []*api.Effect{{Kind: &api.Effect_Add{Add: &api.Add{Key: f.farKey, Delta: 1}}}}
+	}
+	f.steps = append(f.steps, fleetStep{f.send(cmd), hold, number})
+}
+
+func (f *fleet) turn() {
+	steps := f.steps
+	f.steps = nil
+	for _, s := range steps {
+		if f.d.reply(s.tag) == nil {
+			f.steps = append(f.steps, s)
+		} else {
+			f.step(s.hold, s.number+1)
+		}
+	}
+	f.claims = slices.DeleteFunc(f.claims, func(tag uint64) bool {
+		reply := f.d.reply(tag)
+		if reply != nil {
+			for _, run := range reply.Results[0].GetClaim().Runs {
+				f.runs++
+				f.step(run.Hold, 0)
+			}
+		}
+		return reply != nil
+	})
+	for len(f.claims) < parkedClaims {
+		cmd := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: f.lease, Limit: runsPerClaim, Sources: []*api.Claim_Source{{Workflow: f.workflow}}}}})
+		cmd.WaitMs = uint32(api.MaxWait.Milliseconds())
+		f.claims = append(f.claims, f.send(cmd))
+	}
+}
+
+// saturate has the leader's entries take long, and leaves it idle.
+func (d *desk) saturate() {
+	for range 16 {
+		d.send(only(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}}))
+		d.slowEntry()
+	}
+	d.slowRounds(4)
+}
+
+// slowRounds tells the most steps that were unanswered at once.
+func (d *desk) slowRounds(n int, fleets ...*fleet) (most int) {
+	for range n {
+		steps := 0
+		for _, f := range fleets {
+			f.turn()
+			steps += len(f.steps)
+		}
+		most = max(most, steps)
+		d.slowEntry()
+	}
+	return most
+}
+
+func TestASaturatedLeaderFinishesRunsBeforeItStartsOthers(t *testing.T) {
+	d := newWindowDesk(t)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 4}, 300)
+	d.saturate()
+	// Runs that are on their way to a worker are not counted, so a second window's worth can follow them.
+	if most := d.slowRounds(150, f); most < testWindow || most > 2*testWindow+runsPerClaim {
+		t.Errorf("%d steps were unanswered at once, with a window of %d", most, testWindow)
+	}
+	want(t, "runs claimed", f.runs, 300)
+	want(t, "entries are counted as holding claims back", d.p.Work().ClaimsHeld > 0, true)
+	want(t, "how long a claim has been held, with no work left", d.p.ClaimsHeldFor(), 0)
+}
+
+func TestALeaderThatKeepsUpHoldsNoClaimBack(t *testing.T) {
+	d := newWindowDesk(t)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: forEver}, 300)
+	for range 6 {
+		f.turn()
+		d.commit()
+	}
+	want(t, "runs claimed", f.runs, 300)
+	want(t, "entries that held claims back", d.p.Work().ClaimsHeld, 0)
+}
+
+func TestRunsThatWaitForOthersTakeNoRoomInTheWindow(t *testing.T) {
+	farKey, _ := nameIn(1, "test", "k", 0)
+	for name, f := range map[string]fleet{"a dead partition": {stepsPerRun: 1, farKey: farKey}, "a slow outside call": {}} {
+		t.Run(name, func(t *testing.T) {
+			d := newWindowDesk(t)
+			f.namespace, f.workflow = "test", "w"
+			stuck := d.join(f, 300)
+			d.saturate()
+			most := d.slowRounds(300/testWindow*4+8, stuck) // A window's worth takes two rounds to be claimed, and two for its steps.
+			want(t, "runs claimed", stuck.runs, 300)
+			want(t, "more than two windows of steps have waited for the other partition", most > 2*testWindow, f.farKey != "")
+		})
+	}
+}
+
+func TestANamespaceThatFillsTheWindowLeavesOthersTheirShare(t *testing.T) {
+	d := newWindowDesk(t)
+	hog, other := d.join(fleet{namespace: "hog", workflow: "w", stepsPerRun: forEver}, 300), d.join(fleet{namespace: "other", workflow: "w", stepsPerRun: 1}, 100)
+	d.saturate()
+	d.slowRounds(8, hog)
+	before := hog.runs
+	d.slowRounds(20, hog, other)
+	want(t, "runs of the other namespace", other.runs, 20/4*testWindow/2) // half a window in four rounds
+	want(t, "further runs of the one that fills the window", hog.runs-before, 0)
+}
+
+func TestWorkflowsTakeTurnsAtTheRoomWhoeverIsNearer(t *testing.T) {
+	d := newWindowDesk(t)
+	near, far := d.join(fleet{namespace: "test", workflow: "near", zone: "a", stepsPerRun: 1}, 600), d.join(fleet{namespace: "test", workflow: "far", zone: "b", stepsPerRun: 1}, 20)
+	d.saturate()
+	d.slowRounds(25, near, far)
+	want(t, "the near workers have a backlog still", near.runs < 600, true)
+	want(t, "runs of the far workers", far.runs, 20)
+}
+
+func TestAWindowThatStaysFullLetsEachWorkflowStartSomeRuns(t *testing.T) {
+	d := newWindowDesk(t)
+	hog, other := d.join(fleet{namespace: "test", workflow: "hog", stepsPerRun: forEver}, 300), d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 1}, 100)
+	d.saturate()
+	d.slowRounds(8, hog)
+	d.slowRounds(25, hog, other)
+	want(t, "runs within the patience", other.runs, 0)
+	want(t, "claims are shown as held", d.p.ClaimsHeldFor() > time.Second/2, true)
+	d.slowRounds(55, hog, other)
+	want(t, "runs after twice the patience", other.runs, 2*runsPerClaim)
+}
