@@ -5,12 +5,13 @@ import (
 	"sync"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
-// unsetFields has those of a run's row that no trial has been seen to set. Trials may share it.
+// unsetFields has those of a run's row and of its mailbox that no trial has been seen to set. Trials may share it.
 type unsetFields struct {
 	mu     sync.Mutex
 	fields []protoreflect.FieldDescriptor
@@ -20,10 +21,13 @@ type unsetFields struct {
 const onlyInFormat12 = "awaits_room_back"
 
 func runFields(wanted func(name string) bool) *unsetFields {
-	unset, fields := new(unsetFields), new(pb.Run).ProtoReflect().Descriptor().Fields()
-	for i := range fields.Len() {
-		if wanted(string(fields.Get(i).Name())) {
-			unset.fields = append(unset.fields, fields.Get(i))
+	unset := new(unsetFields)
+	for _, message := range []proto.Message{new(pb.Run), new(pb.Mailbox)} {
+		fields := message.ProtoReflect().Descriptor().Fields()
+		for i := range fields.Len() {
+			if wanted(string(fields.Get(i).Name())) {
+				unset.fields = append(unset.fields, fields.Get(i))
+			}
 		}
 	}
 	return unset
@@ -32,7 +36,11 @@ func runFields(wanted func(name string) bool) *unsetFields {
 func (u *unsetFields) note(r *pb.Run) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.fields = slices.DeleteFunc(u.fields, r.ProtoReflect().Has)
+	for _, message := range []protoreflect.Message{r.ProtoReflect(), r.Signals.ProtoReflect()} {
+		u.fields = slices.DeleteFunc(u.fields, func(field protoreflect.FieldDescriptor) bool {
+			return field.ContainingMessage() == message.Descriptor() && message.Has(field)
+		})
+	}
 }
 
 func (u *unsetFields) names() (names []string) {

@@ -24,14 +24,14 @@ func TestTakeGivesWhatARunNeedsAndLeavesNothing(t *testing.T) {
 
 	want := []queue.Taken{{Number: number, Route: "r", RunID: "{r}1", FairnessKey: "f", Payload: large, Origin: []byte("the push"),
 		Place: &viewpb.OrderPlace{Job: number, Slot: api.RouteSlot(tx.Namespace, "r")}}}
-	if got := queue.Take(tx, "q", 10); !reflect.DeepEqual(got, want) {
+	if got := queue.Take(tx, "q", 10, nil); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %.20v", got)
 	}
-	if got := queue.Take(tx, "q", 10); len(got) != 0 {
+	if got := queue.Take(tx, "q", 10, nil); len(got) != 0 {
 		t.Errorf("while it keeps its place, it is followed by %v", got)
 	}
 	queue.Vacate(tx, want[0].Place)
-	got := queue.Take(tx, "q", 10)
+	got := queue.Take(tx, "q", 10, nil)
 	if len(got) != 1 || string(got[0].Payload) != "second" {
 		t.Fatalf("the job behind it is %v", got)
 	}
@@ -54,7 +54,7 @@ func TestTheOldestJobIsFoundWhateverGoesBeforeIt(t *testing.T) {
 		if got := queue.List(tx, state.Slots{End: api.Slots}, &api.ListQueues{}).Queues[0]; tx.Now-got.OldestPushedAtMs != age {
 			t.Errorf("at %d the queue is %v, and its oldest job is %d ms old", tx.Now, got, age)
 		}
-		queue.Take(tx, "q", 1)
+		queue.Take(tx, "q", 1, nil)
 	}
 }
 

@@ -20,7 +20,7 @@ func TestARouteWithOneJobTakesOneRow(t *testing.T) {
 	if more := queueRows(byRoute) - queueRows(other); more != 1 || queue.Ready(byRoute, "q", "r") != 1 || queue.Ready(other, "q", "r") != 0 {
 		t.Errorf("it takes %d rows, and has %d jobs", more, queue.Ready(byRoute, "q", "r"))
 	}
-	if queue.Take(byRoute, "q", 1); queueRows(byRoute) != 0 {
+	if queue.Take(byRoute, "q", 1, nil); queueRows(byRoute) != 0 {
 		t.Errorf("%d rows are left", queueRows(byRoute))
 	}
 }

@@ -95,13 +95,15 @@ func (l Line) LookAhead(tx *state.Tx, n int, want func(Item)) {
 				shares.Want(share)
 			}
 		}
-		left := min(n, int(v.count))
+		left, last := min(n, int(v.count)), v.front()
 		v.items.Scan(v.front(), state.LastPlace, func(at state.Place, value []byte) bool {
 			show(at, value)
-			left--
+			left, last = left-1, at
 			return left > 0
 		})
-		v.items.LookAhead(v.front(), show)
+		if n < int(v.count) {
+			v.items.LookAhead(last, n, show)
+		}
 	})
 }
 

@@ -112,13 +112,6 @@ func Warm(tx *state.Tx, w *state.Warmer, cmd *api.Command) {
 	}
 }
 
-// Want has that record fetched from the disk.
-func Want(tx *state.Tx, cmd *api.Command) {
-	if cmd.IdempotencyKey != "" {
-		tx.Want(idempotencyKey(tx, cmd))
-	}
-}
-
 // ExpireKey forgets an idempotency key, unless the retention has been raised.
 func ExpireKey(tx *state.Tx, key state.Key, _ int64) int {
 	var record viewpb.IdempotencyRecord

@@ -74,6 +74,24 @@ func earliestSending(tx *state.Tx, id *api.RequestId) int64 {
 	return id.FirstSentMs
 }
 
+// Want has the rows fetched that Once would read. A client that is behind has replies on disk, and its commands come out of order.
+func (c *Cache) Want(tx *state.Tx, cmd *api.Command) {
+	if cmd.IdempotencyKey != "" {
+		tx.Want(idempotencyKey(tx, cmd))
+	}
+	id := cmd.Id
+	if len(id.GetSession()) != api.SessionBytes {
+		return
+	}
+	s := c.byID[[api.SessionBytes]byte(id.Session)]
+	if s == nil || !s.isIn(tx.Namespace) {
+		return
+	}
+	if _, cached := s.search(id.Number); !cached && s.DoneBelow <= id.Number && id.Number <= s.storedUpTo {
+		tx.Want(c.rowOf(s, id.Number))
+	}
+}
+
 // HasAnswer tells whether Once would answer without running the command.
 func (c *Cache) HasAnswer(tx *state.Tx, cmd *api.Command) bool {
 	if _, ok := c.knownAnswer(tx, cmd.Id, c.find(tx, (*[api.SessionBytes]byte)(cmd.Id.Session))); ok {

@@ -60,7 +60,7 @@ func TestALookoutShowsEachRowOnceAndStaysNearItsReader(t *testing.T) {
 	var shown uint64
 	work := tx.Work()
 	for reader := uint64(0); reader < rows; reader += 100 {
-		tx.Sequence(prefix).LookAhead(Place{Major: reader}, func(at Place, _ []byte) {
+		tx.Sequence(prefix).LookAhead(Place{Major: reader}, lookoutRows, func(at Place, _ []byte) {
 			if shown++; at.Major != shown-1 {
 				t.Fatalf("row %d is shown in place of %d", at.Major, shown-1)
 			}

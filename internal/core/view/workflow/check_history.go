@@ -78,6 +78,9 @@ var historyRules = []rule{
 		return isMailbox(r.Signals) && isMailbox(r.SignalsWithStart) && isMailbox(r.TakenUpdates) &&
 			r.TakenUpdates.GetUpdates() == r.TakenUpdates.GetUnread()
 	}},
+	{"signals signals_with_start taken_updates", "only a small signal that came alone is lone, from format 13 on", func(r *run) bool {
+		return r.hasSoundLoneSignal() && r.SignalsWithStart.GetLone() == nil && r.TakenUpdates.GetLone() == nil
+	}},
 	{"tags", "tags are names and values that each end with a zero byte", func(r *run) bool {
 		zeros := strings.Count(r.Tags, "\x00")
 		return r.Tags == "" || zeros%2 == 0 && zeros/2 <= api.MaxTags && strings.HasSuffix(r.Tags, "\x00")
@@ -88,6 +91,13 @@ var historyRules = []rule{
 func isTape(t *pb.Tape, itemBytes int) bool {
 	return t == nil || len(t.Tail) <= tailBytes && t.First <= t.End && (t.First == t.End) == (t.ChunkBytes == 0) &&
 		(t.End == 0 || t.Number != 0) && tapeSize(t)%itemBytes == 0
+}
+
+// hasSoundLoneSignal is true too of a run that has none.
+func (r *run) hasSoundLoneSignal() bool {
+	m, lone := r.Signals, r.Signals.GetLone()
+	return lone == nil || r.tx.HasFormat(13) && m.Unread == 1 && m.Updates == 0 && lone.Name != "" && lone.Number != 0 && lone.Arrival != nil &&
+		m.UnreadBytes == uint64(len(lone.Arrival.Result)) && len(lone.Name)+lone.Arrival.SizeVT() <= maxLoneBytes
 }
 
 func isMailbox(m *pb.Mailbox) bool {

@@ -15,7 +15,7 @@ var unstartedRules = []rule{
 			KeptSinceMs: r.KeptSinceMs, ExpiresAtMs: r.ExpiresAtMs, ScheduledMs: r.ScheduledMs,
 		}
 		return r.SizeVT() == bare.SizeVT() && tapeSize(r.Input)+tapeSize(r.History) == 0 &&
-			r.Signals != nil && r.ExpiresAtMs != 0 && r.ScheduledMs == r.ExpiresAtMs
+			r.Signals != nil && r.hasSoundLoneSignal() && r.ExpiresAtMs != 0 && r.ScheduledMs == r.ExpiresAtMs
 	}},
 }
 

@@ -1,0 +1,197 @@
+package workflow_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// backlog is a partition whose store is read ahead as a replica's is, and flushed so often that all which waits lies in its files.
+type backlog struct {
+	*cluster
+	w        *worker
+	counters store.Counters
+	entries  int
+}
+
+const (
+	backlogBookings = 8000
+	bookingsInEntry = 20
+	entriesToFlush  = 100
+)
+
+func newBacklog(t *testing.T) *backlog {
+	b := new(backlog)
+	b.cluster = newClusterOn(t, func() *store.Store {
+		s, err := store.Open(vfs.NewMem(), "store", store.Options{
+			Repeatable: true, Counters: &b.counters, RowCache: store.NewRowCache(8 << 20), ReadAtRandom: view.ReadAtRandom(),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { s.Close() })
+		return s
+	})
+	b.w = b.worker(home, longLease)
+	return b
+}
+
+func (b *backlog) fetch() {
+	for s := b.partitions[home].store; s.Wants(); {
+		f := s.StartFetch()
+		f.Read()
+		f.Finish()
+	}
+}
+
+func (b *backlog) each(n int, command func(i int) *api.Command) [][]byte {
+	part, entry := b.partitions[home], new(viewpb.Entry)
+	for i := range n {
+		_, data := b.prepare(command(i))
+		entry.Commands = append(entry.Commands, data)
+	}
+	if b.entries++; b.entries%entriesToFlush == 0 {
+		flush(b.t, part.store)
+	}
+	b.at.Now += 10
+	b.at.Steady += 10
+	part.machine.Foresee(api.Encode(entry))
+	b.fetch()
+	replies := b.apply(home, entry).Commands
+	b.fetch()
+	for _, reply := range replies {
+		b.ok(b.decode(reply))
+	}
+	return replies
+}
+
+func (b *backlog) send(effect func(id string) *api.Command) {
+	for first := 0; first < backlogBookings; first += bookingsInEntry {
+		b.each(bookingsInEntry, func(i int) *api.Command { return effect(bookingID(first + i)) })
+	}
+}
+
+// forget empties the row cache, as a longer backlog or a busier node would.
+func (b *backlog) forget() {
+	s := b.partitions[home].store
+	for i := range 2 * (8 << 20) / 4000 {
+		key := fmt.Appendf([]byte{0}, "filler%d", i)
+		s.Put(key, make([]byte, 4000))
+		s.Keep(key)
+		if i%500 == 0 {
+			flush(b.t, s)
+		}
+	}
+}
+
+func (b *backlog) claim() []*api.Activation {
+	cmd := b.w.claimCommand(bookingsInEntry)
+	reply := b.each(1, func(int) *api.Command { return cmd })[0]
+	runs := b.decode(b.partitions[home].machine.CompleteReply(cmd, reply)).Results[0].GetClaim().Runs
+	want(b.t, "runs claimed", len(runs), bookingsInEntry)
+	return runs
+}
+
+func (b *backlog) wait(runs []*api.Activation, command func() *api.Command) [][]byte {
+	return b.each(len(runs), func(i int) *api.Command {
+		cmd := command()
+		cmd.Step.Hold, cmd.Step.Place = runs[i].Hold, new(api.Place)
+		return cmd
+	})
+}
+
+func (b *backlog) finish(runs []*api.Activation) {
+	b.each(len(runs), func(i int) *api.Command {
+		return &api.Command{Effects: effects((&held{Activation: runs[i]}).finishing("paid"))}
+	})
+}
+
+// cost is for each booking. The loop's gets and scans are those that went to the files, whatever the block cache had.
+type cost struct{ written, deleted, loopGets, loopScans, fetched, vain float64 }
+
+func (b *backlog) costs() (byTable map[string]cost) {
+	byTable = map[string]cost{}
+	for table, schema := range view.Schemas() {
+		c, each := &b.counters.Tables[table], func(n uint64) float64 { return float64(n) / backlogBookings }
+		loop := &c.Reads[store.OnLoop]
+		byTable[schema.Name] = cost{
+			each(c.Flushed.Load()), each(c.Deleted.Load()), each(loop[store.Found].Lookups.Load() + loop[store.Absent].Lookups.Load()),
+			each(loop[store.Scanned].Lookups.Load()), each(c.Fetched.Load()), each(c.Fetched.Load() - c.Used.Load()),
+		}
+	}
+	return byTable
+}
+
+// total also logs the tables that matter.
+func (b *backlog) total() (sum cost) {
+	costs := b.costs()
+	for _, name := range slices.Sorted(maps.Keys(costs)) {
+		c := costs[name]
+		if c.written+c.loopGets+c.loopScans+c.fetched >= 0.003 {
+			b.t.Logf("%-16s %+.3v", name, c)
+		}
+		sum = cost{sum.written + c.written, sum.deleted + c.deleted, sum.loopGets + c.loopGets, sum.loopScans + c.loopScans,
+			sum.fetched + c.fetched, sum.vain + c.vain}
+	}
+	b.t.Logf("%-16s %+.3v", "all", sum)
+	return sum
+}
+
+func pushBooking(id string) *api.Command {
+	return &api.Command{Effects: effects(&api.Push{Queue: jobs, RunId: id, Payload: make([]byte, 200)})}
+}
+
+func acceptBooking(id string) *api.Command {
+	return &api.Command{Effects: effects(&api.Signal{RunId: id, Name: "accepted", Key: "k", Payload: []byte("carrier"), BeforeStart: true})}
+}
+
+func TestTheLoopReadsNothingForABacklogOfJobsWhoseSignalsHaveCome(t *testing.T) {
+	t.Parallel()
+	b := newBacklog(t)
+	b.send(pushBooking)
+	b.send(acceptBooking)
+	b.forget()
+	for range backlogBookings / bookingsInEntry {
+		runs := b.claim()
+		for _, reply := range b.wait(runs, func() *api.Command { return signalOr("accepted", minute) }) {
+			want(t, "signal", string(b.decode(reply).GetStep().Event.Result), "carrier")
+		}
+		b.finish(runs)
+	}
+	// The first claim comes unannounced.
+	if sum := b.total(); sum.loopGets > 0.02 || sum.loopScans > 0.01 || sum.written > 8.3 || sum.deleted > 4.3 {
+		t.Errorf("a booking costs %+.3v", sum)
+	}
+}
+
+func TestTheLoopReadsNothingForTimersAndTheRunsThatTheyHaveWoken(t *testing.T) {
+	t.Parallel()
+	b := newBacklog(t)
+	const sleepMs = 20 * second
+	for first := 0; first < backlogBookings; first += bookingsInEntry {
+		b.each(bookingsInEntry, func(i int) *api.Command { return pushBooking(bookingID(first + i)) })
+		b.wait(b.claim(), func() *api.Command { return yielding(sleep(sleepMs)) })
+	}
+	if fetched := b.costs()["jobs"].fetched; fetched > 0 {
+		t.Errorf("%.2f of the jobs were fetched while they were in memory", fetched)
+	}
+	b.forget()
+	for end := b.at.Now + sleepMs; b.at.Now <= end; {
+		b.each(0, nil)
+	}
+	b.forget()
+	for range backlogBookings / bookingsInEntry {
+		b.finish(b.claim())
+	}
+	if sum := b.total(); sum.loopGets > 0.02 || sum.loopScans > 0.01 {
+		t.Errorf("a booking costs %+.3v", sum)
+	}
+}
