@@ -201,4 +201,5 @@ In about the order of the work.
 | [three-rules-for-steps](three-rules-for-steps.md) | Three rules in place of three guesses |
 | [cold-instruments](cold-instruments.md) | Instruments for state that is larger than memory |
 | [cold-prototype](cold-prototype.md) | State that is larger than memory: what a prototype showed |
+| [cheap-backlog](cheap-backlog.md) | A cheap backlog, for which the loop reads nothing |
 | [rules-of-a-run](rules-of-a-run.md) | The rules of a run, and programs in the fuzzer |

@@ -61,4 +61,4 @@ In `sprint.json` at 1,500 bookings a second on one partition, no node's profile 
 
 A later run counted uncached reads by their stacks, with 300,000 sleepers and 1,000 wake-ups a second. In 11 undisturbed seconds, three nodes made 32,100 in fetches, which is about one for each wake-up on each replica,
 and about 450 on their loops. Of those, 307 were the agendas' lookouts, 119 the next batch of an agenda of chores or leases, and 17 cohorts. Lists and mailboxes were not among the most frequent. The p99 to reserve was 17 to 53 ms.
-So the lookout's own scan is the next to move off the loop.
+[A later entry](cheap-backlog.md) moves those scans, a mailbox's and the run of a claimed job off the loop.

@@ -47,6 +47,12 @@ var bugs = []bug{
 	{"unread-signals-vanish", []edit{
 		{"internal/core/view/workflow/mailbox.go", "giveUp(tx, closed, name, signal)", "_ = name"},
 	}},
+	{"lone-signal-is-not-seated", []edit{
+		{"internal/core/view/workflow/mailbox.go", "r.seatLoneSignal(m)\n\tr.UndeliveredSignals", "r.UndeliveredSignals"},
+	}},
+	{"excerpts-miss-a-flush", []edit{
+		{"internal/storage/store/excerpt.go", "if e.wanted = false; !t.frozen.empty() {", "if e.wanted = false; false {"},
+	}},
 	{"signals-are-not-handed-over", []edit{
 		{"internal/core/view/workflow/life.go", "r.giveUpOnFirstSignal()", "r.closeMailbox(&r.SignalsWithStart)"},
 	}},

@@ -1,0 +1,54 @@
+# A cheap backlog
+
+Once jobs wait longer than a flush, their signals come before their runs. Each booking then wrote more rows, and read them back, partly on the loop. So a
+cluster that was behind was slower than one that was not, and stayed behind. [The prototype](cold-prototype.md) has the first figures.
+
+## The floor
+
+Jobs leave in the order of their line, and signals name ids, so a waiting booking needs three rows: its job, its ticket, and a placeholder with its signal.
+Its end writes three more, as without a backlog. Jobs and tickets lie in order, and share blocks. So the floor is **6 rows written, 2 deleted and one read at
+random, with none on the loop.**
+
+## What was built
+
+- **A lone signal lies in its run's row** (format 13), if it has at most 512 bytes, no start and no update. It gets its row when a second one comes or the mailbox is closed,
+  so all other code still sees only rows. A mailbox with rows is read ahead when its run is claimed.
+- **A job's ticket names its run** (format 13), so the line's lookout wants both at once.
+- **A push wants its run** before its entry is applied, since a waiting claim is in the same entry. The loop used to overtake that fetch, and both read.
+- **A row that a sequence has in memory is not fetched.**
+- **Excerpts.** A fetch copies the next rows of an agenda or a line from the files, and steps over the deleted ones. The store's scans take them in place of Pebble.
+  The end of a flush merges its rows into them, or the loop would read each new file's blocks. A lookout never waits for one: if it did, a wave that has overtaken its
+  excerpts would have no runs fetched at all.
+- **A line's lookout follows its pace**, with 64 to 512 rows in a batch, and rows that have been read are the first to leave the fetched ones. A slow line used to outlast
+  what was fetched for it.
+- **A reply on disk is wanted** for a command that comes out of order.
+
+## What each gains by itself
+
+`backlog_test.go` in `view/workflow` has 8,000 bookings, a flush every second, and an emptied row cache. It counts the gets and scans that go to the files, whatever the
+block cache has, so no noise moves it. Each change moves a counter of its own, and the figures are from one run with none of them and one with all.
+
+| for a booking | before | after | by |
+|---|---|---|---|
+| signals: rows written, deleted | 1, 1 | 0, 0 | the lone signal |
+| signals: gets and scans on the loop | 1, 1 | 0, 0 | the lone signal |
+| a job's run: gets on the loop | 1.0 | 0.004 | the ticket |
+| jobs fetched with no backlog | 0.99 | 0 | the sequence's memory |
+| deadlines: scans on the loop | 0.053 | 0.0001 | excerpts |
+| tickets: scans on the loop | 0.0068 | 0.0005 | excerpts |
+| runs of timers and of the woken line: gets on the loop | 0.092 | 0.008 | the pace and the order of leaving, not measured apart |
+| **all of a backlog: rows written, deleted** | 9.2, 5.2 | 8.2, 4.2 | |
+| **all of a backlog: gets and scans on the loop** | 3.0 | 0.013 | |
+
+The push's fetch is in vain if the job then waits. That is 0.75 for a booking in this test, whose store has no filter of ids yet, and one for each false positive with a filter.
+
+## Not built
+
+| option | why not |
+|---|---|
+| The job's row leads to its run when its fetch ends, as in the prototype | It needs no format, but takes two fetches in a row, and calls back into the views between entries. |
+| A lone signal keeps its row, and is read by key, as in the prototype | It saves the scan, but neither the write nor the read, and had to guess the signal's name. |
+| No follower row for an item without a fairness key | It is one blind write and one deletion. Without it, a key that comes later could leave the others behind a gap that no bounded scan closes. |
+| No chore for a placeholder whose job waits | The same cost. A signal does not know of the job, and one that is never read must become a dead letter. |
+| Jobs from excerpts | Priorities, fairness and other queues scatter a line's jobs. Those that are neighbours share blocks anyway. |
+| Reading ahead the replies that a client's late acknowledgement deletes | The entry would wait behind the ranges of streams' readers. |
