@@ -36,6 +36,7 @@ var errBadLength = errors.New("peer sent a malformed message length")
 // decides that instead.
 type reader struct {
 	buf     []byte // read, and not yet delivered
+	large   []byte // all of buf's memory, if that is over LargeBytes
 	awaited int    // the size, with its prefix, of the message that buf starts with, if known
 	metered int    // the size of buf that the Conn's meter knows of
 	filled  bool   // the last read filled buf
@@ -75,7 +76,7 @@ func (r *reader) wantedSize() int {
 // space gives the buffer a size, and returns where the next read goes.
 func (r *reader) space(size int) []byte {
 	if size > cap(r.buf) {
-		r.buf = append(make([]byte, 0, size), r.buf...)
+		r.buf = append(r.newBuffer(size), r.buf...)
 	}
 	return r.buf[len(r.buf):size]
 }
@@ -128,7 +129,7 @@ func (r *reader) split(borrow bool) (msgs [][]byte, err error) {
 // drop removes the first n bytes. A buffer that grew for one message goes with it, and an idle peer needs no large one.
 func (r *reader) drop(n int, idle bool) {
 	if rest := r.buf[n:]; cap(r.buf) > maxReadBytes || idle && cap(r.buf) > minReadBytes {
-		r.buf = append([]byte(nil), rest...)
+		r.buf, r.large = append([]byte(nil), rest...), nil
 	} else {
 		r.buf = r.buf[:copy(r.buf, rest)]
 	}

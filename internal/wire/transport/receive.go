@@ -138,6 +138,7 @@ func (c *Conn) abort(err error) error {
 	if !lingers {
 		_ = c.socket.Close() // frees a blocked writer
 	}
+	c.in.abandon()
 	c.in = reader{err: err}
 	c.inSlow.Store(false)
 	return err
