@@ -1,7 +1,7 @@
 # A worker that nobody has tuned
 
 **The problem.** The benchmark's workers used to have a heap ballast and few threads. [Plain ones](benchmark.md#workers-are-plain) have a small heap and see 32 cores,
-and a step cost them 2.5 times the CPU. The SDK may not change the runtime's settings, nor hold memory only to slow the collector. What is left is to allocate less, and to wake fewer threads.
+and a step cost them 2.5 times the CPU. The SDK may not change the runtime's settings, nor hold memory only to slow the collector. What is left is to allocate less, and to wake fewer threads. (The rule against holding memory was [later withdrawn](headroom.md).)
 
 **The result.** A booking allocates a third less, the collector runs a little over half as often, and a worker's step costs about 7% less CPU. That is far from what tuning gave.
 Most of that gain came from having few threads, and we found no way to get it from inside the SDK. [The last section](#the-whole-peak-on-32-cores) has later figures, from the whole peak.

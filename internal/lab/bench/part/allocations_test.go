@@ -35,6 +35,8 @@ func ownerOf(stack []string) string {
 		return "the load"
 	case allocations.Through(stack, "/worker.(*step).askHome"):
 		return "the worker's questions before a late call, which go by the clock"
+	case allocations.Through(stack, "/headroom."):
+		return "room for garbage"
 	case allocations.Through(stack, "/examples/"):
 		return "the worker"
 	case allocations.Through(stack, "net/http.", "connectrpc.com/", "/trust.", "/nodetest.", "/transport.Splice"),
