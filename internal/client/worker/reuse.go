@@ -9,7 +9,7 @@ import (
 )
 
 // A worker's heap is small, so the collector runs often, and what a step allocates decides how often. A step therefore
-// has room for its first command and its first reply, and its memory is used again for a later step of any run.
+// has room for the commands and replies of a call that succeeds, and its memory is used again for a later step of any run.
 //
 // So nothing that outlives a step may point into it: not to its place, nor to its command or its event. Code that needs
 // the step itself for longer must call retain. The workflow's code is given only an Outcome, which is a copy.
@@ -18,10 +18,10 @@ import (
 type stepMemory struct {
 	// users counts those who may still use the step.
 	users atomic.Int32
-	// commandTaken is set once cmd is in use. Further commands are rare, and are allocated.
-	commandTaken bool
-	cmd          stepCommand
-	reply        driver.StepReply
+	// A call is opened by one command, and recorded by another. Further ones are rare, and are allocated.
+	commandsTaken, repliesTaken uint8
+	commands                    [2]stepCommand
+	replies                     [2]driver.StepReply
 	// expected is the event of a call that the code is given ahead of its record.
 	expected api.Event
 }
@@ -56,13 +56,20 @@ func (s *step) release() {
 
 // emptyCommand returns a command with an empty Step, which is valid for as long as the step is.
 func (s *step) emptyCommand() *api.Command {
-	both := &s.cmd
-	if s.commandTaken {
-		both = new(stepCommand)
-	}
-	s.commandTaken = true
+	both := takeFrom(s.commands[:], &s.commandsTaken)
 	both.command.Step = &both.step
 	return &both.command
+}
+
+// replyMemory is for the reply to one command, which is then valid for as long as the step is.
+func (s *step) replyMemory() *driver.StepReply { return takeFrom(s.replies[:], &s.repliesTaken) }
+
+func takeFrom[T any](room []T, taken *uint8) *T {
+	if int(*taken) == len(room) {
+		return new(T)
+	}
+	*taken++
+	return &room[*taken-1]
 }
 
 // Outcome is what a workflow's code needs of the event that records a step. api.Event explains the fields.
