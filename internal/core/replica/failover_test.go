@@ -287,3 +287,27 @@ func TestALeaderKnowsThatItIsCutOffBeforeItStepsDown(t *testing.T) {
 		t.Errorf("it took %v", took)
 	}
 }
+
+func TestALeaderWhoseLinksHaveFallenQuietKnowsSoonerThatItIsCutOff(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.load(5 * time.Millisecond)
+	leader := g.awaitLeader(g.ids...)
+	p := g.procs[leader]
+	report := func() {
+		for _, id := range g.others(leader) {
+			p.Do(func() { p.Unreachable(id) })
+		}
+	}
+	report()
+	if g.RunUntil(time.Second, p.r.CutOff) {
+		t.Fatal("it takes itself for cut off while its followers answer")
+	}
+	g.Net.Isolate(leader)
+	if g.Run(370 * time.Millisecond); p.r.CutOff() {
+		t.Fatal("it takes itself for cut off without a report")
+	}
+	report()
+	if g.Run(time.Millisecond); !p.r.CutOff() {
+		t.Error("it does not know")
+	}
+}

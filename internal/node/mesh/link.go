@@ -137,6 +137,11 @@ func (c *conn) read() {
 	open, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	go c.closeWhenIdle(open)
+	c.wire.OnQuiet(func() {
+		if c.heardOn.Load() == c {
+			c.lose(c.node, c.partitions())
+		}
+	})
 	var seat beat.Seat
 	for {
 		frames, err := c.wire.Borrow()

@@ -43,7 +43,7 @@ type Config struct {
 type Group interface {
 	// Deliver takes a message of so many bytes.
 	Deliver(from uint32, m *replicapb.Message, bytes int)
-	// Lost says that the link to a node has failed, or that the node's replica is closed. The node need not be in the group.
+	// Lost says that the link to a node has failed or fallen quiet, or that the node's replica is closed. The node need not be in the group.
 	Lost(node uint32)
 }
 

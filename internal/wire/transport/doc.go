@@ -8,6 +8,6 @@
 //
 //	a connection        conn.go; upgrade.go makes one
 //	messages            send.go, receive.go, reader.go; poll.go reads without waiting
-//	is the peer there   ping.go; pace.go and rest.go make that cheap where little happens
+//	is the peer there   ping.go; pace.go and rest.go make that cheap where little happens, and quick.go prompt where much does
 //	the socket          socket.go, bare_linux.go; tls.go and sealed.go encrypt it
 package transport

@@ -6,21 +6,22 @@ import (
 	"time"
 )
 
+func drain(c *Conn) <-chan error {
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil {
+			_, err = c.Receive()
+		}
+		ended <- err
+	}()
+	return ended
+}
+
 // newSlowPair awaits an answer that has long been in coming, and its dialer takes all that does come.
 func newSlowPair(t *testing.T) (p *pair, broken <-chan error) {
 	p = newPair(t)
 	p.awaiting.Store(true)
-	drain := func(c *Conn) <-chan error {
-		ended := make(chan error, 1)
-		go func() {
-			var err error
-			for err == nil {
-				_, err = c.Receive()
-			}
-			ended <- err
-		}()
-		return ended
-	}
 	p.atAcceptor, broken = drain(p.acceptor), drain(p.dialer)
 	time.Sleep(10 * slowBeat)
 	return p, broken

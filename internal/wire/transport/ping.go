@@ -7,9 +7,10 @@ import (
 // Each side pings when it has sent nothing for a beat, and counts the beats in which it hears nothing.
 // A ping is the length zero. A varint can spell that in several ways, and each has its own meaning.
 var (
-	pingBytes     = []byte{0}
-	restBytes     = []byte{0x80, 0}       // no more pings until the next message (rest.go)
-	slowPingBytes = []byte{0x80, 0x80, 0} // the next may be a slowBeat away (pace.go)
+	pingBytes      = []byte{0}
+	restBytes      = []byte{0x80, 0}             // no more pings until the next message (rest.go)
+	slowPingBytes  = []byte{0x80, 0x80, 0}       // the next may be a slowBeat away (pace.go)
+	quickPingBytes = []byte{0x80, 0x80, 0x80, 0} // the next is at most a quickBeat away (quick.go)
 )
 
 // watch starts the pings, and the count of the peer's silence.
@@ -18,6 +19,7 @@ func (c *Conn) watch(patience int) *Conn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pinger, c.pace.since = time.AfterFunc(beat, c.ping), time.Now()
+	c.pace.quick = quickening{allowed: patience == acceptorPatience, since: time.Now()}
 	c.listenFor(beat)
 	return c
 }
@@ -27,9 +29,11 @@ func (c *Conn) ping() {
 	var signal []byte
 	mayRest := c.mayRest() // asked first, so that any later message shows in sent
 	c.mu.Lock()
-	idle := c.err == nil && c.rest == awake && (!c.sent || c.pace.slow) && !c.writing && c.queued == 0
+	idle := c.err == nil && c.rest == awake && (!c.sent || c.pace.slow || c.pace.quick.on) && !c.writing && c.queued == 0
 	if idle {
-		c.dropBuffers()
+		if !c.pace.quick.on {
+			c.dropBuffers()
+		}
 		c.writing = true
 		if mayRest {
 			c.setRest(restAsked)
@@ -39,9 +43,7 @@ func (c *Conn) ping() {
 		}
 	}
 	c.sent = false
-	if c.err == nil && c.rest == awake {
-		c.pinger.Reset(beatOf(c.pace.slow))
-	}
+	c.putOffPing()
 	c.mu.Unlock()
 	if idle {
 		_, err := c.socket.Write(signal)
@@ -49,12 +51,12 @@ func (c *Conn) ping() {
 	}
 }
 
-// nextBeat sets the next read deadline, and reports whether the silence so far is excused by a rest.
-func (c *Conn) nextBeat() (excused bool) {
+// nextDeadline sets the next read deadline, and reports whether the silence so far is excused by a rest.
+func (c *Conn) nextDeadline(in time.Duration) (excused bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.rest == awake {
-		c.listenFor(beat)
+		c.listenFor(in)
 	}
 	excused, c.restChanged = c.restChanged, false
 	return excused

@@ -42,6 +42,7 @@ type reader struct {
 	filled  bool   // the last read filled buf
 	resting bool   // the last that came was restBytes
 	slow    bool   // the last ping was slowPingBytes
+	quick   bool   // the last ping was quickPingBytes
 	err     error  // what ended the stream
 
 	// lent is how much of buf the last batch has borrowed, and list is that batch.
@@ -56,6 +57,9 @@ type reader struct {
 	// slowBeats is what slowPatience allowed when that message was found to be slow.
 	slowPatience *SlowPatience
 	slowBeats    int
+	// quickPatience is 0 on a side that takes no notice of quick pings. onQuiet is set by OnQuiet.
+	quickPatience time.Duration
+	onQuiet       func()
 	// onHeadway is set by OnHeadway. headway is then how much of the unfinished message had come at its last headway.
 	onHeadway      func(time.Duration)
 	headway        int
@@ -100,7 +104,7 @@ func (r *reader) split(borrow bool) (msgs [][]byte, err error) {
 	r.progressAt, r.begunAt, r.headway = time.Time{}, time.Time{}, 0
 	switch {
 	case count == 0:
-		r.drop(end, true)
+		r.drop(end, !r.quick)
 		return nil, err
 	case borrow:
 		r.lent = end
@@ -190,6 +194,6 @@ func (r *reader) noteHeadway() {
 func (r *reader) noteSignal(size uint64, n int) {
 	r.resting = size == 0 && n == len(restBytes)
 	if size == 0 && !r.resting {
-		r.slow = n == len(slowPingBytes)
+		r.slow, r.quick = n == len(slowPingBytes), n == len(quickPingBytes)
 	}
 }

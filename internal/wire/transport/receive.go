@@ -98,16 +98,19 @@ func (c *Conn) read() error {
 	if c.in.slow {
 		c.hearPace(true)
 	}
-	// The first deadline was set earlier, so it ends only part of a beat.
-	for silent := 0; ; silent++ {
-		n, err := c.socket.Read(space)
-		c.in.buf = c.in.buf[:len(c.in.buf)+n]
-		c.in.filled = n == len(space)
-		switch {
-		case !errors.Is(err, os.ErrDeadlineExceeded):
+	silent := 0
+	if c.in.awaitsQuickly() {
+		if err := c.readQuickly(space); !errors.Is(err, ErrSilent) || c.in.onQuiet == nil {
 			return err
-		case n > 0:
-			return nil
+		}
+		c.in.onQuiet()
+		c.nextDeadline(beat)
+		silent = int((quickPatience + beat/2) / beat)
+	}
+	// The first deadline was set earlier, so it ends only part of a beat.
+	for ; ; silent++ {
+		if err := c.readOnce(space); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
 		}
 		c.noteSlowMessage()
 		patience := c.patience
@@ -115,7 +118,7 @@ func (c *Conn) read() error {
 			patience = c.in.slowBeats
 		}
 		switch {
-		case c.nextBeat():
+		case c.nextDeadline(beat):
 			silent = 0
 		case silent >= patience:
 			if c.inSlow.Load() {
@@ -124,6 +127,17 @@ func (c *Conn) read() error {
 			return ErrSilent
 		}
 	}
+}
+
+// readOnce reports a deadline only if no bytes have come.
+func (c *Conn) readOnce(space []byte) error {
+	n, err := c.socket.Read(space)
+	c.in.buf = c.in.buf[:len(c.in.buf)+n]
+	c.in.filled = n == len(space)
+	if n > 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
+	}
+	return err
 }
 
 // abort ends the connection after a failed read, and returns the reason.

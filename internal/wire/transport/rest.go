@@ -35,7 +35,7 @@ func (c *Conn) setRest(r rest) {
 	c.rest = r
 	if r == awake {
 		deadline = time.Now().Add(beat)
-		c.pinger.Reset(beat)
+		c.pinger.Reset(min(beat, c.pace.beat()))
 	} else {
 		c.pinger.Stop()
 	}

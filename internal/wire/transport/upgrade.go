@@ -52,11 +52,19 @@ type Network func(ctx context.Context, network, addr string) (net.Conn, error)
 
 // Dial is the package's Dial, over this network.
 func (n Network) Dial(ctx context.Context, addr, path string, header http.Header) (*Conn, error) {
-	socket, early, err := n.upgraded(ctx, addr, path, header)
+	var opening time.Duration
+	timed := Network(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		defer func(began time.Time) { opening = time.Since(began) }(time.Now())
+		return n(ctx, network, addr)
+	})
+	socket, early, err := timed.upgraded(ctx, addr, path, header)
 	if err != nil {
 		return nil, err
 	}
-	return newConn(socket, early).watch(dialerPatience), nil
+	conn := newConn(socket, early)
+	// Opening takes a round trip or more, and so does each repair of a lost packet.
+	conn.in.quickPatience = min(quickPatience+2*opening, (dialerPatience+1)*beat)
+	return conn.watch(dialerPatience), nil
 }
 
 // upgraded opens a socket and does the handshake. It also returns what it read past the end of that.

@@ -45,6 +45,36 @@ describe("a connection", () => {
     assert.equal(objection(layout([1], 1000n, 1000n), ours), undefined); // It is the heir of a recovery.
   });
 
+  for (const [pace, ping, ends] of [
+    ["quickly", [0x80, 0x80, 0x80, 0], true],
+    ["as ever", [0], false],
+  ] as const) {
+    test(`${ends ? "ends" : "goes on"} after 440 ms of silence from a node that has pinged ${pace}`, async (t) => {
+      let nowMs = 0;
+      t.mock.method(performance, "now", () => nowMs);
+      t.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
+      const pass = async (ms: number) => {
+        for (; ms > 0; ms -= 10) {
+          nowMs += 10;
+          t.mock.timers.tick(10);
+          await setImmediate();
+        }
+      };
+      const upgraded = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n";
+      const greeting = [2, 1 << 3, 1];
+      const node = createServer((socket) =>
+        socket.on("error", ignore).once("data", () => socket.write(Buffer.from([...Buffer.from(upgraded), ...ping, ...greeting]))),
+      );
+      await once(node.listen(0, "127.0.0.1"), "listening");
+      const link = await Link.open(`127.0.0.1:${(node.address() as AddressInfo).port}`, {}, t.signal);
+      t.after(() => (link.close(), node.close()));
+      await pass(350);
+      assert.ok(link.isOpen, "a hiccup has ended it");
+      await pass(90);
+      assert.equal(link.isOpen, !ends);
+    });
+  }
+
   test("holds calls back from a node that reads none, so that they can still be given up", async (t) => {
     const way = await clog(t);
     const link = await Link.open(way.addr, {}, t.signal);

@@ -6,6 +6,9 @@ import { MAX_MESSAGE_BYTES } from "./limits.js";
 /** The length zero, written in three bytes, by which a side says that it pings slowly. */
 export const SLOW_PING = Uint8Array.of(0x80, 0x80, 0);
 
+/** In so many bytes, it says that the node pings quickly. */
+const QUICK_PING_BYTES = 4;
+
 const MAX_LENGTH_BYTES = 5;
 /** Is more than the varints of one framed call can take. */
 const MAX_HEAD_BYTES = 40;
@@ -61,10 +64,16 @@ export function frameCalls(calls: [tag: number, call: Call][]): Uint8Array {
 export class FrameReader {
   /** The peer's last ping was a slow one. */
   slow = false;
+  #quick = false;
   #chunks: Uint8Array[] = [];
   /** How many more bytes the first message in `#chunks` needs. Until they are here, nothing is copied. */
   #missing = 0;
   #begunMs = 0;
+
+  /** The peer has promised to say something every 40 ms, and is between messages. */
+  get isQuick(): boolean {
+    return this.#quick && this.#chunks.length === 0;
+  }
 
   /** For how long an unfinished message has been arriving. */
   get unfinishedMs(): number {
@@ -93,7 +102,7 @@ export class FrameReader {
         break;
       }
       if (length > 0) messages.push(data.subarray(at, at + length));
-      else this.slow = at - start === SLOW_PING.length;
+      else [this.slow, this.#quick] = [at - start === SLOW_PING.length, at - start === QUICK_PING_BYTES];
       start = at + length;
     }
     if (start < data.length) this.#begunMs = performance.now();

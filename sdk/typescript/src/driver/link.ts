@@ -24,6 +24,8 @@ const BEAT_MS = 200;
 const BEATS_IN_SLOW_BEAT = 6;
 /** A node that sends nothing for this many of its beats counts as gone. */
 const PATIENCE_BEATS = 3;
+/** One that pings quickly counts as gone after this long, and twice the time that its socket took to open. */
+const QUICK_PATIENCE_MS = 370;
 /** Once the socket has so much still to write, further calls wait, where they can be withdrawn. */
 const MAX_UNWRITTEN_BYTES = 1 << 20;
 /** How long a message has been arriving when it counts as slow. */
@@ -122,6 +124,7 @@ export class Link {
   #beatMs = performance.now();
   #sincePingMs = 0;
   #silentBeats = 0;
+  #heardMs = 0;
 
   /** Resolves once the node has greeted. A KeelsonError or a BadToken means that trying again will not help. */
   static async open(addr: string, credentials: Credentials, signal: AbortSignal, clusterId = ""): Promise<Link> {
@@ -139,9 +142,11 @@ export class Link {
         await bounded(LOOKUP_TIMEOUT_MS, () => Promise.race([once(socket, "lookup"), connected]));
       }
       return await bounded(DIAL_TIMEOUT_MS, async () => {
+        const beganMs = performance.now();
         await connected;
+        const quickPatienceMs = QUICK_PATIENCE_MS + 2 * (performance.now() - beganMs);
         await upgrade(socket, addr, credentials, clusterId);
-        const link = new Link(addr, socket);
+        const link = new Link(addr, socket, quickPatienceMs);
         await link.#greeted();
         return link;
       });
@@ -155,6 +160,7 @@ export class Link {
   private constructor(
     readonly addr: string,
     socket: Socket,
+    private readonly quickPatienceMs: number,
   ) {
     this.#socket = socket;
     const heart = setInterval(() => this.#beat(), BEAT_MS);
@@ -230,6 +236,7 @@ export class Link {
 
   #receive(chunk: Buffer): void {
     this.#silentBeats = 0;
+    this.#heardMs = performance.now();
     try {
       for (const message of this.#reader.read(chunk)) this.#onAnswer(fromBinary(AnswerSchema, message));
       if (this.#inSlowMessage) this.onSlowMessage();
@@ -246,6 +253,14 @@ export class Link {
       if (this.#slowBeats > 0) this.slowPatience?.ranOut(this.#slowBeats);
       this.#socket.destroy();
     } else this.#pingIfDue();
+    if (this.#reader.isQuick) this.#watchQuickNode();
+  }
+
+  /** Hangs up before the next beat, if the patience runs out by then. The socket is read once more between the timer and that. */
+  #watchQuickNode(): void {
+    const heardMs = this.#heardMs;
+    const leftMs = this.quickPatienceMs - Math.min(performance.now() - heardMs, this.#silentBeats * BEAT_MS);
+    if (leftMs < BEAT_MS) setTimeout(() => setImmediate(() => this.#heardMs === heardMs && this.#socket.destroy()), leftMs).unref();
   }
 
   /** The node goes by the clock, and a busy event loop has few beats. So it pings unless the next, if as late as this one, will do. */
