@@ -89,7 +89,23 @@ func (f *files) countGet(found bool) {
 		c.Rows.Add(1)
 	}
 	c.Lookups.Add(1)
-	f.diskTime += f.countDisk(c, f.rows) + f.countDisk(c, f.segments.rows)
+	f.diskTime += f.countDisk(c, f.rows) + f.countDisk(c, f.segments.rows) + f.countShelf(c)
+}
+
+// countShelf is countDisk for a read by a directory.
+func (f *files) countShelf(c *ReadCounters) (waited time.Duration) {
+	if r := &f.shelf; r.bytes > 0 {
+		f.countRead(c, r.bytes)
+		waited, r.bytes, r.waited = r.waited, 0, 0
+	}
+	return waited
+}
+
+func (f *files) countRead(c *ReadCounters, bytes uint64) {
+	c.Disk.add(bytes)
+	if f.timer.place == OnLoop {
+		f.disk.loopReads.Add(1)
+	}
 }
 
 // countStep follows each move of a scan.
@@ -107,10 +123,7 @@ func (f *files) countDisk(c *ReadCounters, it *pebble.Iterator) time.Duration {
 	if stats.BlockBytes == stats.BlockBytesInCache {
 		return 0
 	}
-	c.Disk.add(stats.BlockBytes - stats.BlockBytesInCache)
-	if f.timer.place == OnLoop {
-		f.disk.loopReads.Add(1)
-	}
+	f.countRead(c, stats.BlockBytes-stats.BlockBytesInCache)
 	if it == f.ranges {
 		f.pastSteps = f.steps()
 	}

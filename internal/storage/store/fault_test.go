@@ -100,6 +100,9 @@ func expectOneOf(t *testing.T, fs vfs.FS, dir string, states []state) {
 	if i < 0 || !maps.Equal(contents(s), states[i].rows) {
 		t.Fatalf("the store is in none of the %d states it may be in (by digest: %d)", len(states), i)
 	}
+	if s.disk.catalog.id.Load() != nil {
+		succeed(t, checkCatalog(s))
+	}
 }
 
 func isWrite(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite }

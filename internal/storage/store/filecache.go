@@ -24,6 +24,8 @@ type FileCache struct {
 	open    atomic.Int64
 	// maxPinned is the count of open files from which no iterator is kept.
 	maxPinned int64
+	// shelved counts those of the open files that directories keep.
+	shelved atomic.Int64
 }
 
 // NewFileCache gives a third of the files to Pebble's cache, and the rest to iterators. The reads and compactions
@@ -38,6 +40,21 @@ func (c *FileCache) Close() { c.readers.Unref() }
 
 // crowded is never true of a nil cache.
 func (c *FileCache) crowded() bool { return c != nil && c.open.Load() > c.maxPinned }
+
+// keepShelved tells whether a directory may keep its file open, and then counts it. A nil cache has room for all.
+func (c *FileCache) keepShelved() bool {
+	if c != nil && c.shelved.Add(1) > c.maxPinned/4 {
+		c.dropShelved()
+		return false
+	}
+	return true
+}
+
+func (c *FileCache) dropShelved() {
+	if c != nil {
+		c.shelved.Add(-1)
+	}
+}
 
 // counting has the cache count the files that are opened for reading through fs.
 func (c *FileCache) counting(fs vfs.FS) vfs.FS {

@@ -18,11 +18,12 @@ const locatorMark = "\x00\xc5\x6e\x9b"
 // any of them finds it. No other row of Pebble's lies between them.
 //
 // Its value is locatorMark and the segment's number. For more than one row there follow their count, their sum, how many bytes
-// first has in common with last, and the rest of first.
+// first has in common with last, and the rest of first. For a row of the shelf there follows a zero.
 type locator struct {
 	segment     uint64
 	first, last []byte
 	keys        keySet
+	shelved     bool
 }
 
 // keySet tells whether a flush deletes all of a locator's rows, without a read of the segment.
@@ -56,6 +57,9 @@ func (l *locator) extend(key []byte) {
 
 func (l *locator) appendValue(value []byte) []byte {
 	value = binary.AppendUvarint(append(value, locatorMark...), l.segment)
+	if l.shelved {
+		return append(value, 0)
+	}
 	if l.keys.count == 1 {
 		return value
 	}
@@ -74,7 +78,7 @@ func (l *locator) parse(key, value []byte) error {
 	}
 	l.segment, l.keys = number(), keySet{}
 	l.extend(key)
-	if sound && len(rest) == 0 {
+	if l.shelved = len(rest) == 1 && rest[0] == 0; sound && (len(rest) == 0 || l.shelved) {
 		return nil
 	}
 	if l.keys.count = number(); len(rest) > 4 {

@@ -86,7 +86,8 @@ var (
 )
 
 func (m *model) open(t *rapid.T) {
-	s, err := Open(m.fs, m.dir, Options{RowCache: NewRowCache(1), Strict: true, MinSegmentBytes: 100})
+	catalogs := NewCatalogBudget(rapid.SampledFrom([]int{1 << 20, 400, 100, 0}).Draw(t, "catalog's bytes"))
+	s, err := Open(m.fs, m.dir, Options{RowCache: NewRowCache(1), Catalogs: catalogs, Strict: true, MinSegmentBytes: 100})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,211 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The catalog is saved among the store's own rows, in the same batches as the locators. Each shard has an image, and then the
+// changes since. Commits fold those into the images, one shard after another. So loading reads little more than the catalog itself,
+// however many other rows the table has. None of this depends on what is in memory.
+
+// catalogKey's row has the shelfID, the next shard to fold, and the number of the last row of changes.
+// A shard's rows have its byte behind that, and then their numbers. That of an image is 0.
+var catalogKey = []byte{ownTable, 'c'}
+
+const (
+	catalogHeadBytes = 1 + secretBytes + 1 + 8
+	// changeRowBytes keeps changes out of blob files, where each would cost a read. Images go there, so that compactions leave them alone.
+	changeRowBytes = (separateValues - 1) / entryBytes * entryBytes
+	// Each byte of changes pays for writing foldRatio bytes of images, which keeps the changes at about that fraction of them.
+	foldRatio         = 4
+	changeRowOverhead = 32
+	maxFoldsPerCommit = 16
+	// repeatableLoads is how many shards a repeatable store loads in each flush.
+	repeatableLoads = catalogShards / 2
+)
+
+type savedCatalog struct {
+	lastRow  uint64
+	nextFold byte
+	// credit has been paid toward the next fold, which should write about imageBytes.
+	credit, imageBytes int
+}
+
+func shardKey(shard byte, row uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{catalogKey[0], catalogKey[1], shard}, row)
+}
+
+// openCatalog leaves the shards on disk.
+func (d *disk) openCatalog() error {
+	head, closer, err := d.db.Get(catalogKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if len(head) != catalogHeadBytes || head[0] == ownTable {
+		return fmt.Errorf("%w: the head of the catalog is not one", ErrDamaged)
+	}
+	c := &d.catalog
+	c.id.Store(&shelfID{table: head[0], secret: [secretBytes]byte(head[1:])})
+	c.saved = savedCatalog{nextFold: head[1+secretBytes], lastRow: binary.BigEndian.Uint64(head[2+secretBytes:])}
+	for i := range c.shards {
+		c.shards[i].away = true
+	}
+	return nil
+}
+
+// saveCatalog adds changes to their batch. It needs segments.committing.
+func (d *disk) saveCatalog(b *pebble.Batch, changes *catalogChanges) error {
+	id, s := d.catalog.id.Load(), &d.catalog.saved
+	if id == nil || changes == nil {
+		return nil
+	}
+	before := s.lastRow
+	for shard, rest := range changes {
+		for len(rest) > 0 {
+			n := min(len(rest), changeRowBytes)
+			s.lastRow, s.credit = s.lastRow+1, s.credit+foldRatio*(n+changeRowOverhead)
+			if err := b.Set(shardKey(byte(shard), s.lastRow), rest[:n], nil); err != nil {
+				return err
+			}
+			rest = rest[n:]
+		}
+	}
+	if s.lastRow == before {
+		return nil
+	}
+	price := func() int { return max(s.imageBytes, d.segments.minBytes) }
+	for n := 0; n < maxFoldsPerCommit && s.credit >= price(); n++ {
+		s.credit -= price()
+		if err := d.fold(b, s.nextFold); err != nil {
+			return err
+		}
+		s.nextFold++
+	}
+	s.credit = min(s.credit, maxFoldsPerCommit*price())
+	head := append(append([]byte{id.table}, id.secret[:]...), s.nextFold)
+	return b.Set(catalogKey, binary.BigEndian.AppendUint64(head, s.lastRow), nil)
+}
+
+// fold replaces a shard's durable rows with one image. The changes in the batch itself come after that.
+func (d *disk) fold(b *pebble.Batch, shard byte) error {
+	all, err := d.readShard(shard, func(key []byte) error {
+		return b.Delete(key, nil)
+	})
+	d.catalog.saved.imageBytes = entryBytes * all.count
+	s := &d.catalog.shards[shard]
+	s.mu.Lock()
+	s.need = all.bytes()
+	s.mu.Unlock()
+	if err != nil || all.count == 0 {
+		return err
+	}
+	return b.Set(shardKey(shard, 0), all.image(), nil)
+}
+
+// readShard also shows the key of each row to passed, unless that is nil.
+func (d *disk) readShard(shard byte, passed func(key []byte) error) (all entries, _ error) {
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: shardKey(shard, 0), UpperBound: shardKey(shard, 1<<63)})
+	if err != nil {
+		return all, err
+	}
+	take := func() error {
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if len(value)%entryBytes != 0 {
+			return fmt.Errorf("%w: row %x of the catalog has %d bytes", ErrDamaged, it.Key(), len(value))
+		}
+		if all.apply(value); passed == nil {
+			return nil
+		}
+		return passed(it.Key())
+	}
+	for more := it.First(); more && err == nil; more = it.Next() {
+		err = take()
+	}
+	return all, errors.Join(err, it.Close())
+}
+
+// loader brings into memory the directories and shards that are not there, as far as the budget goes.
+type loader struct {
+	mu             sync.Mutex
+	running, again bool
+}
+
+// startLoading follows the opening of a store, and whatever changes its files. A repeatable store loads only within its flushes.
+func (d *disk) startLoading() {
+	if d.catalog.id.Load() == nil {
+		return
+	}
+	if d.repeatable {
+		d.load(d.guard.working, repeatableLoads)
+		return
+	}
+	l := &d.catalog.loader
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.again = true; !l.running {
+		l.running = true
+		d.tidier.busy.Go(func() {
+			for l.goesOn() {
+				d.load(d.tidier.ctx, catalogShards)
+			}
+		})
+	}
+}
+
+func (l *loader) goesOn() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.running, l.again = l.again, false
+	return l.running
+}
+
+func (d *disk) load(ctx context.Context, shards int) {
+	d.loadDirectories(ctx)
+	for i := 0; i < catalogShards && shards > 0 && ctx.Err() == nil; i++ {
+		if !d.catalog.shards[i].wouldFit(d.catalog.budget) {
+			continue
+		}
+		shards--
+		if err := d.loadShard(byte(i)); err != nil {
+			d.guard.fail(fmt.Errorf("load the catalog: %w", err))
+			return
+		}
+	}
+}
+
+// wouldFit is true of a shard that is away, if there is room for it twice. With less, it would soon leave again.
+func (s *catalogShard) wouldFit(budget *CatalogBudget) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.away && budget.Used()+2*int64(s.need) < budget.forShards()
+}
+
+func (d *disk) loadShard(shard byte) error {
+	d.segments.committing.Lock()
+	defer d.segments.committing.Unlock()
+	if err := d.guard.err(); err != nil { // Pebble may show a batch that is not durable.
+		return err
+	}
+	all, err := d.readShard(shard, nil)
+	if err != nil {
+		return err
+	}
+	s := &d.catalog.shards[shard]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.entries = all
+	s.settle(d.catalog.budget, 0)
+	return nil
+}
