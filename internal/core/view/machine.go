@@ -176,6 +176,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	lastLoss, lastFormat := tx.LastLoss(), tx.Format
 	tx.WatchForOutage(at, term, entry.CountedSinceTerm, entry.MayHaveSlept)
 	tx.Begin(at, term)
+	tx.Shelve(workflow.Runs)
 	queue.ClearRetiredAfter(tx, lastFormat)
 	workflow.RecheckAfterRaise(tx, state.Time{Format: lastFormat})
 	if tx.LastLoss() != lastLoss && tx.Config().LayoutVersion != 0 {

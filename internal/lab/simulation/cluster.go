@@ -39,6 +39,8 @@ type shape struct {
 	keepLogBytes int64
 	// filePerTable has small stores write the files of large ones.
 	filePerTable bool
+	// catalogBytes is each store's budget for finding the rows of its shelf.
+	catalogBytes int
 	// wander is the chance that a call goes to any replica, and not to the supposed leader.
 	wander float64
 	// window, unless it is nil, takes the place of the leaders' own.

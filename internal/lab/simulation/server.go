@@ -108,6 +108,7 @@ func (s *server) Stop() {
 
 func (s *server) configure(partition uint32) replica.Config {
 	stores := store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, MinSegmentBytes: 256, Logger: slog.New(slog.DiscardHandler)}
+	stores.Catalogs = store.NewCatalogBudget(s.c.catalogBytes)
 	if !s.c.filePerTable {
 		stores.SmallBytes = smallStoreBytes
 	}

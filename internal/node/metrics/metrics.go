@@ -44,6 +44,7 @@ type Node struct {
 	DiskFailed        bool
 	SharedSyncs       uint64
 	Stores            *store.Counters
+	Catalogs          *store.CatalogBudget
 	DroppedLogLines   uint64
 	CertificateExpiry time.Time
 }
@@ -96,6 +97,10 @@ func (n *Node) families() (all []*dto.MetricFamily) {
 	s.census(n.Replicas)
 	if n.Stores != nil {
 		s.stores(n.Stores)
+	}
+	if c := n.Catalogs; c != nil {
+		s.gauge("store_catalog_bytes", float64(c.Used()), "The memory in which the node finds its sleeping runs.")
+		s.gauge("store_catalog_limit_bytes", float64(c.Limit()), "The most that it may take for that.")
 	}
 	for _, f := range s.families {
 		slices.SortFunc(f.Metric, func(a, b *dto.Metric) int {

@@ -41,6 +41,9 @@ func NewCatalogBudget(bytes int) *CatalogBudget { return &CatalogBudget{limit: i
 // Used is how many of its bytes are taken.
 func (b *CatalogBudget) Used() int64 { return b.used.Load() }
 
+// Limit is how many bytes it has.
+func (b *CatalogBudget) Limit() int64 { return b.limit }
+
 // forShards leaves room for the directories of new files, without which no shard is of use.
 func (b *CatalogBudget) forShards() int64 { return b.limit - b.limit/16 }
 

@@ -14,3 +14,11 @@ func (tx *Tx) Append(key Key, names int, value []byte) {
 
 // Archive says that the row just written is history. It is a hint, which changes no answer and costs no work.
 func (tx *Tx) Archive(key Key) { tx.store.Archive(key) }
+
+// Shelve says that a table's other rows sleep for long, and are then read one by one. It is a hint too, for which
+// the store writes files that builds from before format 13 cannot read.
+func (tx *Tx) Shelve(table Table) {
+	if tx.HasFormat(13) {
+		tx.store.Shelve(byte(table))
+	}
+}

@@ -35,6 +35,18 @@ var bugs = []bug{
 			return errors.Join(db.DeleteRange([]byte{replies}, []byte{replies + 1}, pebble.NoSync), db.Flush(), db.Close(), d.writeMarker(dir))`},
 		{"internal/core/view/session/session.go", "const maxNumber", "var _ = [1]int{}[state.Replies-5]\nconst maxNumber"},
 	}},
+	{"catalog-keeps-a-row-that-left", []edit{
+		{"internal/storage/store/shelf.go", "case r.kind != inserted || s.again:", "case false:"},
+	}},
+	{"catalog-loads-no-changes", []edit{
+		{"internal/storage/store/catalog_saved.go", "UpperBound: shardKey(shard, 1<<63)", "UpperBound: shardKey(shard, 1)"},
+	}},
+	{"shard-on-disk-passes-for-empty", []edit{
+		{"internal/storage/store/catalog.go", "return 0, !s.away", "return 0, true"},
+	}},
+	{"tour-skips-the-shelf", []edit{
+		{"internal/storage/store/tour.go", "t.from = shelfSpan().Start", "t.from = nil"},
+	}},
 	{"read-without-read-index", []edit{
 		{"internal/core/partition/reads.go", "case consistency == api.Consistency_CONSISTENCY_HINT", "case r.query.GetGet() != nil, consistency == api.Consistency_CONSISTENCY_HINT"},
 	}},
