@@ -258,10 +258,19 @@ func TestASurveyShowsTheShelf(t *testing.T) {
 	fs := vfs.NewMem()
 	s := open(t, fs, dir)
 	want := shelveMany(t, s, 2, 100)
+	for n := range 60 { // Their old rows stay in a segment.
+		s.Put(runKey(100+n), noise(n, 20*n))
+		want[string(runKey(100+n))] = string(noise(n, 20*n))
+	}
+	mustFlush(t, s)
+	sums := s.Sums()
 	succeed(t, s.Close())
 	survey, err := OpenSurvey(fs, dir)
 	succeed(t, err)
 	defer survey.Close()
+	if got, err := survey.Sums(t.Context()); err != nil || !slices.Equal(got, sums) {
+		t.Errorf("its sums are %v, %v; want %v", got, err, sums)
+	}
 	got := rows{}
 	for row, err := range survey.Rows(tableStart(0), tableStart(ownTable)) {
 		succeed(t, err)
