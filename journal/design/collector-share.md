@@ -1,0 +1,44 @@
+# The collector's share of a node's memory
+
+## The problem
+
+A step cost the nodes 102 µs at their capacity and 143 at three times that load. The collector's part went from 18 to 42. A cycle costs by what is live, and a node
+that is behind has more of that, and allocates faster. It also refuses clients, and a refusal of one with about 100 calls under way counted as a flood: the runtime's goal
+came down to a third of the heap, however much memory was free, and the loops helped with the marking. Cold nodes of 1,536 MB went from 0.1 cores of collecting to between 0.6 and 1.8 in a backlog.
+
+## What was built
+
+- A refusal does not tighten the collector. A shortage of the clients' memory, a large entry that is not admitted, and an entry that uses up its budget still do.
+- A node may let a *share* of garbage gather on top of the usual (`collector/share.go`): none at 512 MiB, and 384 MiB from 1.5 to 4 GiB. It shrinks so that the heap stays under 70% of the memory.
+- It is used only where cycles would come less than 4 s apart. A lightly loaded node, as in `keelson dev`, so takes no more memory than before.
+- Each of the runtime's goals moves away by 1.5 shares, the tight one too. So a flood is still bounded by the runtime, and a mild one meets no assists.
+
+| option | verdict |
+|---|---|
+| 512 MiB of garbage for every busy node | A prototype: −6% and −2% of the CPU below capacity, and an episode of 33 s for 46. It costs each node 400 MB at any load. |
+| Tighten only past half of the memory, as of the collector's last look | The same prototype. That look is what comes too late in a flood. Its wider goal was also undone by the first cycle. |
+| An eighth of the memory | Not built. A node of 1,536 MB would have had 192 MiB, where it already had 128 or a third of its heap. |
+| A larger ballast | Not built. It would also move an idle node's goal, and cannot shrink as the live heap grows. |
+
+## By itself
+
+One node on two cores, under `flood`, beside `keelson bench kv --rate 1000`, for 7 s. **Each is one run on a machine that was several times overbooked**, so trust the counts
+and the memory, and not the latencies. No workflow runs here, so the window of steps plays no part.
+
+| flood | cycles before, after | peak memory, MB | the other client's p99, ms |
+|---|---|---|---|
+| `puts`, 200 clients | 36, 13 | 592, 1,043 | 1,210, 384 |
+| the same at 512 MiB | 49, 65, for 614,000 and 851,000 calls | 304, 286 | 498, 380 |
+| `padded`, 200 | 15, 7 | 377, 795 | 221, 70 |
+| `trickle`, 300, twice | 18 and 17, 12 and 14 | 400 and 429, 729 and 817 | 360 and 153, 598 and 73 |
+
+A scaled `cold-stall.json`, with 400,000 sleepers, had only 130 MB live and spent 1% on collecting before the change. So it cannot show the cold node's trouble, and `cold.json` has yet to.
+
+## Half of a large frame
+
+Such connections keep the clients' memory short, so the collector stayed tight. Every 2 s the stalled ones are closed, and each that is let in had a new buffer of 4 MiB
+cleared, faulted in, and later collected. The cycles came in bursts, 30 ms apart, with assists. On a quieter machine, with 300 of them, the other client's p99 and p99.9 were 15 and 46 ms, against 10 and 17 undisturbed,
+and 8 and 19 with `GOGC=200`, which never tightens. So the collector is one cause. We could not get the tenfold p99 to stand out from the machine's own noise.
+
+We guessed that the share would end those cycles, and it took away only a quarter, for 350 MB more. So the garbage itself went too: the buffer of a message
+that was never finished goes to the next one of about its size (`transport/unfinished.go`). A crowd that varies its sizes, or uses HTTP, still makes garbage.
