@@ -12,7 +12,7 @@ import (
 
 const (
 	quickBeat = 40 * time.Millisecond
-	// With over manySends in a slowBeat, quick pings at most double a side's writes.
+	// With over manySends messages in a slowBeat, there are fewer quick pings than messages.
 	manySends = int(slowBeat / quickBeat)
 	// quickPatience allows for a hiccup of 300 ms that begins just before a ping is due.
 	quickPatience = 300*time.Millisecond + quickBeat + 20*time.Millisecond
@@ -20,7 +20,7 @@ const (
 	lastLook = 10 * time.Millisecond
 )
 
-// quickening counts a side's sends, to decide on its promise.
+// quickening counts a side's messages, to decide on its promise.
 type quickening struct {
 	// allowed is set for a side on which its peer depends.
 	allowed bool
@@ -30,8 +30,8 @@ type quickening struct {
 }
 
 // countSend reports whether the promise begins.
-func (q *quickening) countSend() (begins bool) {
-	if q.sends++; q.on || !q.allowed || q.sends <= manySends {
+func (q *quickening) countSend(messages int) (begins bool) {
+	if q.sends += messages; q.on || !q.allowed || q.sends <= manySends {
 		return false
 	}
 	q.on = time.Since(q.since) < slowBeat

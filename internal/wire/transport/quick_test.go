@@ -122,3 +122,19 @@ func TestAQuickPingLeavesTheReaderItsBuffer(t *testing.T) {
 		t.Errorf("the buffer has room for %d bytes: %v", cap(r.buf), err)
 	}
 }
+
+func TestASideThatSaysMuchInFewBatchesIsBusyToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, broken := newQuickPair(t, nil)
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			wantErr(t, p.acceptor.Send(blob("a"), blob("b"), blob("c"), blob("d")), nil)
+		}
+		synctest.Wait()
+		p.far.cut.Store(true)
+		start := time.Now()
+		if wantErr(t, <-broken, ErrSilent); time.Since(start) > quickPatience+lastLook {
+			t.Errorf("it was given up after %v", time.Since(start))
+		}
+	})
+}
