@@ -12,7 +12,7 @@ So a step costs more just when the cluster is behind. These are **a prototype's 
 | with [the collector's share](collector-share.md) | 165 | 55 | 66 | 15 |
 
 `tidewell capacity workloads/capacity.json` measures the same. **The finished window has no figures of its own yet.** Scaled runs on two cores lost up to half of the machine to its host,
-and two runs of the same old build on a quieter one differed by a quarter.
+and two runs of the same old build on a quieter one differed by a quarter. The one pair that ran back to back, with 13% and 3% stolen, had its backlog gone after 29 s before and 20 s with both changes.
 
 ## The rule
 
@@ -29,6 +29,7 @@ Nothing in the log changes, so it needs no format. `partition/window.go` differs
 A held claim also ends the search for its kind of work, so an entry does not walk a long line of them.
 
 The simulator gives three seeds in four a window of 1 to 8 steps. A claim's own deadline would hide one that starves, so it also demands that none is held past the patience.
+Seed 5 catches both planted bugs: a held claim that is not looked at again, and a window without patience.
 
 ## Not built
 
