@@ -194,6 +194,20 @@ func TestAShelvedRowTakesOneReadAfterARestart(t *testing.T) {
 	})
 }
 
+func TestAGetWithinAScanOfTheShelfReadsNothing(t *testing.T) {
+	counters := new(Counters)
+	s, err := Open(vfs.NewMem(), dir, Options{Counters: counters, Repeatable: true})
+	succeed(t, err)
+	defer s.Close()
+	want := shelveMany(t, s, 2, 100)
+	for key := range s.Scan(runKey(0), runKey(200)) {
+		expectGets(t, s, rows{string(key): want[string(key)]})
+	}
+	reads := &counters.Tables[runsTable].Reads[OnLoop]
+	expectCount(t, "rows scanned", reads[Scanned].Rows.Load(), 200)
+	expectCount(t, "reads of gets", reads[Found].Disk.Reads.Load(), 0)
+}
+
 func TestAShelfBeyondItsBudgetsIsReadAllTheSame(t *testing.T) {
 	t.Parallel()
 	for _, bytes := range []int{0, 2 << 10, 16 << 10} {
