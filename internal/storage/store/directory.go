@@ -30,6 +30,8 @@ type directory struct {
 	offsets []uint32
 	// settled is true once it has been loaded, or never will be.
 	settled bool
+	// blocks is known once its index has been read.
+	blocks int
 }
 
 func directoryBytes(blocks int) int { return (8 + 4) * blocks }
@@ -74,7 +76,7 @@ func (d *disk) loadDirectories(ctx context.Context) {
 func (y *directory) wouldFit(of *segmentFile, budget *CatalogBudget) bool {
 	y.mu.RLock()
 	defer y.mu.RUnlock()
-	return !y.settled && of.bytes <= math.MaxUint32 && budget.Used()+int64(directoryBytes(int(of.bytes/shelfBlockBytes)+1)) <= budget.limit
+	return !y.settled && of.bytes <= math.MaxUint32 && budget.Used()+int64(directoryBytes(max(y.blocks, 1))) <= budget.limit
 }
 
 func (y *directory) load(d *disk, path string) {
@@ -85,7 +87,7 @@ func (y *directory) load(d *disk, path string) {
 	bounds, offsets, err := readIndex(file)
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	if err == nil && !y.settled && d.catalog.budget.take(directoryBytes(len(bounds)), d.catalog.budget.limit) {
+	if y.blocks = len(bounds); err == nil && !y.settled && d.catalog.budget.take(directoryBytes(len(bounds)), d.catalog.budget.limit) {
 		y.path, y.bounds, y.offsets, y.settled = path, bounds, offsets, true
 		if d.fileCache.keepShelved() {
 			y.file = file
@@ -227,7 +229,7 @@ func (r *shelfReader) get(d *disk, segment uint64, key []byte) (value []byte, ok
 	r.key = appendShelfKey(r.key[:0], segment, key)
 	i, _ := slices.BinarySearch(y.bounds, positionOf(r.key))
 	// A Fetch keeps no large row, so the loop must find that in the block cache.
-	if i == len(y.bounds) || y.offsets[i+1]-y.offsets[i] > maxKeptRow {
+	if i == len(y.bounds) || y.offsets[i+1]-y.offsets[i] > shelfBlockBytes+maxKeptRow {
 		return nil, false
 	}
 	b := blockReaders.Get().(*blockReader)

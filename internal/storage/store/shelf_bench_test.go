@@ -27,7 +27,7 @@ func BenchmarkWaking(b *testing.B) {
 			defer blocks.Unref()
 			opts := Options{ReadAtRandom: []byte{runsTable}, Counters: counters, BlockCache: blocks, Catalogs: NewCatalogBudget(1 << 30)}
 			fillWithSleepers(dir, opts, how != "rows")
-			if room, isShort := map[string]int{"locators": 2 * *sleepers, "bare": 0}[how]; isShort {
+			if room, isShort := map[string]int{"locators": 3 * *sleepers / 2, "bare": 0}[how]; isShort {
 				opts.Catalogs = NewCatalogBudget(room)
 			}
 			began := time.Now()
