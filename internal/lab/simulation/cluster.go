@@ -41,6 +41,8 @@ type shape struct {
 	filePerTable bool
 	// catalogBytes is each store's budget for finding the rows of its shelf.
 	catalogBytes int
+	// These are for each store's filters.
+	filterBytes, filterPieceKeys int
 	// wander is the chance that a call goes to any replica, and not to the supposed leader.
 	wander float64
 	// window, unless it is nil, takes the place of the leaders' own.

@@ -109,6 +109,7 @@ func (s *server) Stop() {
 func (s *server) configure(partition uint32) replica.Config {
 	stores := store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, MinSegmentBytes: 256, Logger: slog.New(slog.DiscardHandler)}
 	stores.Catalogs = store.NewCatalogBudget(s.c.catalogBytes)
+	stores.Filters, stores.FilterPieceKeys = store.NewFilterBudget(s.c.filterBytes), s.c.filterPieceKeys
 	if !s.c.filePerTable {
 		stores.SmallBytes = smallStoreBytes
 	}

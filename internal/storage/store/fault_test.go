@@ -103,6 +103,7 @@ func expectOneOf(t *testing.T, fs vfs.FS, dir string, states []state) {
 	if s.disk.catalog.id.Load() != nil {
 		succeed(t, checkCatalog(s))
 	}
+	expectNoRowHidden(t, s)
 }
 
 func isWrite(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite }

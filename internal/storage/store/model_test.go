@@ -87,7 +87,10 @@ var (
 
 func (m *model) open(t *rapid.T) {
 	catalogs := NewCatalogBudget(rapid.SampledFrom([]int{1 << 20, 400, 100, 0}).Draw(t, "catalog's bytes"))
-	s, err := Open(m.fs, m.dir, Options{RowCache: NewRowCache(1), Catalogs: catalogs, Strict: true, MinSegmentBytes: 100})
+	s, err := Open(m.fs, m.dir, Options{
+		Filters: NewFilterBudget(rapid.SampledFrom([]int{1, 200, 1 << 20}).Draw(t, "filter bytes")), FilterPieceKeys: rapid.IntRange(2, 9).Draw(t, "piece"),
+		RowCache: NewRowCache(1), Catalogs: catalogs, Strict: true, MinSegmentBytes: 100,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

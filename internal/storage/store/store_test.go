@@ -377,7 +377,7 @@ func TestFilterSparesVainReadsAndHidesNoRow(t *testing.T) {
 		}
 		mustFlush(t, s)
 		for key := range s.Scan(tableStart(1), tableStart(2)) {
-			if s.tables[1].filter.lacks(xxhash.Sum64(key)) {
+			if s.tables[1].filter.lacks(xxhash.Sum64(key), key) {
 				t.Fatalf("round %d: the filter lacks %q", round, key)
 			}
 		}

@@ -1,0 +1,45 @@
+# A new id costs no read
+
+Each new run and each idempotency key is first looked for in vain. A table's filter answered that from memory, but it was one array: it was lost at each restart, took
+minutes to come back, and was given up for good at 8 million keys. Pebble's own filters, of 250 kB each, then outgrew the block cache. [The prototype](cold-prototype.md)
+measured 4.5 reads and 900 kB for a new booking among 20 million, and 0.03 reads with a roomy filter. It did not save that one, and had 3.2 reads until it was rebuilt.
+
+The roofline is 1.2 bytes for a key at one false hit in a hundred, or 1.6 if all of a key's bits lie in one word, so that a look-up waits for memory once.
+
+## The design
+
+A table's filter is cut into *pieces*, each a Bloom filter of about 32,768 neighbouring keys. A flush makes anew those that are too full or half dead, from one short scan
+each, and cuts or joins them as it goes. So a filter grows and shrinks by 90 kB at a time, and any part that has been built is of use at once.
+
+| how it grows | verdict |
+|---|---|
+| One array, rebuilt at four times the size, as before | Both must be held during a scan of the whole table, and up to 6 bytes go to a key. |
+| A chain of ever larger filters | Each look-up asks them all, their false hits add up, and nothing is ever shed. |
+| One filter for each stretch of time, dropped with retention | Retentions differ by namespace, and one old run pins a whole filter. |
+| A cuckoo or quotient filter, which can delete | A `Delete` does not say whether its key existed. Deleting another key's print would hide a row. |
+| Pieces by ranges of keys | Chosen. It costs a binary search. |
+
+Only the first and the last were built.
+
+**The pieces are rows of the store, in the batch of the flush that changed them.** A flush touches nearly every piece, so it writes only a *note* with four bytes for each new key,
+and then four times as many bytes of the pieces that have waited longest. The notes that no piece needs go. So a key costs about 20 bytes of writing, and the notes are about a quarter of the filter.
+
+| where it is saved | verdict |
+|---|---|
+| A file beside the store, written now and then | It needs its own checksums, syncs and proof of age, and snapshots, backups, clones and the scrub must learn of it. After a kill, the keys since then are unknown. |
+| Nowhere, with a fast scan at each start | Seconds for 20 million keys, and minutes for a week. Kept for a table of one piece, so small stores write nothing more. |
+| Rows | Chosen. |
+
+Why a saved filter is of these rows:
+
+- A batch reaches the manifest in one edit, so a power cut or a checkpoint has both or neither. Damage is found by the checksums that cover all rows.
+- Only flushes add keys. The purge deletes, and an anchor restates.
+- An older build ignores these rows, and may flush. So each flush writes a list of the filtered tables that begins with its number and its digest, and a list that differs from the stamp is void.
+- A key goes unnoted only if its bits are set in a piece that is no coarser than the saved one.
+- A clone's first flushes come before its filters are loaded, so that a split does not wait for that. They note each key in full.
+
+**Past the budget**, which is a fifth of the node's memory, all pieces get coarser together. New ones are made denser, and roomy ones are folded in half, which reads nothing. The
+words are in arrays without pointers, which the collector does not scan.
+
+**Pebble's filters.** The prototype had none below level 0, for any table. That makes a get of a row that exists read a block in each level. So only a file of a filtered table that has
+over 32,768 keys goes without. It gets a filter that says yes to everything, which older builds can read.
