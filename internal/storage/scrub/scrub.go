@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// bytesPerSecond is the pace of all of a node's scrubs together, which comes to 675 GiB a day.
-	bytesPerSecond = 8 << 20
+	// All of a node's scrubs together read its data in passTime, which leaves room within a day, but at a pace between these.
+	minBytesPerSecond, maxBytesPerSecond = 8 << 20, 128 << 20
+	passTime                             = 18 * time.Hour
 	// windowBytes is the least that is read at once, and leastBytes the least that a read counts as.
 	windowBytes = 128 << 10
 	leastBytes  = 32 << 10
@@ -34,15 +35,25 @@ type Part struct {
 
 // Pace is shared by all that scrub one disk. Its zero value is ready.
 type Pace struct {
+	// Stored gives the size of all that is scrubbed. It may be nil.
+	Stored func() int64
+
 	mu   sync.Mutex
 	next time.Time
+}
+
+func (p *Pace) bytesPerSecond() time.Duration {
+	if p.Stored == nil {
+		return minBytesPerSecond
+	}
+	return min(max(time.Duration(p.Stored())/(passTime/time.Second), minBytesPerSecond), maxBytesPerSecond)
 }
 
 // wait returns when it is the turn of a read of that size. Time that was not used is not made up for.
 func (p *Pace) wait(ctx context.Context, bytes int) error {
 	p.mu.Lock()
 	delay := max(time.Until(p.next), 0)
-	p.next = time.Now().Add(delay + time.Duration(max(bytes, leastBytes))*time.Second/bytesPerSecond)
+	p.next = time.Now().Add(delay + time.Duration(max(bytes, leastBytes))*time.Second/p.bytesPerSecond())
 	p.mu.Unlock()
 	select {
 	case <-time.After(delay):

@@ -118,3 +118,12 @@ func TestRowsOutlastRewritesBesideFlushesAndCopies(t *testing.T) {
 		succeed(t, fs.RemoveAll("scratch"))
 	}
 }
+
+func TestALongHistoryIsMergedIntoLargerFiles(t *testing.T) {
+	for count, want := range map[int]int{1000: 0, 100_000: 51} {
+		files := slices.Repeat([]*segmentFile{{bytes: 5 << 20}}, count)
+		if got := worthMerging(files, smallAmong(files)); got != want {
+			t.Errorf("of %d files of 5 MiB, %d are merged into one, want %d", count, got, want)
+		}
+	}
+}

@@ -17,6 +17,8 @@ type Counters struct {
 	// Scattered and Sequential count every read that a store makes of its files. The second is for compactions and long scans.
 	// The scrub, snapshots and backups read through file systems of their own, and count nowhere.
 	Scattered, Sequential FileReads
+	// StoredBytes is the size of the stores that are open.
+	StoredBytes atomic.Int64
 }
 
 // TableCounters are those of one table.
