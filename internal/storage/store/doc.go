@@ -16,7 +16,7 @@
 //	rows in memory        table.go, layer.go, row.go; hashed.go finds them, sorted.go and bounds.go order them; sort.go is for a flush
 //	reusing their memory  spares.go
 //	scans                 scan.go, table.go; files.go reads Pebble
-//	sparing the disk      gaps.go, filter*.go, cache.go; ahead.go and fetch.go read off the loop
+//	sparing the disk      gaps.go, filter*.go, cache.go; ahead.go, fetch.go and idle.go read off the loop
 //	rows kept elsewhere   overlay.go
 //	history               history.go; appended.go in memory; segment.go, locator.go, archiver.go, reader.go, collect.go on disk
 //	sleeping rows         shelf.go; catalog.go and directory.go find them, catalog_saved.go saves and loads the catalog

@@ -31,3 +31,36 @@ func TestAFetchMakesHeadwayByItsOwnReadsOrThoseThatItQueuesBehind(t *testing.T) 
 	}
 	reading.Wait()
 }
+
+func TestAFetchKeepsItsIteratorsUntilAFlushHasEnded(t *testing.T) {
+	s := memory(t)
+	fetch := func(n int, meanwhile func()) (kept *fetchedTables) {
+		t.Helper()
+		s.Want(numbered(n))
+		f := s.StartFetch()
+		f.Read()
+		meanwhile()
+		f.Finish()
+		if value, _ := s.Get(numbered(n)); len(value) != n {
+			t.Errorf("row %d has %d bytes", n, len(value))
+		}
+		if len(s.idle.readers) > 0 {
+			kept = s.idle.readers[0]
+		}
+		return kept
+	}
+	for n := 500; n < 503; n++ {
+		s.Put(numbered(n), make([]byte, n))
+	}
+	mustFlush(t, s)
+	if first := fetch(500, func() {}); first == nil || fetch(501, func() {}) != first {
+		t.Error("the second fetch did not read with the first one's iterators")
+	}
+	late := s.idle.take()
+	s.Put(numbered(503), make([]byte, 503))
+	if fetch(502, func() { mustFlush(t, s) }) != nil {
+		t.Error("iterators have outlasted a flush")
+	}
+	s.idle.put(late)
+	fetch(503, func() {})
+}
