@@ -47,6 +47,12 @@ var bugs = []bug{
 	{"tour-skips-the-shelf", []edit{
 		{"internal/storage/store/tour.go", "t.from = shelfSpan().Start", "t.from = nil"},
 	}},
+	{"filter-forgets-its-notes", []edit{
+		{"internal/storage/store/filter_rows.go", "p.savedAt >= flush", "p.savedAt+1 >= flush"},
+	}},
+	{"filter-of-a-clone-lacks-its-last-rows", []edit{
+		{"internal/storage/store/filter_rows.go", "f.noteUnloaded(p.rows, &out)", ""},
+	}},
 	{"read-without-read-index", []edit{
 		{"internal/core/partition/reads.go", "case consistency == api.Consistency_CONSISTENCY_HINT", "case r.query.GetGet() != nil, consistency == api.Consistency_CONSISTENCY_HINT"},
 	}},
