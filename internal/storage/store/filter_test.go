@@ -300,3 +300,18 @@ func BenchmarkNewID(b *testing.B) {
 		})
 	}
 }
+
+// Its bits may be set in the folded piece, and not in the one that is saved.
+func TestARowThatIsWrittenWithLittleMemoryIsFoundWithMore(t *testing.T) {
+	const ids = 10_000
+	fs := vfs.NewMem()
+	for i, budget := range []int{1 << 20, ids / 2, 1 << 20} {
+		s := openFiltered(t, fs, dir, budget)
+		if i == 0 {
+			book(t, s, scatteredID, 0, ids, 0)
+		}
+		expectNoRowHidden(t, s)
+		book(t, s, scatteredID, ids+30*i, ids+30*(i+1), 0)
+		succeed(t, errors.Join(flush(s), s.Close()))
+	}
+}
