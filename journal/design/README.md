@@ -11,6 +11,7 @@
 | [Old and empty disks](old-disks.md) | A note in shared memory proves a disk current. Without it, a replica must hear from every peer before it votes. |
 | [Scrubbing](scrubbing.md) | Each replica reads its files daily. One that finds damage serves on until its leader is known to be whole. |
 | [Getting over a fault](recovery.md) | A follower catches up at a set pace, and clients leave a silent node about as soon as its peers do. |
+| [Silent leaders](silent-leaders.md) | A busy node promises quick pings, and is given up on after 370 ms. Raft's time-out is unchanged. |
 | [An entry that kills](quarantine.md) | A replica that has died twice on one entry stays closed. The layout then tells all replicas to refuse the one command, if none has ever applied it. |
 | [Idle groups](idle-groups.md) | An idle group takes one tick a second. Stopping it altogether saved no more. |
 | [Formats](formats.md) | One version number for entries, files and messages, which an operator raises. |
@@ -103,6 +104,7 @@ In about the order of the work.
 | [Fewer rows](fewer-rows.md) | The numerous rows are the cheap ones, so they stay. The row cache keeps runs that sleep for long, and small tables drop their order. |
 | [The cost of workers](client-cost.md) | Many small savings, which still miss the aim of 40 µs a step at the peak. |
 | [Untuned workers](untuned-workers.md) | Steps come from a pool, and a booking allocates a third less. That saves 7% of the CPU; running runs as coroutines saved nothing. |
+| [Headroom](headroom.md) | A busy Go worker gives its garbage up to 128 MiB of room. A shorter beat, and claims that open calls, lost. |
 | [A faster TypeScript worker](typescript-speed.md) | Messages get compiled functions, a booking makes fewer promises, and maps stay young: 1.5 times the rate, with Go's round trips. |
 | [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |
 | [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
