@@ -39,10 +39,11 @@ Six nodes, two partitions and 400 bookings a second shared four cores, on a mach
 | before (`7127e0d3`) | 1,462 | 828 | 1,074 | 666 | 15% |
 | after, counting writes toward the promise | 648 | 626 | 656 | 396 | 13% |
 | the same, with a probe | 823 | 459 | 770 | 473 | not kept |
+| the same, with a probe | 918 | 417 | 453 | 655 | not kept |
 | the same | 486 | 448 | 765 | 670 | 26% |
 | after, counting messages (`86e52aae`) | 1,873 | 456 | 863 | 890 | 21% |
 
-**So 550 ms is not shown.** The gap of 770 matched a client's link on which the node had made no promise. We guessed that its answers came in too few writes, and so count messages.
+**So 550 ms is not shown.** The gaps of 770 and 918 came with clients' links on which the node had made no promise. We guessed that its answers came in too few writes, and so count messages.
 The run after that was the worst, and its long gaps were not traced. It takes a quiet machine to tell them from starvation.
 
 In one overload each (6,000 bookings a second for 12 s, four partitions), no lead was lost before or after. The host took 33% and 4.5%, so their rates cannot be compared.
