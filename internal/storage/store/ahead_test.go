@@ -71,6 +71,30 @@ func TestALoopThatOvertakesAFetchReadsItsRowsInBatches(t *testing.T) {
 	}
 }
 
+func TestAFetchedRowOutlastsThoseThatWereReadOrWantedEarlier(t *testing.T) {
+	const rowBytes, rows = 4000, 3 * maxAheadBytes / 4000
+	for _, othersAreRead := range []bool{true, false} {
+		s := memory(t)
+		s.cache.budget = 1 << 30
+		for i := range rows {
+			s.Put(numbered(i), make([]byte, rowBytes))
+		}
+		mustFlush(t, s)
+		for i := range rows {
+			s.Want(numbered(i))
+			if finishFetches(s); othersAreRead && i > 0 {
+				s.Get(numbered(i))
+			} else if !othersAreRead && s.Want(numbered(0)) {
+				t.Fatal("a row that is wanted again and again is fetched again")
+			}
+		}
+		before := s.ReadTime()
+		if s.Get(numbered(0)); s.ReadTime() != before {
+			t.Errorf("the loop has read the first row (others are read: %v)", othersAreRead)
+		}
+	}
+}
+
 func TestARowDoesNotWaitForStuckRanges(t *testing.T) {
 	s := memory(t)
 	for i := range fetchesPerLane + 1 {
