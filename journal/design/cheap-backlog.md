@@ -21,7 +21,8 @@ random, with none on the loop.**
   excerpts would have no runs fetched at all.
 - **A line's lookout follows its pace**, with 64 to 512 rows in a batch, and rows that have been read are the first to leave the fetched ones. A slow line used to outlast
   what was fetched for it.
-- **A reply on disk is wanted** for a command that comes out of order.
+- **A reply on disk is wanted** for a command or a poll that comes out of order, and so are the runs of a lease that has ended.
+- **A fetched row that is wanted again stays** as long as a new one. This and the last change were not measured by themselves.
 
 ## What each gains by itself
 
@@ -41,6 +42,31 @@ block cache has, so no noise moves it. Each change moves a counter of its own, a
 | **all of a backlog: gets and scans on the loop** | 3.0 | 0.013 | |
 
 The push's fetch is in vain if the job then waits. That is 0.75 for a booking in this test, whose store has no filter of ids yet, and one for each false positive with a filter.
+
+The simulator's stores have 8 KiB for excerpts. It caught excerpts that miss a flush, and a closed mailbox that forgets its lone signal, each on all of its first four seeds.
+
+## On real nodes
+
+**The goal of under 100 reads a second in a backlog is not shown.** `cold-stall.json` was scaled to a sixteenth of its rates, with 100,000 sleepers and `caches_shared_by` 60.
+`90f9a6f2` and the new build ran side by side on the same four cores, once. The machine's load was over 100 and 28% of it was stolen, so by our rules the run must be repeated,
+and its times say nothing. Both passed their audits, and neither recovered while the load lasted. The new build also had the window of steps and the collector's share, but no shelf.
+
+| | before | after |
+|---|---|---|
+| undisturbed: reads a second on the worst loop | 22 | 6 |
+| undisturbed: vain fetches for a new booking | 1.88 | 0.49 |
+| during the pause: reads a second on the worst loop | 88 | 20 |
+| after it: reads a second on the worst loop | 170 | 141 |
+| after it: vain fetches for a new booking | 3.5 | 5.2 |
+
+A build that noted the stack of each read on a loop showed what is left, the largest first.
+
+1. **A claim of hundreds comes after a lull**, or several entries are applied before any fetch ends. The loop then overtakes the lookout, and reads 64 rows at a time. The cure
+   would be for an entry to wait for the rows of its claims. Looking at a whole limit for each claim costs about as much as the claim, so that needs a count of what earlier entries will take.
+2. **A held run leaves a tiny cache** between the look at its entry and its step, or before its claim's reply is completed.
+3. **A reply's row is looked for** after its session has been written back, which may come after the look at its entry.
+
+A fetch for a pop also brings no order key's row, and a line's lookout sees only its highest priority.
 
 ## Not built
 
