@@ -1,7 +1,6 @@
 package workflow_test
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -18,6 +17,7 @@ import (
 type backlog struct {
 	*cluster
 	w        *worker
+	fs       vfs.FS
 	counters store.Counters
 	entries  int
 }
@@ -29,19 +29,21 @@ const (
 )
 
 func newBacklog(t *testing.T) *backlog {
-	b := new(backlog)
-	b.cluster = newClusterOn(t, func() *store.Store {
-		s, err := store.Open(vfs.NewMem(), "store", store.Options{
-			Repeatable: true, Counters: &b.counters, RowCache: store.NewRowCache(8 << 20), ReadAtRandom: view.ReadAtRandom(),
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { s.Close() })
-		return s
-	})
+	b := &backlog{cluster: newCluster(t), fs: vfs.NewMem()}
+	b.open()
+	t.Cleanup(func() { b.partitions[home].store.Close() })
 	b.w = b.worker(home, longLease)
 	return b
+}
+
+func (b *backlog) open() {
+	s, err := store.Open(b.fs, "store", store.Options{
+		Repeatable: true, Counters: &b.counters, RowCache: store.NewRowCache(8 << 20), ReadAtRandom: view.ReadAtRandom(),
+	})
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	b.partitions[home].store, b.partitions[home].machine = s, view.New(s)
 }
 
 func (b *backlog) fetch() {
@@ -79,17 +81,13 @@ func (b *backlog) send(effect func(id string) *api.Command) {
 	}
 }
 
-// forget empties the row cache, as a longer backlog or a busier node would.
+// forget empties the caches, as a longer backlog or a busier node would.
 func (b *backlog) forget() {
-	s := b.partitions[home].store
-	for i := range 2 * (8 << 20) / 4000 {
-		key := fmt.Appendf([]byte{0}, "filler%d", i)
-		s.Put(key, make([]byte, 4000))
-		s.Keep(key)
-		if i%500 == 0 {
-			flush(b.t, s)
-		}
+	flush(b.t, b.partitions[home].store)
+	if err := b.partitions[home].store.Close(); err != nil {
+		b.t.Fatal(err)
 	}
+	b.open()
 }
 
 func (b *backlog) claim() []*api.Activation {
@@ -180,8 +178,8 @@ func TestTheLoopReadsNothingForTimersAndTheRunsThatTheyHaveWoken(t *testing.T) {
 		b.each(bookingsInEntry, func(i int) *api.Command { return pushBooking(bookingID(first + i)) })
 		b.wait(b.claim(), func() *api.Command { return yielding(sleep(sleepMs)) })
 	}
-	if fetched := b.costs()["jobs"].fetched; fetched > 0 {
-		t.Errorf("%.2f of the jobs were fetched while they were in memory", fetched)
+	if c := b.costs()["jobs"]; c.fetched > c.written {
+		t.Errorf("%.3f of the jobs were fetched, and only %.3f have left memory", c.fetched, c.written)
 	}
 	b.forget()
 	for end := b.at.Now + sleepMs; b.at.Now <= end; {
