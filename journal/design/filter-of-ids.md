@@ -43,3 +43,34 @@ words are in arrays without pointers, which the collector does not scan.
 
 **Pebble's filters.** The prototype had none below level 0, for any table. That makes a get of a row that exists read a block in each level. So only a file of a filtered table that has
 over 32,768 keys goes without. It gets a filter that says yes to everything, which older builds can read.
+
+## What it gains
+
+`cold-history.json` on one node, with 3 million ended runs and a thirty-third of the caches, which stands for its 20 million. It ran at 800 bookings a second for 45 s, and began
+just after the node's start. There was one run of each, and both passed their audits. They shared four cores with tests, and lost 24% and 20% of the machine to its host, so only the counts mean anything.
+
+| | before | with the filter |
+|---|---|---|
+| reads for a new booking, in the first 5 s | 0.416 | 0.006 |
+| the same, in the other 40 s | 0.584 | 0.007 |
+| their kB | 110 | 0.1 |
+| reads a second on the loop | 249 | 8 |
+
+The second build also had the kept readers, the ring for small rows and other work on fetches. Only the filter keeps an absent id from the files, so the first three rows are its own. The p99 and the CPU among 20 million
+have not been compared with an empty partition's.
+
+## How it is checked
+
+With `Strict` and small pieces, as in the simulator and the store's model test, the filter is compared with all of its table's keys whenever it is loaded or a piece is replaced. Their budgets
+go down to 256 bytes and to one. Every test of a power cut gets each row through the filter that it finds afterwards.
+
+Five bugs were planted for the store's tests: a note that is passed over, one that is deleted too early, a clone without notes, a list of another flush, and a folded piece that skips a note. The last survived
+at first, because that test wrote so much that every folded piece was saved again. It has a test of its own. The simulator caught the first at seed 1 and the third at seed 4.
+
+By hand, the store of `c0b31c01` opened a folder with a saved filter of 150,000 keys, found a sample of them, and added 10,000. This build then found a sample of both.
+
+## Left open
+
+- Past the budget, all pieces are treated alike. Where ids rise with time, the old pieces are never asked, and could give up all of their memory.
+- A store from an earlier build has no saved filter. It gets one within its flushes, at up to a million keys each.
+- A table's pieces change only in flushes that write to it.
