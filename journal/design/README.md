@@ -204,6 +204,7 @@ In about the order of the work.
 | [cold-instruments](cold-instruments.md) | Instruments for state that is larger than memory |
 | [filter-of-ids](filter-of-ids.md) | A new id costs no read |
 | [a-week-in-the-store](a-week-in-the-store.md) | Kept readers, a ring for small rows, and sizes that follow the data |
+| [shelf](shelf.md) | Sleeping runs on a shelf |
 | [cold-prototype](cold-prototype.md) | State that is larger than memory: what a prototype showed |
 | [cheap-backlog](cheap-backlog.md) | A cheap backlog, for which the loop reads nothing |
 | [rules-of-a-run](rules-of-a-run.md) | The rules of a run, and programs in the fuzzer |

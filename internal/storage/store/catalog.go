@@ -35,7 +35,7 @@ type CatalogBudget struct {
 	used  atomic.Int64
 }
 
-// NewCatalogBudget has room for about one row in each 22 bytes.
+// NewCatalogBudget has room for about one row in each 23 bytes.
 func NewCatalogBudget(bytes int) *CatalogBudget { return &CatalogBudget{limit: int64(bytes)} }
 
 // Used is how many of its bytes are taken.
