@@ -23,7 +23,7 @@ var (
 	ErrConflict = codeError(api.Code_CODE_CONFLICT, "a condition does not hold")
 	// ErrOutOfBounds means that an add would leave its bounds, or that its key holds no number.
 	ErrOutOfBounds = codeError(api.Code_CODE_OUT_OF_BOUNDS, "the number would leave its bounds")
-	// ErrLeaseLost means that a job's lease has ended, so somebody else may have the job.
+	// ErrLeaseLost means that a job's lease has ended, so somebody else may have the job, or that a checkpoint's attempt is over.
 	ErrLeaseLost = codeError(api.Code_CODE_LEASE_LOST, "the lease is no longer held")
 	// ErrTruncated means that retention has overtaken an offset or a cursor.
 	ErrTruncated = codeError(api.Code_CODE_TRUNCATED, "the offset or cursor is no longer kept")

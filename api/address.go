@@ -108,6 +108,10 @@ func (c *Condition) Route() string {
 		return Route(k.Key.GetKey())
 	case *Condition_Stream:
 		return Route(k.Stream.GetStream())
+	case *Condition_Attempt:
+		if token, ok := ParseAttemptToken(k.Attempt); ok {
+			return Route(token.RunID)
+		}
 	}
 	return leaseRoute(c.GetLease().GetLease())
 }
@@ -136,6 +140,9 @@ func (c *Command) Site() (string, *Error) {
 	}
 	note(c.GetStep().GetCloseAt())
 	if other != "" && !SingleRoute(c.Namespace) {
+		if c.IsCheckpoint() {
+			return "", c.errCheckpointElsewhere(site, other)
+		}
 		what, wayOut := "one transaction", "split it in two"
 		if c.Step != nil {
 			what, wayOut = fmt.Sprintf("the step %q", c.Step.Name), "send a write through the step's outbox, or take two steps"

@@ -17,9 +17,11 @@ type Policy struct {
 	Timeout time.Duration
 	// TimeoutGrows says that Timeout is the default. It is then that of the first attempt only, and abandons no call: see overdue.go.
 	TimeoutGrows bool
-	MaxAttempts  int
-	FirstDelay   time.Duration
-	MaxDelay     time.Duration
+	// Cancelable has a cancel end the context of a call: see cancelable.go.
+	Cancelable  bool
+	MaxAttempts int
+	FirstDelay  time.Duration
+	MaxDelay    time.Duration
 }
 
 // DefaultCallTimeout is long, since a call that is cut off may have had its effect, and then has it again. Only tests change it.
@@ -34,6 +36,7 @@ func (p Policy) WithDefaults(timeout time.Duration) Policy {
 	return Policy{
 		Timeout:      cmp.Or(min(max(p.Timeout, 0), api.MaxDuration), timeout),
 		TimeoutGrows: p.Timeout <= 0,
+		Cancelable:   p.Cancelable,
 		MaxAttempts:  p.MaxAttempts,
 		FirstDelay:   first,
 		MaxDelay:     cmp.Or(max(p.MaxDelay, 0), max(first, time.Minute)),
@@ -181,9 +184,9 @@ func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 		cmd.Conditions = attempt.Conditions
 		cmd.Effects = attempt.Effects
 		cmd.Step.Sent = attempt.Sent
-	case s.race.isLost() && !attempt.Permanent: // The loss may be what has failed it.
+	case s.race.isLost() && (!attempt.Permanent || policy.Cancelable): // The loss may be what has failed it.
 		cmd.Step.Failure = s.cancellation()
-	case attempt.Permanent || policy.isLast(s.failures):
+	case (attempt.Permanent || policy.isLast(s.failures)) && !s.mayBeInterrupted(policy): // Home answers a retry with the cancel.
 		cmd.Step.Failure, cmd.Conditions = attempt.Failure, attempt.Conditions
 	default:
 		s.failures++

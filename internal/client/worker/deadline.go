@@ -51,6 +51,8 @@ type attemptClock struct {
 	stalled   bool
 	// cutShort says that the attempt is not worth waiting for, whatever its time-out.
 	cutShort bool
+	// usedToken says that the code may checkpoint, and givenUp that it has been abandoned. See checkpoint.go.
+	usedToken, givenUp bool
 	// returnedAt is when the user's code has returned, if it has. The clock has stood still since.
 	returnedAt time.Time
 }

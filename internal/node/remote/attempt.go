@@ -21,13 +21,13 @@ const maxClearance = 750 * time.Millisecond
 func policyOf(step *api.RemoteStep, timeout time.Duration) worker.Policy {
 	return worker.Policy{
 		Timeout: durationOf(step.TimeoutMs), MaxAttempts: int(step.MaxAttempts),
-		FirstDelay: durationOf(step.FirstDelayMs), MaxDelay: durationOf(step.MaxDelayMs),
+		FirstDelay: durationOf(step.FirstDelayMs), MaxDelay: durationOf(step.MaxDelayMs), Cancelable: step.Cancelable,
 	}.WithDefaults(timeout)
 }
 
 func (b *branch) call(step *api.RemoteStep) worker.Outcome {
 	return b.Call(step.Name, policyOf(step, worker.DefaultCallTimeout), func(ctx context.Context, key string) worker.Attempt {
-		attempt := (&attempt{branch: b, ctx: ctx}).run(key)
+		attempt := (&attempt{branch: b, ctx: ctx}).run(key, worker.RemoteToken(ctx))
 		attempt.Effects, attempt.Sent = nil, nil
 		return attempt
 	})
@@ -51,7 +51,7 @@ func (b *branch) commit(step *api.RemoteStep) worker.Outcome {
 				b.Interrupted(made)
 			}
 		}()
-		made = a.run("")
+		made = a.run("", "")
 		made.Conflict, returned = a.reader.GiveWay(made.Effects), true
 		return made
 	}, func(ctx context.Context, conflict *api.Error) { last.reader.AwaitRerun(ctx, conflict) })
@@ -86,14 +86,14 @@ func (a *attempt) lostTimeToLag() bool {
 
 // run returns only once the code has, is sure never to begin, or has been abandoned.
 // So, as in a Go worker, the run is not handed on before.
-func (a *attempt) run(key string) worker.Attempt {
+func (a *attempt) run(key, token string) worker.Attempt {
 	w := a.worker
 	a.requests.chargeTo(a.ctx)
 	defer a.requests.chargeTo(context.Background())
 	defer a.forThread.set(a.ctx, false)
 	a.began, a.lagBeforeUs = time.Now(), w.lagUs.Load()
 	by := w.clear(func() time.Duration { return worker.ClearedFor(a.ctx, maxClearance) })
-	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key}}})
+	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key, Token: token}}})
 	var overdue <-chan time.Time
 	for ended, hurried, jam := a.ctx.Done(), w.hurried.Done(), *w.jam.Load(); ; {
 		a.freeFrame()
@@ -145,7 +145,7 @@ func (b *branch) awaitResult(ended func(result []byte, succeeded bool)) {
 		case frame := <-b.inbox:
 			b.free = frame.Free
 			if result := frame.GetResult(); frame.GetRead() == nil {
-				ended(result.GetResult(), result != nil && result.Failure == nil && !result.Late)
+				ended(result.GetResult(), result != nil && result.Failure == nil && !result.Late && !result.UsedToken)
 				return
 			}
 			b.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: &api.Reply{Error: errAbandoned}}})
@@ -163,6 +163,9 @@ func (a *attempt) abort() {
 }
 
 func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
+	if frame.GetResult().GetUsedToken() {
+		_, _, _ = worker.UseToken(a.ctx) // It takes note even if it refuses.
+	}
 	switch result := frame.GetResult(); {
 	case frame.Refusal.GetCode() == api.Code_CODE_TOO_LARGE && a.reader != nil:
 		return worker.Attempt{Failure: frame.Refusal.AsFailure(), Permanent: true}, true

@@ -151,7 +151,7 @@ func (l *link) transact(ctx context.Context, r *api.ThinRequest, cmd *api.Comman
 	if refusal := cmd.Permitted(l.Grant); refusal != nil {
 		return nil, cmp.Or[error](l.confirm(ctx, reads, turn), refusal)
 	}
-	if len(cmd.Effects) == 0 {
+	if len(cmd.Effects) == 0 && !cmd.IsCheckpoint() { // To confirm would pass over a condition that the log refuses to judge.
 		return nil, l.confirm(ctx, reads, turn)
 	}
 	reply, err = l.driver.Transact(ctx, cmd, turn)

@@ -42,7 +42,8 @@ export {
   type QueueInfo,
   type ReleaseOptions,
 } from "./queue.js";
-export type { CallContext, Child, ChildOptions, CodedStepOptions, Deadline, Received, Run, StepOptions } from "./run.js";
+export type { CallContext } from "./call.js";
+export type { Child, ChildOptions, CodedStepOptions, Deadline, Received, Run, StepOptions } from "./run.js";
 export type {
   ControlOptions,
   History,

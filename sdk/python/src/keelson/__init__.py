@@ -3,6 +3,7 @@
 from ._services import check_canceled
 from ._wire import Duration
 from .bulks import BulkInfo, Bulks
+from .checkpoints import attempt_token, checkpoint
 from .client import Client, connect
 from .errors import ApplicationError, CodecError, DecodeError, ErrorCode, Failure, FailureKind, KeelsonError, PermanentError, Timeout
 from .keys import Change, Counters, Entry, Keys, Watch
@@ -25,5 +26,5 @@ __all__ = [
     "Limit", "Limits", "NewRun", "OpenStep", "Outbox", "OwedCompensation", "PayloadCodec", "Pending", "PermanentError", "Queue",
     "QueueInfo", "Record", "Request", "Run", "RunFilter", "RunInfo", "RunStatus", "Runs", "Schedule", "Scope", "Selected", "Signal",
     "Started", "StepEvent", "StepOptions", "StepRecord", "StreamInfo", "Streams", "Tags", "Timeout", "Tx", "Undelivered", "Update", "Usage",
-    "WaitKind", "Watch", "Worker", "Workflow", "check_canceled", "connect", "undelivered",
+    "WaitKind", "Watch", "Worker", "Workflow", "attempt_token", "check_canceled", "checkpoint", "connect", "undelivered",
 ]  # fmt: skip

@@ -93,6 +93,10 @@ _USUAL_WAIT_SECONDS = 0.01
 _within: ContextVar["Attempt | None"] = ContextVar("keelson_attempt", default=None)
 
 
+def outside_a_call() -> KeelsonError:
+    return invalid("only the function of a run.call can checkpoint, and the tasks and threads that have its context")
+
+
 def branch_of(task: asyncio.Task[Any] | None) -> Branch | None:
     """Gives the branch whose attempt runs in a task, or has made that. It may be called on any thread."""
     # Before Python 3.12, a task does not tell its context.
@@ -104,7 +108,7 @@ def branch_of(task: asyncio.Task[Any] | None) -> Branch | None:
 class Attempt:
     def __init__(self, branch: Branch, code: StepCode, clearance: Clearance) -> None:
         self._branch, self._code, self._clearance, self._link = branch, code, clearance, branch.dispatcher.link
-        self._started = self._owes_result = self._ended = self._aborted = self._timed_out = False
+        self._started = self._owes_result = self._ended = self._aborted = self._timed_out = self._used_token = self._has_outcome = False
         self._tx: Tx | None = None
         self._reply: asyncio.Future[Message] | None = None
         self._waits, self._last_began, self._waited = 0, 0.0, 0.0
@@ -117,6 +121,17 @@ class Attempt:
             self._aborted, self._timed_out = True, timed_out
             if self._started:  # A task that is canceled before that runs none of its code, and so would send no result.
                 self._task.cancel()
+
+    def use_token(self) -> str:
+        """It may be called on any thread. The result tells the node, which has rules for an attempt that may have checkpointed."""
+        if self._code.is_commit:
+            raise outside_a_call()
+        self._used_token = True
+        if self._has_outcome:
+            raise KeelsonError("lease_lost", "the checkpoint's attempt is over: its code has returned")
+        if not self._clearance.token:
+            raise invalid("the worker's node is of a release without checkpoints: upgrade it, and see `keelson cluster upgrade`")
+        return self._clearance.token
 
     def _send(self, **message: Any) -> None:
         if not self._ended:
@@ -235,7 +250,10 @@ class Attempt:
         if self._aborted:
             self._task.cancel()
         try:
-            if len(frame := branch.frame({"result": await self._outcome()})) > MAX_COMMAND_BYTES:
+            outcome, self._has_outcome = await self._outcome(), True
+            if self._used_token:
+                outcome["used_token"] = True
+            if len(frame := branch.frame({"result": outcome})) > MAX_COMMAND_BYTES:
                 error = KeelsonError("too_large", f"the step has {len(frame)} bytes, and the limit is {MAX_COMMAND_BYTES}")
                 if not self._code.is_commit:  # The call has had its effect, and must not seem to have failed.
                     raise error
@@ -243,17 +261,17 @@ class Attempt:
             self._link.send(frame)
         except NotBegun:
             if self._owes_result:
-                self._link.send_late(branch.tag)
+                self._link.send_late(branch.tag, used_token=self._used_token)
         except GeneratorExit:
             raise
         except BaseException as bug:
             if _failures.stops_the_program(bug):
                 if self._owes_result:
-                    self._link.send_late(branch.tag)
+                    self._link.send_late(branch.tag, used_token=self._used_token)
                 raise
             why = branch.sealer.seal_text(f'the step "{self._code.name}": {_failures.describe_bug(bug)}')
             self._send(result={"failure": {"kind": "KIND_PANIC", "message": why}})
         finally:
-            self._ended, self._tx = True, None
+            self._ended, self._has_outcome, self._tx = True, True, None
             _within.set(None)
             stopwatch.set(None)

@@ -37,6 +37,7 @@ class Clearance:
 
     def __init__(self, link: "WorkerLink", attempt: Message) -> None:
         self.key: str = attempt.idempotency_key
+        self.token: str = attempt.token
         self._link, self._until = link, attempt.begin_by_us / 1e6
         self._taken = threading.Lock()
         self.revoked = False
@@ -110,16 +111,16 @@ class WorkerLink:
         if not self._link.ended:
             self.service._to_consumer.post(partial(self._link.write, frame))
 
-    def send_late(self, tag: int) -> None:
+    def send_late(self, tag: int, *, used_token: bool = False) -> None:
         if not self._link.ended:
-            self.service._to_consumer.post(partial(self._write_late, tag))
+            self.service._to_consumer.post(partial(self._write_late, tag, used_token=used_token))
 
     def _write(self, tag: int = 0, **message: Any) -> None:
         self._link.write(Request(tag=tag, worker=message).SerializeToString())
 
-    def _write_late(self, tag: int) -> None:
+    def _write_late(self, tag: int, *, used_token: bool = False) -> None:
         self._write_ping()  # The last may have been held up, and so have made the clearance too short.
-        self._write(tag, result={"late": True})
+        self._write(tag, result={"late": True, "used_token": used_token})
 
     def _write_ping(self) -> None:
         blocked_ms = self._unanswered_pings * _PING_MS

@@ -46,6 +46,10 @@ class StepOptions(TypedDict, total=False):
     first_delay: Duration | None
     max_delay: Duration | None
     """The delay between attempts doubles from the one to the other, by default from 100 ms to a minute."""
+    cancelable: bool
+    """Has a cancel of the run cancel a call's attempt, within about a second. The code is still waited for, and its success is recorded.
+    Any exception after that becomes the cancel's `Failure`, though the call may have had its effect, so register its compensation
+    first. A compensation is never interrupted. A cancel stops a commit with or without this."""
     returns: "TypeForm[Any]"
     """The type of the result, for a function that does not declare it. Without either, the result must be plain JSON."""
 
@@ -196,6 +200,10 @@ class Run:
             policy: dict[str, Any] = {"max_attempts": options.get("max_attempts")}
             for option in ("timeout", "first_delay", "max_delay") if options else ():
                 policy[f"{option}_ms"] = millis(option, options.get(option))  # type: ignore[arg-type]
+            if (cancelable := options.get("cancelable", False)) is not False:
+                if cancelable is not True:
+                    raise invalid(f'the option "cancelable" of the step "{name}" is {cancelable!r}, and must be True or False')
+                policy["cancelable"] = True
             branch.new_attempt = functools.partial(Attempt, branch, StepCode(name, kind == StepKind.COMMIT, function, args, results))
             event = await branch.take(kind, name, **policy)
         return self._decode(results, name, self._checked(event), own=True)
@@ -226,6 +234,7 @@ class Run:
         The function may run again until its result is recorded, even after it has succeeded, but always with the same key. No other
         step has that key, so pass it on as the idempotency key of the service that you call. Raise `PermanentError` for a failure
         that is not worth another attempt. An attempt is canceled at its time-out, and soon after the worker has lost the run.
+        A long one can save its progress with `keelson.checkpoint`, and be `cancelable`.
         """
         return self._attempt(StepKind.CALL, name, function, args, options)
 

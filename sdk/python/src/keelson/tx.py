@@ -316,10 +316,13 @@ def _effect_of(write: Write) -> Message:
     return write.into(Effect())
 
 
-async def transact(connection: Connection, sealer: Sealer, code: Callable[[Tx], Awaitable[T]]) -> T:
+async def transact(connection: Connection, sealer: Sealer, code: Callable[[Tx], Awaitable[T]], token: str = "") -> T:
+    """With the token of an attempt, it is a checkpoint."""
     contention, pause, losses = _Contention(), Backoff(), 0
     while True:
         tx = Tx(connection, sealer, contention)
+        if token:
+            tx._conditions.append({"attempt": token})
         try:
             value = await tx._draft(code)
         except Exception:
@@ -330,7 +333,8 @@ async def transact(connection: Connection, sealer: Sealer, code: Callable[[Tx], 
                 if tx._turn:
                     await tx._commit([])  # This passes the turn on.
             elif await tx._commit(tx._effects):
-                await tx._check_routes()
+                if not token:  # The node has checked those of a checkpoint.
+                    await tx._check_routes()
                 return value
         if (losses := losses + 1) > _EAGER_RERUNS:
             await pause.wait()

@@ -109,6 +109,7 @@ function effectRoute({ kind }: Effect): string {
 
 export function conditionRoute({ kind }: Condition): string {
   if (kind.case === "key") return routeOf(kind.value.key);
+  if (kind.case === "attempt") return routeOf(carriedRoute(kind.value)); // A token ends with "@RUN".
   return kind.case === "stream" ? routeOf(kind.value.stream) : carriedRoute(kind.value?.lease ?? "");
 }
 
@@ -138,6 +139,10 @@ export function addressCommand(command: Command): void {
   let site = routes[0] ?? home;
   const other = routes.find((route) => route !== site);
   if (other && !isSingleRoute(namespace)) {
+    if (command.conditions[0]?.kind.case === "attempt") {
+      const advice = `give its names that route in braces, as in progress/{${site}}`;
+      throw refuse(Code.CROSS_ROUTE, `a checkpoint touches the route "${other}", and must keep to its run's: ${advice}`);
+    }
     const braced = [site, other].find((route) => routeOf(route) !== route); // A job's route is taken as it is given.
     const advice = braced
       ? `a push or a pop names its route without braces, so "${braced}" is not the route "${routeOf(braced)}": leave them out`
