@@ -85,6 +85,9 @@ func (w *trial) checkProgram(r rows.Run, c *api.Command, reply *api.Reply) {
 	case step.Kind == api.StepKind_STEP_KIND_CALL:
 		w.checkCall(r, step, succeeded)
 	}
+	if w.checkpoints != nil && !reply.GetStep().GetTooEarly() {
+		w.checkpoints.noteOutcome(w.commands.Calls, r, step)
+	}
 }
 
 // checkCall demands that an open call counts as begun if its code has started, and otherwise not, if its worker has asked for that.

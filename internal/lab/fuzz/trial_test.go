@@ -31,6 +31,8 @@ type trial struct {
 	// expected has the checks that do not end the trial, and whether each has found something.
 	expected map[string]bool
 	unset    *unsetFields
+	// checkpoints is nil unless the programs' calls make some.
+	checkpoints *checkpoints
 
 	parts       []*partition
 	now, steady int64
@@ -126,6 +128,9 @@ func (w *trial) run() {
 			w.loseEntries(p)
 		}
 		w.submit(p, w.drawEntry(p)...)
+		if w.checkpoints != nil {
+			w.checkpoint()
+		}
 		if w.judgesOrder && w.commands.OnlyTame && !w.commands.Programs && w.OneIn(30) {
 			w.provokeOvertaking(p)
 		}

@@ -22,7 +22,7 @@ type request struct {
 
 	Key, Name, Run, Value, Prefix, After, Cursor, Lease, Once string
 	Route, OrderKey, FairnessKey, Cron, Status, Stop          string
-	Detached, Rest                                            bool
+	Detached, Rest, Cancelable                                bool
 	UID, IfRunning, IfEnded                                   string
 	Owes                                                      bool
 	Action, Awaits, WaitingFor                                string

@@ -92,9 +92,14 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return fmt.Sprint(sum), err
 	case "commit":
 		return keelson.Commit(run, step.Name, func(tx *keelson.Tx) (string, error) { return commit(tx, step) }, keelson.StepOptions{MaxAttempts: step.MaxAttempts})
-	case "call":
-		options := keelson.StepOptions{MaxAttempts: step.MaxAttempts, FirstDelay: cmp.Or(step.Ms, 1).duration(), Timeout: step.TimeoutMs.duration()}
-		return keelson.Call(run, step.Name, func(ctx context.Context, key string) (string, error) { return w.call(ctx, key, step) }, options)
+	case "call", "pages":
+		code := w.call
+		if step.Op == "pages" {
+			code = w.pages
+		}
+		return keelson.Call(run, step.Name, func(ctx context.Context, key string) (string, error) { return code(ctx, key, step) }, keelson.StepOptions{
+			MaxAttempts: step.MaxAttempts, FirstDelay: cmp.Or(step.Ms, 1).duration(), Timeout: step.TimeoutMs.duration(), Cancelable: step.Cancelable,
+		})
 	case "echo":
 		text, err := keelson.Call(run, step.Name, func(context.Context, string) (string, error) { return step.Value, nil })
 		return "<" + text + ">", err

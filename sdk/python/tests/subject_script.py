@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import partial
 
-from subject_ops import Boom, apply, name_of, numbers, orders, say, script, seconds
+from subject_ops import Boom, apply, name_of, numbers, orders, say, script, seconds, streams
 
 import keelson
 
@@ -119,9 +119,10 @@ class Scripts:
                 return str((await run.commit(name, add, step)).value)
             case "commit":
                 return await run.commit(name, commit, step, max_attempts=attempts)
-            case "call":
+            case "call" | "pages":
                 times = {"first_delay": seconds(step["ms"] or 1), "timeout": seconds(step["timeoutMs"])}
-                return await run.call(name, self.call, step, max_attempts=attempts, **times)
+                code = self.call if step["op"] == "call" else self.pages
+                return await run.call(name, code, step, max_attempts=attempts, cancelable=bool(step["cancelable"]), **times)
             case "echo":
                 return f"<{await run.call(name, lambda _: step['value'] or '', returns=str)}>"
             case "grow":
@@ -213,6 +214,43 @@ class Scripts:
         attempts.append(tx)
         outside = numbers.add(self.client, key, 1) if len(attempts) == 1 else self.client.runs.cancel(run_id)
         await asyncio.create_task(outside, context=contextvars.Context())  # It stands for another client.
+
+    async def pages(self, key, step) -> str:
+        self.attempts[key] += 1
+        attempt, fails, done, out = self.attempts[key], step["fails"] or 0, step["key"] + "/done", step["key"] + "/out"
+        self.reach("token", keelson.attempt_token())
+
+        async def mark(tx):
+            await streams.append(tx, out, "begin")
+            return await numbers.get(tx, done) or 0
+
+        async def write(page, tx):
+            await streams.append(tx, out, str(page))
+            await numbers.put(tx, done, page + 1)
+
+        async def write_from(first):
+            for page in range(first, step["count"]):
+                self.reach(f"page {page}", "")
+                while attempt == fails + 1 and step["value"] and page == step["target"] and not os.path.exists(step["value"]):  # noqa: ASYNC110, ASYNC240
+                    await asyncio.sleep(0.02)
+                try:
+                    await keelson.checkpoint(partial(write, page))
+                except keelson.KeelsonError as error:
+                    if error.code == "lease_lost":
+                        self.reach("fenced", "")
+                        if step["deaf"]:
+                            return "late"
+                    raise
+            return "ok"
+
+        first = await keelson.checkpoint(mark)
+        if attempt <= fails:
+            raise Boom("boom")
+        writing = asyncio.create_task(write_from(first))
+        while not writing.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([writing])
+        return writing.result()
 
     async def call(self, key, step) -> str:
         self.attempts[key] += 1

@@ -36,7 +36,7 @@ interface Request
     Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid" | "provenance", string>,
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "epoch" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
     Record<"maxAttempts" | "priority" | "ms" | "timeoutMs" | "takesMs" | "leaseMs" | "blocksMs", number>,
-    Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash" | "rest", boolean> {
+    Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash" | "rest" | "cancelable", boolean> {
   client: ConnectOptions & { secret?: string };
   values: string[];
   tags?: Tags;
@@ -393,7 +393,9 @@ class Worker {
       case "commit":
         return run.commit(name, (tx) => commit(tx, step), { codec: text, maxAttempts: step.maxAttempts });
       case "call":
-        return run.call(name, (context) => this.#call(step, context), {
+      case "pages":
+        return run.call(name, (context) => (step.op === "call" ? this.#call(step, context) : this.#pages(step, context)), {
+          cancelable: step.cancelable,
           maxAttempts: step.maxAttempts,
           firstDelayMs: step.ms ?? 1,
           timeoutMs: step.timeoutMs,
@@ -490,6 +492,34 @@ class Worker {
       default:
         throw boom();
     }
+  }
+
+  async #pages(step: Request, { idempotencyKey, checkpoint, attemptToken }: CallContext): Promise<string> {
+    const [attempt, fails] = [(this.#attempts.get(idempotencyKey) ?? 0) + 1, step.fails ?? 0];
+    this.#attempts.set(idempotencyKey, attempt);
+    this.#pass("token", attemptToken());
+    const done = await checkpoint(async (tx) => {
+      await records.append(tx, `${step.key}/out`, "begin");
+      return (await numbers.get(tx, `${step.key}/done`)) ?? 0;
+    });
+    if (attempt <= fails) throw boom().cause;
+    for (let page = done; page < step.count; page++) {
+      this.#pass(`page ${page}`, "");
+      while (attempt === fails + 1 && step.value && page === step.target && !existsSync(step.value)) await takeTime(20);
+      const write = async (tx: Tx) => {
+        await records.append(tx, `${step.key}/out`, String(page));
+        await numbers.put(tx, `${step.key}/done`, page + 1);
+      };
+      try {
+        await checkpoint(write, { signal: new AbortController().signal });
+      } catch (error) {
+        if (!(error instanceof KeelsonError && error.code === "lease_lost")) throw error;
+        this.#pass("fenced", "");
+        if (step.deaf) return "late";
+        throw error;
+      }
+    }
+    return "ok";
   }
 
   async #call(step: Request, { idempotencyKey, signal }: CallContext): Promise<string> {
