@@ -82,6 +82,8 @@ func (j job) checkpointBy(way, token, key, want string) {
 
 const notCurrent = "is not the current one"
 
+var appliedBy = map[string]string{"http": `"results"`, "cli": "committed"}
+
 func TestACheckpointAppliesOnlyWhileItsAttemptIsCurrent(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
@@ -147,7 +149,7 @@ func jobIsRetried(j job, _ string, _ *cluster.Cluster) {
 		j.pages(true, `, "fails": 1`), `{"op": "call", "name": "beside", "hang": true}`))
 	worker.awaitEvent("page 2")
 	failed, current := worker.tokens()[0], worker.tokens()[1]
-	for way, applied := range map[string]string{"http": `"results"`, "cli": "committed"} {
+	for way, applied := range appliedBy {
 		j.checkpointBy(way, failed, "{r}/n", notCurrent)
 		j.checkpointBy(way, current, "{r}/n", applied)
 		j.checkpointBy(way, current, "{other}/n", "must keep to the run's")
@@ -181,7 +183,7 @@ func jobIsTakenAway(j job, _ string, _ *cluster.Cluster) {
 	j.begin(`start {"run": "r", "ifEnded": "replace", "steps": [%s]}`, j.pages(true, "")).value()
 	eventually(j.t, "the next run's attempt", func() bool { return len(worker.tokens()) == 3 })
 	j.checkpointBy("http", worker.tokens()[1], "{r}/n", notCurrent)
-	j.checkpointBy("http", worker.tokens()[2], "{r}/n", `"results"`)
+	j.checkpointBy("http", worker.tokens()[2], "{r}/n", appliedBy["http"])
 	j.begin(`terminate {"run": "r"}`).value()
 	j.checkpointBy("http", worker.tokens()[2], "{r}/n", notCurrent)
 	j.openGate()
