@@ -77,6 +77,8 @@ type Config struct {
 	ClientBytes int64
 	// ScrubEvery is how often each replica reads all of its files to find damage. 0 means the default.
 	ScrubEvery time.Duration
+	// Rows says when followers take their leader's rows.
+	Rows hosting.RowsMode
 
 	// These stand between the node and its machine, so that tests can put faults there.
 	FS   vfs.FS

@@ -19,6 +19,7 @@
 // Begin with replica.go, which has the loop, and config.go, which has what it needs and its limits.
 //
 //	an entry's way      lead.go, write.go, wire.go, apply.go, flush.go; raft.go joins them to the library
+//	sparing followers   rows.go, with rows_give.go and rows_take.go
 //	on disk             entry.go, state.go, folder.go; found.go and open.go begin a replica's life, and leftovers.go ends a member's
 //	reads and time      barrier.go, clock.go
 //	who leads           election.go, handover.go, stall.go; rest.go for idle groups

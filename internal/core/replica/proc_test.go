@@ -25,14 +25,15 @@ type proc struct {
 	r   *replica.Replica
 	err error // why it last stopped, or failed to open
 
-	working int  // Host.Go work that has not finished
-	offLoop bool // some of it is running
-	store   *store.Store
-	count   int // rows
-	loads   int
-	leading bool
-	term    uint64
-	mine    map[uint64]uint64 // the numbers of its proposals, by index
+	working  int  // Host.Go work that has not finished
+	offLoop  bool // some of it is running
+	store    *store.Store
+	count    int // rows
+	loads    int
+	executed int
+	leading  bool
+	term     uint64
+	mine     map[uint64]uint64 // the numbers of its proposals, by index
 
 	skewed      bool // applies wrongly, as a bug would
 	holdFlushes bool // no flush finishes
@@ -236,6 +237,7 @@ func (p *proc) Apply(index uint64, at replica.Stamp, data []byte) {
 	p.require(g.history[p.count] == entry, "write %d is %+v here and %+v elsewhere", p.count, entry, g.history[p.count])
 	p.store.Insert(rowKey(p.count), data)
 	p.count++
+	p.executed++
 	p.store.Put(countKey, binary.BigEndian.AppendUint64(nil, uint64(p.count)))
 	if p.skewed {
 		p.store.Put([]byte("\x03oops\xff\xff"), nil)
@@ -266,6 +268,15 @@ func (p *proc) Foresee(data []byte) {
 	if p.holdReads {
 		p.wanted = p.store.WantRange(rowKey(int(binary.BigEndian.Uint64(data))), []byte{3}, 1)
 	}
+}
+
+func (p *proc) Recap() []byte { return nil }
+
+func (p *proc) Skip(_, index uint64, _ []byte) {
+	p.require(!p.leading, "took rows while leading")
+	value, _ := p.store.Get(countKey)
+	p.count = int(binary.BigEndian.Uint64(value))
+	p.require(p.g.history[p.count-1].index == index, "has %d rows at index %d", p.count, index)
 }
 
 func (p *proc) Leap(uint64) {}

@@ -57,6 +57,7 @@ type Counts struct {
 	Syncs      latency.Histogram // of the log, each with its write
 	Snapshots  uint64            // that it has installed
 	Mismatches uint64            // digests that differed from its own
+	Rows       RowsCounts
 }
 
 // Member is one row of the group's table.

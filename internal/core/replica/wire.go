@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keelson.dev/keelson/internal/core/replica/replicapb"
@@ -38,6 +39,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
 		p.heardAt, p.applied, p.knows, p.short = r.ticks, w.Applied, w.Knows, w.ShortOfRoom
+		p.rows.asks = w.WantsRows != 0 && w.WantsRows == r.cfg.Rows.Build
 		if raftpb.MessageType(w.Type) == raftpb.MsgAppResp {
 			r.timeAck(p, w)
 			if w.Index != 0 { // A sign of life answers no append.
@@ -78,6 +80,9 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	w := toWire(m)
 	w.Applied, w.Knows, w.ShortOfRoom = r.applied.index, r.cfg.Knows, r.disk.Short
 	w.FromIncarnation, w.ToIncarnation, w.Refusals = r.incarnationOf(w.From), r.incarnationOf(w.To), r.cfg.Refusals.count()
+	if r.soft.RaftState == raft.StateFollower && r.asksForRows() {
+		w.WantsRows = r.cfg.Rows.Build
+	}
 	if eraOf(r.applied.term) < eraOf(w.Term) {
 		w.Past = r.past()
 	}

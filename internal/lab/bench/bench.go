@@ -54,6 +54,8 @@ type Options struct {
 	GeneratorCores, NodeCores int
 	// LeaderZones are preferred for the leaders of a cluster that the benchmark founds.
 	LeaderZones []string
+	// FollowerRows is cluster.Options.Rows.
+	FollowerRows []string
 	// WorkerCommand starts a worker in place of `tidewell worker`, and is given the same flags.
 	WorkerCommand []string
 	// Drain takes the place of DrainLimit, for a run that is meant to fall behind.
@@ -187,6 +189,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
 	opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure, Cores: r.nodeCores}
 	opts.Faulty, opts.Zones, opts.Network = needsFaultyNodes(r.Workload) || r.PowerCut, Zones, r.network()
+	opts.Rows = r.FollowerRows
 	opts.LeaderZones, opts.MemoryMB, opts.CachesSharedBy = r.LeaderZones, r.Workload.NodeMemoryMB, r.Workload.CachesSharedBy
 	founding, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()

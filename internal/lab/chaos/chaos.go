@@ -36,11 +36,17 @@ var shapes = []cluster.Options{
 	{Nodes: 5, Partitions: 2, Replicas: 5},
 }
 
+// rowsModes are taken in turn too, and their number shares no factor with the other cycles. A node draws from its seed's at each start.
+var rowsModes = [][]string{changingRows, {"always"}, changingRows, {"never"}, {"always"}, {"auto"}, {"always"}}
+
+var changingRows = []string{"always", "always", "auto", "never"}
+
 func shapeOf(seed uint64) cluster.Options {
 	shape := shapes[seed%uint64(len(shapes))]
 	shape.Faulty = true
 	shape.ShortLog = seed%2 == 1
 	shape.Secure = seed%5 < 2
+	shape.Rows = rowsModes[seed%uint64(len(rowsModes))]
 	if seed%4 >= 2 {
 		shape.Zones = []string{"a", "b", "c"}
 	}
@@ -65,8 +71,8 @@ type Options struct {
 func Run(ctx context.Context, opts Options) error {
 	shape := shapeOf(opts.Seed)
 	shape.Dir, shape.Partitions = opts.Dir, cmp.Or(opts.Partitions, shape.Partitions)
-	fmt.Fprintf(opts.Out, "seed %d: %d nodes in %d zones, %d partitions of %d replicas, short log %t, secure %t, faults for %s\n",
-		opts.Seed, shape.Nodes, len(shape.Zones), shape.Partitions, shape.Replicas, shape.ShortLog, shape.Secure, opts.Duration)
+	fmt.Fprintf(opts.Out, "seed %d: %d nodes in %d zones, %d partitions of %d replicas, short log %t, secure %t, rows %v, faults for %s\n",
+		opts.Seed, shape.Nodes, len(shape.Zones), shape.Partitions, shape.Replicas, shape.ShortLog, shape.Secure, shape.Rows, opts.Duration)
 	c, err := cluster.Start(ctx, shape)
 	if err != nil {
 		return err

@@ -62,6 +62,8 @@ type Options struct {
 	Cores []int
 	// CachesSharedBy is node.Config's. Unless it is 0, the nodes are faultynode too.
 	CachesSharedBy int
+	// Rows are the values of --follower-rows, of which a node draws one at each start. None leaves the flag out.
+	Rows []string
 	// Secure turns on TLS and tokens.
 	Secure bool
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strconv"
 	"strings"
@@ -97,6 +98,9 @@ func (n *Node) spawn() error {
 	c := n.cluster
 	if c.opts.MemoryMB > 0 {
 		args = append(args, memoryFlags(c.opts.MemoryMB)...)
+	}
+	if rows := c.opts.Rows; len(rows) > 0 {
+		args = append(args, "--follower-rows", rows[rand.IntN(len(rows))])
 	}
 	if !c.opts.needsFaultyNode() {
 		return n.Process.Start(cmp.Or(n.Program, c.program), append([]string{"node"}, args...)...)

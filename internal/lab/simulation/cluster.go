@@ -43,6 +43,7 @@ type shape struct {
 	catalogBytes int
 	// These are for each store's filters.
 	filterBytes, filterPieceKeys int
+	rows                         rowsPlan
 	// wander is the chance that a call goes to any replica, and not to the supposed leader.
 	wander float64
 	// window, unless it is nil, takes the place of the leaders' own.

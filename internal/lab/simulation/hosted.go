@@ -32,6 +32,9 @@ type hosted struct {
 	// answered is set by its first reply since it was opened.
 	answered bool
 	decoder  partition.Decoder
+	// rowsAt is when it next draws its wish for rows, and counted is what the run's counts have of them.
+	rowsAt  time.Duration
+	counted replica.RowsCounts
 }
 
 func newHosted(s *server, partition uint32) *hosted {
@@ -43,6 +46,7 @@ func newHosted(s *server, partition uint32) *hosted {
 
 // tick leaves a resting replica alone, as a node does, so that only its own waits can wake it.
 func (h *hosted) tick() {
+	h.tendRows()
 	if h.partition != nil && h.partition.Rest() > 0 {
 		h.s.c.counts["ticks at rest"]++
 	} else {
@@ -62,6 +66,7 @@ func (h *hosted) open() {
 	h.disk.Reopen()
 	p, err := partition.Open(cfg, h, h.s.link.layout)
 	h.partition, h.answered = p, false
+	h.rowsAt, h.counted = 0, replica.RowsCounts{}
 	if err != nil {
 		h.note("cannot open: %v", err)
 		h.After(reopenDelay, h.open)
@@ -185,5 +190,6 @@ func (t tracer) Handle(_ context.Context, r slog.Record) error {
 		line += " " + attr.String()
 	}
 	t.h.note("%s", line)
+	t.h.checkAlarm(r.Message, line)
 	return nil
 }

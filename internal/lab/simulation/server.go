@@ -119,6 +119,7 @@ func (s *server) configure(partition uint32) replica.Config {
 		HoldsNothing: func(node uint32) bool { return node == s.c.stray },
 
 		SharedLog: s.log,
+		Rows:      s.c.rows.config,
 		Log:       raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
 		Store:     stores,
 	}

@@ -26,6 +26,7 @@ const (
 
 	nodeLink     = "node" // whose partition is ignored
 	peerLink     = "peer"
+	laneLink     = "lane"
 	leaderLink   = "leader"
 	followerLink = "follower"
 )
@@ -74,6 +75,11 @@ func (m *Member) greeting(layout *api.Layout, node uint32) http.Header {
 
 func (m *Member) dialPeer(ctx context.Context, node, partition uint32) (*transport.Conn, error) {
 	return m.dialForRaft(ctx, node, partition, peerLink)
+}
+
+// dialLane takes no detour, since a follower does without rows.
+func (m *Member) dialLane(ctx context.Context, node, partition uint32) (*transport.Conn, error) {
+	return m.dial(ctx, node, detour.Way{}, partition, laneLink)
 }
 
 func (m *Member) dialNode(ctx context.Context, node uint32) (*transport.Conn, error) {
@@ -191,6 +197,8 @@ func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
 		err = errNoReplica
 	case purpose == peerLink:
 		err = hosted.ServePeer(from, accept)
+	case purpose == laneLink:
+		err = hosted.ServeLane(from, accept)
 	default:
 		err = m.link(r.Context(), hosted, gateway.Target{Follower: purpose == followerLink}, func() (gateway.ReplicaEnd, error) {
 			if versionOf(r.Header) < m.Layout().Revoked { // judged only now, since the link may have waited

@@ -166,7 +166,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 		Node: m.ID, Dial: m.dialNode, Forward: m.Gateway.Forward, Rounds: &m.Gateway.Clock.Rounds, Receipts: cfg.Receipts,
 	}, identity.Layout)
 	m.Replicas = replicas.New(replicas.Config{
-		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, Mesh: m.mesh, DialPeer: m.dialPeer, Started: m.controlFrom,
+		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, Mesh: m.mesh, DialPeer: m.dialPeer, DialLane: m.dialLane, Started: m.controlFrom,
 		HoldLoneVoter: m.holdLoneVoter, HoldTail: m.holdTail, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, AskHosts: m.askHosts, Network: measured{m},
 		MayBeReplaced: m.processes.mayBeReplaced, PauseLoneVoter: m.pauseLoneVoter, Reopen: m.reopen,
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.

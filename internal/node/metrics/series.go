@@ -72,6 +72,7 @@ func (s series) replica(v *hosting.Vitals) {
 	s.gauge("state_bytes", float64(v.StateBytes), "The size of its state on disk.")
 	s.gauge("log_bytes", float64(v.LogBytes), "The size of the log that it keeps.")
 	s.counter("loop_disk_reads_total", v.LoopReads, "Reads from disk for which its loop has waited.")
+	s.rows(&v.Rows)
 	s.histogram("fsync_seconds", &v.Syncs, "How long a write and sync of its log takes.")
 
 	s.histogram("commit_seconds", &v.Commits, "How long the entries that it has led took, from proposed to applied.")
@@ -104,6 +105,15 @@ func (s series) replica(v *hosting.Vitals) {
 			s.with("peer", m.Node).gauge("follower_lag_entries", behind(v.Commit, m.Match), "Committed entries that a follower has not synced.")
 		}
 	}
+}
+
+func (s series) rows(c *replica.RowsCounts) {
+	const help = "Stretches of log that it has sent the rows of, found void, taken as rows, executed although rows were sent, or executed as a check."
+	for outcome, n := range map[string]uint64{"given": c.Given, "voided": c.Voided, "taken": c.Taken, "executed": c.Executed, "checked": c.Checked} {
+		s.with("outcome", outcome).counter("stretches_total", n, help)
+	}
+	s.counter("rows_sent_bytes_total", c.SentBytes, "The rows that it has made for its followers while it led, counted for each of them.")
+	s.counter("rows_received_bytes_total", c.ReceivedBytes, "The rows that its leaders have sent it.")
 }
 
 func (s series) backlog(b *partition.Backlog) {

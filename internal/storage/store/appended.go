@@ -27,6 +27,8 @@ type appendedRows struct {
 	// all are in order up to sorted. Only a scan across series needs that.
 	all    []*series
 	sorted int
+	// changes is as in layer.
+	changes uint64
 }
 
 type series struct {
@@ -58,6 +60,7 @@ func (a *appendedRows) add(nameBytes int, key, value []byte) *row {
 	}
 	s.rows = append(s.rows, r)
 	a.count++
+	a.changes++
 	return r
 }
 
@@ -92,6 +95,7 @@ func (a *appendedRows) open(name []byte) *series {
 func (a *appendedRows) undo(name []byte) {
 	s := a.byName[string(name)]
 	left := len(s.rows) - 1
+	a.changes++
 	s.rows = slices.Delete(s.rows, left, left+1)
 	clear(s.first[min(left, len(s.first)):])
 	if a.count--; left == 0 {

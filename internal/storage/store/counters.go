@@ -19,6 +19,8 @@ type Counters struct {
 	Scattered, Sequential FileReads
 	// StoredBytes is the size of the stores that are open.
 	StoredBytes atomic.Int64
+	// DiskWait is the nanoseconds that gets and scans have waited for the disk, on the loops or beside them.
+	DiskWait atomic.Int64
 }
 
 // TableCounters are those of one table.
@@ -128,6 +130,9 @@ func (f *files) countDisk(c *ReadCounters, it *pebble.Iterator) time.Duration {
 	f.countRead(c, stats.BlockBytes-stats.BlockBytesInCache)
 	if it == f.ranges {
 		f.pastSteps = f.steps()
+	}
+	if stats.BlockReadDuration >= diskWait {
+		f.disk.counters.DiskWait.Add(int64(stats.BlockReadDuration))
 	}
 	it.ResetStats()
 	return stats.BlockReadDuration

@@ -21,7 +21,8 @@
 //	history               history.go; appended.go in memory; segment.go, locator.go, archiver.go, reader.go, collect.go on disk
 //	sleeping rows         shelf.go; catalog.go and directory.go find them, catalog_saved.go saves and loads the catalog
 //	splitting in two      clone.go; shed.go hides a half's rows, purge.go deletes them, and tour.go reads them first
-//	undoing, comparing    savepoint.go, digest.go
+//	undoing, comparing    savepoint.go, digest.go, sums.go
+//	repeating elsewhere   notes.go
 //	Pebble                disk.go, anchor.go, tuning.go, scheduler.go, turns.go, room.go, bulk.go, pace.go
 //	when the disk fails   failure.go, guard.go, fs.go
 //	for operators         counters.go

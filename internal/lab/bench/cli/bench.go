@@ -82,6 +82,7 @@ func benchCommand() *cobra.Command {
 	// This finds what is never synced. It is off because it slows the nodes, by an amount that was not measured. Turn it on
 	// after a change to what is written to disk. See journal/design/benchmark.md.
 	flags.DurationVar(&opts.Drain, "drain", bench.DrainLimit, "how long after the last deadline all bookings must have ended; more is for a run that is meant to fall behind")
+	flags.StringSliceVar(&opts.FollowerRows, "follower-rows", nil, "that flag of the nodes: auto, always or never; of several, a node draws one at each start")
 	flags.BoolVar(&opts.PowerCut, "power-cut", false, "before the audit, cut the power of all nodes, so that they lose what they have not synced; the nodes run slower for it")
 	flags.StringVar(&opts.Addr, "addr", "", "use the running cluster at this address, in a new namespace")
 	flags.StringVar(&opts.Listen, "listen", "", "start no workers, generator or gateway, and wait for them at this address")
