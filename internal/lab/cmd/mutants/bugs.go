@@ -225,6 +225,21 @@ var bugs = []bug{
 	{"permits-pile-up", []edit{
 		{"internal/core/view/limit/gate.go", "g.burst - g.Unused - (", "g.burst - ("},
 	}},
+	{"rows-lack-a-deletion", []edit{
+		{"internal/storage/store/notes.go", "case n.flags&writesNothing != 0:", "case n.flags&writesNothing != 0, n.kind() == deleted && hash%512 == 0:"},
+	}},
+	{"rows-keep-an-undone-write", []edit{
+		{"internal/storage/store/notes.go", "rest[0] = writesNothing", "_ = rest"},
+	}},
+	{"rows-leave-out-the-caches", []edit{
+		{"internal/storage/store/notes.go", "s.writeBackAll()\n\tn := s.notes", "n := s.notes"},
+	}},
+	{"rows-taken-in-mid-stretch", []edit{
+		{"internal/core/replica/rows_take.go", "(position{s.Term, s.From}) != r.applied || s.Before != r.store.Digest()", "s.From > r.applied.index"},
+	}},
+	{"views-outlive-taken-rows", []edit{
+		{"internal/core/partition/recap.go", "m.views = OpenViews(m.viewsFormat, m.store, &m.supervisor)", ""},
+	}},
 	{"permit-never-returns", []edit{
 		{"internal/core/view/limit/limit.go", "kind.Grant) {\n\t\t\tgiveBack(tx, kind.Grant.Permit)", "kind.Grant) {"},
 	}},
