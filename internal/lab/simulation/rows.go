@@ -18,13 +18,14 @@ type rowsPlan struct {
 
 // drawRows has rows forced off, forced on and changing by turns.
 func drawRows(seed uint64) rowsPlan {
-	if seed%3 == 0 {
+	turn := (seed + seed/3) % 3 // so that it meets each of the other choices that go by threes
+	if turn == 0 {
 		return rowsPlan{}
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	// Where next to no stretch is checked, only the comparison of rows can find a wrong one.
 	config := replica.RowsConfig{Build: 1, StretchTicks: 1 + random.Int64N(5), CheckEvery: []uint64{2, 8, 0, 1 << 20}[random.IntN(4)]}
-	return rowsPlan{config, seed%3 == 2, random}
+	return rowsPlan{config, turn == 2, random}
 }
 
 func (h *hosted) tendRows() {

@@ -99,14 +99,17 @@ func (f *files) countGet(found bool) {
 // countShelf is countDisk for a read by a directory.
 func (f *files) countShelf(c *ReadCounters) (waited time.Duration) {
 	if r := &f.shelf; r.bytes > 0 {
-		f.countRead(c, r.bytes)
+		f.countRead(c, r.bytes, r.waited)
 		waited, r.bytes, r.waited = r.waited, 0, 0
 	}
 	return waited
 }
 
-func (f *files) countRead(c *ReadCounters, bytes uint64) {
+func (f *files) countRead(c *ReadCounters, bytes uint64, waited time.Duration) {
 	c.Disk.add(bytes)
+	if waited >= diskWait {
+		f.disk.counters.DiskWait.Add(int64(waited))
+	}
 	if f.timer.place == OnLoop {
 		f.disk.loopReads.Add(1)
 	}
@@ -127,12 +130,9 @@ func (f *files) countDisk(c *ReadCounters, it *pebble.Iterator) time.Duration {
 	if stats.BlockBytes == stats.BlockBytesInCache {
 		return 0
 	}
-	f.countRead(c, stats.BlockBytes-stats.BlockBytesInCache)
+	f.countRead(c, stats.BlockBytes-stats.BlockBytesInCache, stats.BlockReadDuration)
 	if it == f.ranges {
 		f.pastSteps = f.steps()
-	}
-	if stats.BlockReadDuration >= diskWait {
-		f.disk.counters.DiskWait.Add(int64(stats.BlockReadDuration))
 	}
 	it.ResetStats()
 	return stats.BlockReadDuration

@@ -31,6 +31,8 @@ type hint byte
 const (
 	keepHint hint = writesNothing << (iota + 1)
 	archiveHint
+	// shelveHint is for a whole table.
+	shelveHint
 )
 
 // hint marks the row that was just written under a key.
@@ -73,6 +75,11 @@ func (s *Store) EndNotes() (data []byte, ok bool) {
 	s.Forget()
 	s.writeBackAll()
 	n := s.notes
+	for id, t := range s.tables {
+		if t != nil && t.shelved { // The other store may not have executed any entry since it was opened.
+			n.append(writesNothing|byte(shelveHint), noHistory, tableStart(id), nil)
+		}
+	}
 	s.DropNotes()
 	return n.data, n.on && !n.void && n.changes == s.countChanges() && *n.kept == s.kept
 }
@@ -222,6 +229,8 @@ func (s *Store) takeNote(n *note, hash uint64) {
 	t := s.table(n.key)
 	var before, after *row
 	switch {
+	case hint(n.flags)&shelveHint != 0:
+		s.Shelve(n.key[0])
 	case n.flags&writesNothing != 0:
 		after = t.active.get(hash, n.key)
 	case n.kind() == appended:

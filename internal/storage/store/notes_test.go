@@ -157,6 +157,7 @@ func TestTakenRowsKeepTheirHints(t *testing.T) {
 	defer giver.Close()
 	defer taker.Close()
 	kept, archived := []byte{1, 1}, []byte{2, 1}
+	giver.Shelve(2)
 	giver.BeginNotes(0)
 	giver.Put(kept, nil)
 	giver.Put(archived, nil)
@@ -170,6 +171,9 @@ func TestTakenRowsKeepTheirHints(t *testing.T) {
 	row := func(key []byte) *row { return taker.table(key).active.get(hashOf(key), key) }
 	if !row(kept).keep || row(kept).archived || !row(archived).archived || row([]byte{3, 0}).keep {
 		t.Errorf("the rows are %+v and %+v", row(kept), row(archived))
+	}
+	if !taker.table(archived).shelved || taker.table(kept).shelved {
+		t.Error("the taker shelves another table than the giver")
 	}
 }
 
