@@ -51,6 +51,10 @@ The catalog took 161 MB, and the process 905 MB and 894 descriptors. 50 million 
 `cold-faults.json` at a quarter of its rates passed its audit, with 1.00 reads for an undisturbed wake-up. The host took 23% of the machine, and the load collapsed from
 the split on, so that run has no times. It had blocks of 3 KiB.
 
+A lone node with 3 million sleepers, a sixteenth of the caches of 8 GiB, 5,000 wake-ups and 300 bookings a second passed its audit, but **did not keep up**. It shared four
+crowded cores with its workers and its load, and the host took 11% of the machine. A wake-up took 1.35 reads, and the p99 was 22 s. It ended no booking from second 32 to 36,
+and the cause of that was not found. `cold-node.json` on a quiet machine must show whether that was the machine.
+
 ## What it costs
 
 **Disk.** A real sleeper takes 561 bytes with all of its rows, where it took 443 to 453. It has a locator and an entry besides, its key shares no prefix with its neighbour's, and
