@@ -10,7 +10,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view"
-	"keelson.dev/keelson/internal/core/view/workflow"
 	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/kit/wait"
 	"keelson.dev/keelson/internal/storage/store"
@@ -29,7 +28,7 @@ func clone(ctx context.Context, dir string, s *workload.Schedule, p *api.Partiti
 	if err != nil {
 		return 0, err
 	}
-	opened.Shelve(byte(workflow.Runs))
+	shelveRuns(opened)
 	w := &writer{Store: opened}
 	defer func() {
 		if err = errors.Join(store.Recovered(recover()), err, w.awaitFlush(), w.Close()); err != nil {

@@ -1,0 +1,11 @@
+//go:build !baseline
+
+package fill
+
+import (
+	"keelson.dev/keelson/internal/core/view/workflow"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// shelveRuns has the copies of sleepers lie where a replica would put them.
+func shelveRuns(s *store.Store) { s.Shelve(byte(workflow.Runs)) }
