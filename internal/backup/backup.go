@@ -1,10 +1,12 @@
 // Package backup takes a backup of a running cluster, verifies one, and restores one to empty nodes.
+// It also keeps an archive, and replays one.
 // It is the client of the Backups service. docs/backup.md says what a backup holds.
 package backup
 
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -34,6 +36,14 @@ type Job struct {
 	Full bool
 	// Progress is called from many goroutines, one at a time.
 	Progress func(Progress)
+
+	// At has Restore replay the Store's archive up to the last mark at or before it. Number then names the base, unless it is 0.
+	// With neither, Restore takes the newest mark or backup.
+	At time.Time
+	// Scratch is the folder in FS in which a replay makes one of its own.
+	Scratch string
+
+	base *basing
 }
 
 // Summary describes a backup.

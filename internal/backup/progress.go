@@ -9,7 +9,9 @@ import (
 type Progress struct {
 	Stage       string
 	Done, Total int64
-	Warning     error
+	// Unit is what they count in place of bytes.
+	Unit    string
+	Warning error
 }
 
 // meter counts the bytes of one stage.

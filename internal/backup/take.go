@@ -75,7 +75,12 @@ func (j Job) takeOnce(ctx context.Context, bytesPerS float64) (_ Summary, err er
 	}
 	defer func() { err = t.to.end(ctx, err) }()
 	j.Addrs = j.answeringFirst(ctx)
-	if t.manifest, err = j.cut(ctx); err != nil {
+	if j.base != nil {
+		t.manifest, err = j.base.cut(ctx, t.number)
+	} else {
+		t.manifest, err = j.cut(ctx)
+	}
+	if err != nil {
 		return Summary{}, err
 	}
 	if err := format.Check("the cluster", t.manifest.Format); err != nil {
@@ -88,6 +93,11 @@ func (j Job) takeOnce(ctx context.Context, bytesPerS float64) (_ Summary, err er
 	}
 	if err := t.fetchAll(ctx); err != nil {
 		return Summary{}, err
+	}
+	if j.base != nil {
+		if err := j.base.awaitMark(); err != nil {
+			return Summary{}, err
+		}
 	}
 	if err := t.to.finish(ctx); err != nil {
 		return Summary{}, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -108,19 +109,31 @@ func (g *globals) restoreCommand() *cobra.Command {
 	var nodes []string
 	var replicas uint32
 	var place placeFlags
-	cmd := g.bareVerb("restore FOLDER|STORE", cobra.ExactArgs(1), "Found a new cluster from a backup, on running, empty nodes",
-		"  keelson restore /backups/monday --addr db1:7420,db2:7420,db3:7420\n  keelson restore s3://backups/prod --addr db1:7420,db2:7420,db3:7420",
+	var at, scratch string
+	cmd := g.bareVerb("restore FOLDER|STORE", cobra.ExactArgs(1), "Found a new cluster from a backup or an archive, on running, empty nodes",
+		"  keelson restore /backups/monday --addr db1:7420,db2:7420,db3:7420\n  keelson restore s3://backups/prod --addr db1:7420,db2:7420,db3:7420\n"+
+			"  keelson restore s3://backups/prod --at 2027-01-05T10:00:00Z --addr db1:7420,db2:7420,db3:7420",
 		func(s *session, args []string) error {
 			nodes = s.founders(nodes)
 			job, err := s.backupJob(&place, args[0])
 			if err != nil {
 				return err
 			}
+			if job.Scratch = cmp.Or(scratch, os.TempDir()); at != "" {
+				ms, err := parseTime(at)
+				if err != nil {
+					return fmt.Errorf("--at: %w", err)
+				}
+				job.At = time.UnixMilli(ms)
+			}
 			s.cmd.PrintErrln(clockRisk)
 			restoration, err := job.Restore(s.ctx, nodes, replicas)
 			s.wrote = err == nil
 			client, _ := s.reach() // backupJob has seen its error
 			switch {
+			case errors.As(err, new(backup.ReplayError)):
+				return fmt.Errorf(`no cluster was founded: %w
+An earlier --at, or another base with --backup, may do without it: see "keelson archive status"`, err)
 			case errors.Is(err, archive.ErrDamaged) && job.Store != nil:
 				return adviseOnDamage(job, fmt.Errorf("no cluster was founded: %w", err))
 			case errors.Is(err, archive.ErrDamaged):
@@ -135,7 +148,10 @@ func (g *globals) restoreCommand() *cobra.Command {
 			s.cmd.PrintErrln(restoreWarning(restoration.Layout.Format))
 			return s.print(restoration, "restored the state of %s to %s", stamp(restoration.Layout.BackedUpMs), summary(restoration.Layout))
 		})
-	cmd.Long = `Found a new cluster from a backup, on running, empty nodes. It takes the place of "keelson cluster init".
+	cmd.Long = `Found a new cluster from a backup or an archive, on running, empty nodes. It takes the place of "keelson cluster init".
+
+From a store it takes the newest instant, unless --at or --backup says otherwise. An archive's log is replayed
+on this machine, which needs room for the whole state in --scratch. With --at, --backup names the base.
 
 Stop the old cluster and its workers first, or both will carry on with the same runs. The whole backup
 is verified before anything is founded. If the command is interrupted, run it again.
@@ -143,6 +159,8 @@ is verified before anything is founded. If the command is interrupted, run it ag
 ` + restoreWarning(format.Newest) + "\n\n" + clockRisk
 	listVar(cmd.Flags(), &nodes, "nodes", foundersUsage)
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1 on one node, else 3 or 5 (default: as before, if the nodes allow)")
+	cmd.Flags().StringVar(&at, "at", "", "restore an archive's last mark up to this time, such as 2027-01-05T10:00:00Z, or 10m for that long ago")
+	cmd.Flags().StringVar(&scratch, "scratch", "", "a folder for the replay of an archive (default: the one for temporary files)")
 	place.addToRead(cmd)
 	return cmd
 }
@@ -178,7 +196,8 @@ func (s *session) progressTeller() func(backup.Progress) {
 			s.cmd.PrintErrln("warning:", p.Warning)
 		} else if time.Since(toldAt) >= tellEvery {
 			toldAt = time.Now()
-			s.cmd.PrintErrf("%s: %d of %d MiB (%d%%)\n", p.Stage, p.Done/mebibyte, p.Total/mebibyte, 100*p.Done/max(p.Total, 1))
+			scale := choose[int64](p.Unit == "", mebibyte, 1)
+			s.cmd.PrintErrf("%s: %d of %d %s (%d%%)\n", p.Stage, p.Done/scale, p.Total/scale, cmp.Or(p.Unit, "MiB"), 100*p.Done/max(p.Total, 1))
 		}
 	}
 }

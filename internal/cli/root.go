@@ -125,7 +125,7 @@ It is also 3 if a command fails after it has made a change, or stops waiting for
 	flags.DurationVar(&g.timeout, "timeout", defaultTimeout, "how long to keep trying a request")
 	root.SetFlagErrorFunc(explainFlag)
 	root.AddCommand(
-		devCommand(), nodeCommand(), g.clusterCommand(), g.certsCommand(), g.tokenCommand(), g.backupCommand(), g.restoreCommand(),
+		devCommand(), nodeCommand(), g.clusterCommand(), g.certsCommand(), g.tokenCommand(), g.backupCommand(), g.archiveCommand(), g.restoreCommand(),
 		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.limitCommand(), g.benchCommand(),
 		g.debugCommand(), g.versionCommand(),
 	)

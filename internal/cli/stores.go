@@ -48,7 +48,7 @@ func (p *placeFlags) addToRead(cmd *cobra.Command) {
 func (p *placeFlags) open(s *session, place string) (objects.Store, error) {
 	match := scheme.FindStringSubmatch(place)
 	if match == nil {
-		for _, name := range []string{"backup", "keep", "s3-endpoint", "s3-region", "s3-profile", "s3-instance-credentials"} {
+		for _, name := range []string{"backup", "keep", "at", "s3-endpoint", "s3-region", "s3-profile", "s3-instance-credentials"} {
 			if s.cmd.Flags().Changed(name) {
 				return nil, api.Errorf(api.Code_CODE_INVALID, "--%s is for a store, and %q is a folder: write s3://BUCKET/PREFIX or file:///PATH", name, place)
 			}

@@ -75,6 +75,8 @@ type Config struct {
 	Memory resources.Memory
 	// ClientBytes bounds what all clients' connections hold together. 0 means their share of Memory.
 	ClientBytes int64
+	// KeepLog is how much log each replica keeps, as far as the disk allows. 0 means the default.
+	KeepLog resources.LogSize
 	// ScrubEvery is how often each replica reads all of its files to find damage. 0 means the default.
 	ScrubEvery time.Duration
 	// Rows says when followers take their leader's rows.

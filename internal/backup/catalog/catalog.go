@@ -4,6 +4,7 @@
 //	backups/N.ended           its record: the manifest, and the objects of each file. Or else, that it was abandoned
 //	backups/N.whole           says that the record has existed, so that its loss is noticed
 //	files/N-PARTITION-NAME-RANDOM.PIECE   a piece of a file that backup N has written
+//	pins/MARK-N               keeps backup N from being pruned, since it is a base of the archive
 //
 // Other groups in the store are left alone.
 //
@@ -50,7 +51,7 @@ func nameOf(number int, kind string) string {
 // errPruned is about a record that was listed, and has gone since.
 var errPruned = errors.New("it has been pruned meanwhile")
 
-// record is a claim, or the end of a backup. It is stored as a line with the SHA-256 of the rest, and then as JSON.
+// record is a claim, or the end of a backup.
 type record struct {
 	Version int `json:"version"`
 	Number  int `json:"number"`
@@ -71,26 +72,39 @@ type record struct {
 
 func (r record) encode() []byte {
 	r.Version = version
-	text, err := json.Marshal(r)
+	return EncodeRecord(r)
+}
+
+// EncodeRecord gives a line with the SHA-256 of the rest, and then a value as JSON. That has a "version".
+func EncodeRecord(value any) []byte {
+	text, err := json.Marshal(value)
 	if err != nil {
 		panic(err) // The manifest is the only thing that could be wrong, and has just been encoded.
 	}
 	return fmt.Appendf(nil, "%x\n%s", sha256.Sum256(text), text)
 }
 
-// decodeRecord fails with archive.ErrDamaged, unless the record is only too new.
-func decodeRecord(where string, number int, data []byte) (r record, err error) {
+// DecodeRecord fails with archive.ErrDamaged, unless the record only has a higher version than the known one.
+func DecodeRecord(where string, data []byte, known int, into any) error {
 	sum, text, _ := bytes.Cut(data, []byte("\n"))
 	if string(sum) != fmt.Sprintf("%x", sha256.Sum256(text)) {
-		return r, archive.Damaged("%s does not match its checksum", where)
+		return archive.Damaged("%s does not match its checksum", where)
 	}
-	switch err := json.Unmarshal(text, &r); {
-	case r.Version > version:
-		return r, fmt.Errorf("%s has version %d, and this program knows %d: use the keelson that made it, or a newer one", where, r.Version, version)
-	case err != nil || r.Number != number:
-		return r, archive.Damaged("%s is not the record of backup %d", where, number)
+	var head struct{ Version int }
+	if _ = json.Unmarshal(text, &head); head.Version > known { // An error shows again below.
+		return fmt.Errorf("%s has version %d, and this program knows %d: use the keelson that made it, or a newer one", where, head.Version, known)
 	}
-	return r, nil
+	if err := json.Unmarshal(text, into); err != nil {
+		return archive.Damaged("%s is malformed: %v", where, err)
+	}
+	return nil
+}
+
+func decodeRecord(where string, number int, data []byte) (r record, err error) {
+	if err = DecodeRecord(where, data, version, &r); err == nil && r.Number != number {
+		err = archive.Damaged("%s is not the record of backup %d", where, number)
+	}
+	return r, err
 }
 
 // entry is what a listing shows of one number. An object that is absent has no name.

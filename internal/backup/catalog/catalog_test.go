@@ -162,7 +162,7 @@ func take(store objects.Store, names ...string) error {
 }
 
 func prune(store objects.Store, keep int, abandonAfter time.Duration) (Pruned, error) {
-	return Pruning{keep, abandonAfter, ignore}.Run(context.Background(), store)
+	return Pruning{Keep: keep, AbandonAfter: abandonAfter, Warn: ignore}.Run(context.Background(), store)
 }
 
 func verify(store objects.Store, number int) error {

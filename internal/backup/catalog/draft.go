@@ -20,6 +20,9 @@ var ErrMayBeWhole = &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: 
 // ErrOvertaken means that a backup must begin again from Next, with a new cut.
 var ErrOvertaken = errors.New("another backup has taken its number")
 
+// ErrStranger is about a cluster that a store is not for.
+var ErrStranger = errors.New("give each cluster a prefix of its own")
+
 // Draft is a backup on its way into a store. Any goroutine may write its files.
 type Draft struct {
 	Number int
@@ -77,6 +80,15 @@ func Begin(ctx context.Context, store objects.Store, number int, manifest *api.M
 	return d, nil
 }
 
+// CheckSuccession fails as Begin would for a cluster with this layout.
+func CheckSuccession(ctx context.Context, store objects.Store, layout *api.Layout) error {
+	entries, err := listEntries(ctx, store)
+	if err != nil {
+		return err
+	}
+	return (&Draft{store: store, manifest: &api.Manifest{Layout: layout}}).checkSuccession(ctx, entries)
+}
+
 // checkSuccession lets a store pass from a cluster only to one that was restored from it, and never back.
 // Otherwise one cluster's backups would push out another's, and the newest could be a stranger's.
 func (d *Draft) checkSuccession(ctx context.Context, entries []entry) error {
@@ -89,7 +101,7 @@ func (d *Draft) checkSuccession(ctx context.Context, entries []entry) error {
 			return err
 		}
 		own := b.Manifest.Layout.ClusterId == layout.ClusterId
-		if own && newest == nil || b.Manifest.Backup == layout.RestoredFrom {
+		if own && newest == nil || b.hasFounded(layout.RestoredFrom) {
 			return nil
 		}
 		if newest == nil {
@@ -102,8 +114,8 @@ func (d *Draft) checkSuccession(ctx context.Context, entries []entry) error {
 	if newest == nil {
 		return nil
 	}
-	return fmt.Errorf("the newest backup in %s is of cluster %s, and this is %s: give each cluster a prefix of its own",
-		d.store, newest.Manifest.Layout.ClusterId, layout.ClusterId)
+	return fmt.Errorf("the newest backup in %s is of cluster %s, and this is %s: %w",
+		d.store, newest.Manifest.Layout.ClusterId, layout.ClusterId, ErrStranger)
 }
 
 func (d *Draft) findEarlier(ctx context.Context, entries []entry, most int, warn func(error)) error {
@@ -313,7 +325,7 @@ func (d *Draft) Abandon(ctx context.Context) error {
 			own = append(own, name)
 		}
 	}
-	if err := deleteAll(ctx, d.store, own); err != nil {
+	if err := DeleteAll(ctx, d.store, own); err != nil {
 		return err
 	}
 	return abandon(ctx, d.store, d.Number)

@@ -32,6 +32,8 @@ type Pruning struct {
 	// AbandonAfter is how long an unfinished backup may have written nothing.
 	AbandonAfter time.Duration
 	Warn         func(error)
+	// KeepFrom is the number from which all stay, unless it is 0. Those with a Pin stay too.
+	KeepFrom int
 }
 
 // Pruned is what a prune has done.
@@ -81,10 +83,17 @@ func (p Pruning) Run(ctx context.Context, store objects.Store) (done Pruned, err
 		}
 	}
 	done.Unfinished = len(needed.writers)
-	return done, errors.Join(deleteAll(ctx, store, waste), notAbandoned)
+	return done, errors.Join(DeleteAll(ctx, store, waste), notAbandoned)
 }
 
 func (p Pruning) dropOld(ctx context.Context, store objects.Store, entries []entry, listed listing, done *Pruned) error {
+	pins, err := Pins(ctx, store)
+	if err != nil {
+		return err
+	}
+	isHeld := func(number int) bool {
+		return p.KeepFrom != 0 && number >= p.KeepFrom || slices.ContainsFunc(pins, func(pin Pin) bool { return pin.Backup == number })
+	}
 	var old []int
 	sides := map[int]bool{}
 	for _, e := range entries {
@@ -94,7 +103,7 @@ func (p Pruning) dropOld(ctx context.Context, store objects.Store, entries []ent
 			continue
 		case err != nil && !isDamaged:
 			return err
-		case done.Kept >= p.Keep && len(sides) == 2:
+		case done.Kept >= p.Keep && len(sides) == 2 && !isHeld(e.number):
 			old = append(old, e.number)
 			continue
 		case !isDamaged:
@@ -207,7 +216,8 @@ func readNeeds(ctx context.Context, store objects.Store, entries []entry) (needs
 	return found, nil
 }
 
-func deleteAll(ctx context.Context, store objects.Store, names []string) error {
+// DeleteAll deletes several objects at a time.
+func DeleteAll(ctx context.Context, store objects.Store, names []string) error {
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(deletesAtOnce)
 	for _, name := range names {

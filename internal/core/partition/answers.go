@@ -45,7 +45,7 @@ func (a *answers) addFor(r callerTag, answer *api.Answer) {
 	}
 	own := a.spare[len(a.spare)-1]
 	a.spare = a.spare[:len(a.spare)-1]
-	own.Tag, own.Partition = r.tag, a.partition
+	own.Tag, own.Partition, own.Digest = r.tag, a.partition, answer.Digest
 	own.Reply, own.Index, own.Term, own.TimeMs, own.Behind = answer.Reply, answer.Index, answer.Term, answer.TimeMs, answer.Behind
 	to := a.of(r.caller)
 	to.list = append(to.list, own)

@@ -13,6 +13,8 @@ import (
 //
 // The pause only makes that likely to succeed. What makes it right is that the cut is refused if another
 // entry has been made since, so orders may be lost, late or repeated. See journal/design/backups.md.
+//
+// An archive's mark is a cut at which nothing is copied. Only the leader answers for it, and a leader executes every entry.
 
 var errMovedOn = api.Errorf(api.Code_CODE_CONFLICT, "the partition has gone on since it was paused")
 
@@ -20,7 +22,7 @@ func (l *leader) submitCut(r *Request) {
 	switch order, term := r.cutOrder, l.Now().Term; {
 	case l.lastIndex == 0: // It has no entry to name yet.
 		l.refuse(r, errNotLeader)
-	case order.Backup == 0: // The first round, which only pauses.
+	case order.Backup == 0 && !order.Mark: // The first round, which only pauses.
 		l.pausedUntil = l.host.Mono() + min(time.Duration(order.PauseMs)*time.Millisecond, MaxPause)
 		l.out.add(r, &api.Answer{Term: term, Index: l.lastIndex, TimeMs: l.Now().Time / 1000})
 	case order.Term != term || order.Index != l.lastIndex || l.next != nil || l.cut != nil:
@@ -32,7 +34,12 @@ func (l *leader) submitCut(r *Request) {
 
 // cutEntry ends the pause.
 func (l *leader) cutEntry() *batch {
-	b := &batch{entry: &viewpb.Entry{DeadlineRows: minDeadlines}, cut: l.cut, proposedAt: l.host.Mono()}
+	b := &batch{entry: &viewpb.Entry{DeadlineRows: minDeadlines}, cut: l.cut, cutAtMs: l.Now().Time/1000 + 1, proposedAt: l.host.Mono()}
 	l.cut, l.pausedUntil = nil, 0
 	return b
+}
+
+// answerCut is called when the cut's entry is the last that has been applied.
+func (l *leader) answerCut(b *batch) {
+	l.out.add(b.cut, &api.Answer{Term: b.cut.cutOrder.Term, Index: b.index, TimeMs: b.cutAtMs, Digest: new(l.store.Digest())})
 }

@@ -75,6 +75,7 @@ func newGroupIn(founding uint32, t *testing.T, seed uint64, size int, tune ...fu
 		procs: map[uint32]*proc{}, refused: map[uint64]bool{}, leaders: map[uint64]uint32{}, refusals: map[uint32]replica.Refusals{},
 	}
 	g.tune = func(cfg *replica.Config) {
+		cfg.OldLogTime = 5 * time.Second
 		for _, f := range tune {
 			f(cfg)
 		}

@@ -1,6 +1,9 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Every entry begins with its format, and a group's format is that of its last entry. So a raise is
 // nothing but the first entry with a higher number, and a program that does not know it stops there.
@@ -11,8 +14,8 @@ import "slices"
 const (
 	// flushWaitTicks is how long a leader puts off a raise while it is flushing. It could apply nothing until that flush had ended.
 	flushWaitTicks = 2 * second
-	// oldLogTicks is how long the older log outlasts a raise, so that a follower which merely trails needs no snapshot.
-	oldLogTicks = 5 * second
+	// defaultOldLogTime lets a follower that merely trails do without a snapshot, and an archive without a gap.
+	defaultOldLogTime = time.Minute
 )
 
 // lastRaise is what a replica keeps about the last raise that it has applied.
@@ -74,7 +77,7 @@ func (r *Replica) noteFormat(format uint32) {
 // tickRaise drops the log of the older format. Whoever still needs it gets a snapshot.
 func (r *Replica) tickRaise() {
 	at := r.raised.index
-	if at >= r.firstIndex() && r.ticks >= r.raised.tick+oldLogTicks && at <= min(r.flusher.flushed, r.raft.BasicStatus().Applied) {
+	if at >= r.firstIndex() && r.ticks >= r.raised.tick+int64(r.cfg.OldLogTime/TickInterval) && at <= min(r.flusher.flushed, r.raft.BasicStatus().Applied) {
 		r.log.Truncate(at)
 	}
 }

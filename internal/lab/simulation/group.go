@@ -47,7 +47,7 @@ func (h *hosted) checkNewLeader() {
 
 func (h *hosted) checkAnswer(answer *api.Answer) {
 	c, g := h.s.c, h.s.c.groups[h.Group]
-	if answer.Index == 0 || answer.Term != 0 || h.Dead() { // A pause names an entry that need not be committed.
+	if answer.Index == 0 || answer.Term != 0 && answer.Digest == nil || h.Dead() { // A pause names an entry that need not be committed.
 		return
 	}
 	index := answer.Index

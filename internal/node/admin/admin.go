@@ -70,7 +70,7 @@ func Register(mux *access.Mux, n *Node) {
 
 // refuseIdempotencyKey keeps a caller from counting on a key, which no method here remembers. A read is safe to repeat without one.
 var refuseIdempotencyKey connect.UnaryInterceptorFunc = func(next connect.UnaryFunc) connect.UnaryFunc {
-	reads := []string{"Status", "LocalStatus", "GetLayout", "ListOperations", "WhoAmI", "List", "ListCopy", "ReadCopy"}
+	reads := []string{"Status", "LocalStatus", "GetLayout", "ListOperations", "WhoAmI", "List", "ListCopy", "ReadCopy", "ReadLog"}
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		if request.Header().Get(rpc.IdempotencyHeader) != "" && !slices.Contains(reads, path.Base(request.Spec().Procedure)) {
 			return nil, api.Errorf(api.Code_CODE_INVALID, "an operator's method takes no idempotency key: "+

@@ -54,12 +54,16 @@ func (m Memory) ScaleSpare(bytes int) int {
 
 // Set reads a flag's value, such as 2GiB, or 2Gi as Kubernetes writes it.
 func (m *Memory) Set(text string) error {
+	return setSize(m, text, MinMemory, maxMemory)
+}
+
+func setSize[Size ~int64](size *Size, text string, least, most Size) error {
 	bytes, err := humanize.ParseBytes(text)
 	// The library would take 1,5GiB for 15.
-	if err != nil || strings.Contains(text, ",") || bytes < uint64(MinMemory) || bytes > uint64(maxMemory) {
-		return fmt.Errorf("it must be a size from %v to %v, such as 8GiB or 1.5GiB", MinMemory, maxMemory)
+	if err != nil || strings.Contains(text, ",") || bytes < uint64(least) || bytes > uint64(most) {
+		return fmt.Errorf("it must be a size from %v to %v, such as 8GiB or 1.5GiB", least, most)
 	}
-	*m = Memory(bytes)
+	*size = Size(bytes)
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,6 +60,7 @@ func main() {
 // shortenLog also shrinks the caches, so that reads reach the disk.
 func shortenLog(cfg *replica.Config) {
 	cfg.FlushBytes, cfg.KeepLogBytes, cfg.Store.MinSegmentBytes = 256<<10, 64<<10, 1<<10
+	cfg.OldLogTime = 5 * time.Second
 	cfg.Log.SegmentBytes, cfg.Log.CacheBytes, cfg.Store.RowCache = 128<<10, 32<<10, store.NewRowCache(64<<10)
 }
 

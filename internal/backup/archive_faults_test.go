@@ -1,0 +1,282 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/backup"
+	"keelson.dev/keelson/internal/backup/marks"
+	"keelson.dev/keelson/internal/backup/objects"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// failing passes each write through a function, which may leave it out or hide its result.
+type failing struct {
+	objects.Store
+	around func(name string, create func() error) error
+}
+
+func (f failing) Create(ctx context.Context, name string, data []byte) error {
+	return f.around(name, func() error { return f.Store.Create(ctx, name, data) })
+}
+
+var errFull = errors.New("the store is full")
+
+func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1, Configure: func(_ int, cfg *node.Config) {
+		cfg.KeepLog = 1 << 20
+		cfg.Tune = func(cfg *replica.Config) { cfg.FlushBytes, cfg.Log.SegmentBytes = 512<<10, 256<<10 }
+	}})
+	var noWrites, noBases atomic.Bool
+	store := failing{objects.Folder(t.TempDir()), func(name string, create func() error) error {
+		if noWrites.Load() || noBases.Load() && strings.HasPrefix(name, "files/") {
+			return errFull
+		}
+		return create()
+	}}
+	c, sh := s.newChain(), s.ship(store)
+	sh.catchUp()
+	noWrites.Store(true)
+	sh.await("a failure", func(now backup.Shipped) bool { return now.StoreFailures > 0 })
+	before := c.grow(10)
+	noWrites.Store(false)
+	beforeAt := sh.catchUp()
+	sh.require(1, 0)
+
+	failures := sh.Shipped().StoreFailures
+	noWrites.Store(true)
+	noBases.Store(true)
+	sh.await("a failure", func(now backup.Shipped) bool { return now.StoreFailures > failures })
+	marked := s.look(store).Newest
+	last, err := s.look(store).Read(t.Context(), marked)
+	s.check(err)
+	records := 0
+	s.Await("the log to be dropped", func() bool {
+		s.appendParcels(records, records+4)
+		records += 4
+		status, err := s.admin().LocalStatus(t.Context(), &api.Empty{})
+		s.check(err)
+		return max(status.Replicas[0].FirstIndex, status.Replicas[1].FirstIndex) > last.Entries[0].Index+10
+	})
+	length := c.grow(10)
+	noWrites.Store(false)
+	sh.await("a failed base", func(now backup.Shipped) bool { return now.Gaps > 0 && now.FailedBases > 0 })
+	if now := sh.Shipped(); !now.Restorable.Before(now.Marked) {
+		t.Errorf("a mark without a base counts as restorable: %+v", now)
+	}
+	early, warned := startEmpty(t, 1), ""
+	job := early.replayJob(store, time.Time{})
+	job.Progress = func(p backup.Progress) { warned += fmt.Sprint(p.Warning) }
+	s.check(errorOf(job.Restore(t.Context(), early.Addrs, 0)))
+	if early.requireChain(before); !strings.Contains(warned, "gap") {
+		t.Error("the restore has not told of the gap")
+	}
+
+	noBases.Store(false)
+	sh.catchUp()
+	s.check(sh.stop())
+	if spans, damage, err := s.look(store).Spans(t.Context()); len(spans) != 2 || damage != nil || err != nil {
+		t.Errorf("the spans are %v, with %v and %v", spans, damage, err)
+	}
+	replayed(t, store, beforeAt).requireChain(before)
+	replayed(t, store, time.Time{}).requireChain(length).requireLedger(records)
+}
+
+func TestAShipperThatDiesAtAnyWriteIsFollowedByAnother(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	folder, c := objects.Folder(t.TempDir()), s.newChain()
+	for life := range 24 {
+		var writes atomic.Int64
+		sh := s.ship(failing{folder, func(_ string, create func() error) error {
+			switch left := int64(life/2) - writes.Add(1); {
+			case left >= 0:
+				return create()
+			case left == -1 && life%2 == 0: // It is written, and nobody hears of that.
+				_ = create()
+			}
+			return errFull
+		}}, func(how *backup.Shipping) { how.MarkEvery, how.BaseEvery = 10*time.Millisecond, 20*time.Millisecond })
+		c.grow(3)
+		sh.await("its death", func(backup.Shipped) bool { return writes.Load() > int64(life/2) })
+		s.check(sh.stop())
+	}
+	var calls atomic.Int64
+	sh := s.ship(failing{folder, func(name string, create func() error) error {
+		if err := create(); !strings.HasPrefix(name, "marks/") || calls.Add(1)%3 != 0 {
+			return err
+		}
+		return errors.New("the answer is lost")
+	}})
+	sh.catchUp()
+	length := c.grow(3)
+	sh.catchUp()
+	s.check(sh.stop())
+	if spans, damage, err := s.look(folder).Spans(t.Context()); len(spans) != 1 || damage != nil || err != nil || sh.Shipped().Gaps > 0 {
+		t.Errorf("the spans are %v, with %v and %v", spans, damage, err)
+	}
+	replayed(t, folder, time.Time{}).requireChain(length)
+}
+
+func TestOfTwoShippersOneFails(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	bucket, c := s.newBucket(), s.newChain()
+	first := s.ship(bucket, func(how *backup.Shipping) { how.MarkEvery = time.Second })
+	first.await("a base", func(now backup.Shipped) bool { return now.Bases > 0 })
+	second := s.ship(bucket)
+	winner, loser := first, second
+	select {
+	case <-second.ended:
+	case <-first.ended: // It was held up for seconds.
+		winner, loser = second, first
+	}
+	if err := loser.stop(); !errors.Is(err, marks.ErrTaken) {
+		t.Fatalf("the other shipper gives %v", err)
+	}
+	s.check(winner.stop())
+
+	// One that was frozen in a write, and has been replaced.
+	var frozen atomic.Bool
+	thaw := make(chan struct{})
+	stale := s.ship(failing{bucket, func(name string, create func() error) error {
+		if strings.HasPrefix(name, "marks/") && frozen.CompareAndSwap(false, true) {
+			<-thaw
+		}
+		return create()
+	}})
+	s.Await("the freeze", frozen.Load)
+	next := s.ship(bucket)
+	length := c.grow(5)
+	next.catchUp()
+	close(thaw)
+	if <-stale.ended; !errors.Is(stale.stop(), marks.ErrTaken) {
+		t.Fatalf("the thawed shipper gives %v", stale.stop())
+	}
+	s.check(next.stop())
+	replayed(t, bucket, time.Time{}).requireChain(length)
+}
+
+func TestAShipperRefusesAStoreThatOverwrites(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	sh := s.ship(failing{objects.Folder(t.TempDir()), func(_ string, create func() error) error { _ = create(); return nil }})
+	if <-sh.ended; !errors.Is(sh.stop(), marks.ErrOverwrites) {
+		t.Fatalf("the shipper gives %v", sh.stop())
+	}
+}
+
+func TestDamageToAnArchiveIsNamedAndFoundsNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	dir, c := t.TempDir(), s.newChain()
+	store := objects.Folder(dir)
+	sh := s.ship(store)
+	before, beforeAt := c.grow(5), sh.catchUp()
+	sh.catchUp()
+	c.grow(5)
+	midst := sh.catchUp()
+	length := c.grow(5)
+	sh.catchUp()
+	s.check(sh.stop())
+	target, err := s.look(store).Find(t.Context(), midst, 0)
+	s.check(err)
+	m := target.Mark
+	markFile := filepath.Join(dir, fmt.Sprintf("marks/%010d", m.Number))
+	packFile := filepath.Join(dir, fmt.Sprintf("logs/%010d-%s", m.Number, m.Packs[0].Sha256))
+	baseFiles, _ := filepath.Glob(filepath.Join(dir, "files/*.sst-*"))
+
+	empty := startEmpty(t, 1)
+	requireRefused := func(path, named string, change func(data []byte) []byte, times ...time.Time) {
+		t.Helper()
+		sound, err := os.ReadFile(path)
+		s.check(err, os.Remove(path))
+		if data := change([]byte(string(sound))); data != nil {
+			s.check(os.WriteFile(path, data, 0o600))
+		}
+		for _, at := range times {
+			_, err = empty.replayJob(store, at).Restore(t.Context(), empty.Addrs, 0)
+			if !errors.As(err, new(backup.ReplayError)) || !strings.Contains(err.Error(), named) {
+				t.Errorf("with damage to %s, a restore at %v gives %v", path, at, err)
+			}
+		}
+		s.check(os.WriteFile(path, sound, 0o600))
+	}
+	for _, path := range []string{markFile, packFile, baseFiles[0], filepath.Join(dir, "backups/000001.ended")} {
+		for _, change := range []func([]byte) []byte{
+			func([]byte) []byte { return nil },
+			func(data []byte) []byte { return data[:len(data)/2] },
+			func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
+		} {
+			requireRefused(path, strings.TrimSuffix(filepath.Base(path), ".0"), change, time.Time{}, midst)
+		}
+	}
+	m.Entries[0].Digest++
+	requireRefused(markFile, "does not give the state", func([]byte) []byte {
+		data, err := m.Encode()
+		s.check(err)
+		return data
+	}, time.Time{})
+	if layout := empty.Node(0).Layout(); layout != nil {
+		t.Fatalf("a cluster was founded: %v", layout)
+	}
+	s.check(errorOf(empty.replayJob(store, time.Time{}).Restore(t.Context(), empty.Addrs, 0)))
+	if again, err := empty.requireChain(length).replayJob(store, time.Time{}).Restore(t.Context(), empty.Addrs, 0); !again.GetRepeated() {
+		t.Errorf("a repeat gives %v and %v", again, err)
+	}
+
+	// What is before a hole stays good, and the next shipper heals what comes after.
+	s.check(os.Remove(markFile))
+	replayed(t, store, beforeAt).requireChain(before)
+	if _, damage, _ := s.look(store).Spans(t.Context()); len(damage) != 1 {
+		t.Errorf("a missing mark gives %v", damage)
+	}
+	sh = s.ship(store)
+	sh.catchUp()
+	sh.require(1, 0)
+	s.check(sh.stop())
+	replayed(t, store, time.Time{}).requireChain(length)
+}
+
+func TestReadLogGivesOnlyTheHistoryThatIsAskedFor(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	backups, c := apiconnect.NewBackupsClient(s.Client.At(s.Addrs[0])), s.newChain()
+	mark := func() *api.MarkedEntry {
+		c.grow(3)
+		var mark *api.Mark
+		s.Await("a mark", func() bool {
+			mark, _ = backups.Mark(t.Context(), &api.MarkRequest{PauseMs: 500})
+			return mark != nil
+		})
+		return mark.Entries[0]
+	}
+	from, to := mark(), mark()
+	c.grow(3)
+	read, err := backups.ReadLog(t.Context(), &api.LogRange{Partition: 1, AfterTerm: from.Term, AfterIndex: from.Index, ToIndex: to.Index})
+	if s.check(err); len(read.Entries) != int(to.Index-from.Index) || read.Entries[0].Index != from.Index+1 || from.Digest == to.Digest {
+		t.Errorf("between %v and %v lie %v", from, to, read)
+	}
+	for want, wanted := range map[string]*api.LogRange{
+		"another history": {Partition: 1, AfterTerm: from.Term + 1, AfterIndex: from.Index, ToIndex: to.Index},
+		"not applied":     {Partition: 1, AfterTerm: to.Term, AfterIndex: 1 << 30, ToIndex: 1 << 31},
+		"no entry":        {Partition: 1, AfterIndex: 5, ToIndex: 5},
+	} {
+		if _, err := backups.ReadLog(t.Context(), wanted); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%v gives %v", wanted, err)
+		}
+	}
+	s.awaitNoCopies()
+}

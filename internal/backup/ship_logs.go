@@ -1,0 +1,225 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/backup/marks"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/core/replica"
+)
+
+const (
+	// packsAtOnce bounds the packs that are on their way to or from the store.
+	packsAtOnce = 4
+	// logPatience is how long a partition's nodes are asked for its next entries.
+	logPatience = 6 * time.Second
+	// suspectTime is how long a node that has not answered is asked last.
+	suspectTime = time.Minute
+)
+
+// errGap is in each reason for which the logs do not lead from one mark to the next.
+var errGap = errors.New("the log is broken")
+
+// gapBetween is nil if the entries between two marks, should they still be there, say all that has happened.
+func gapBetween(from, to *marks.Mark) error {
+	if from == nil {
+		return fmt.Errorf("%w: the mark before cannot be read", errGap)
+	}
+	before, after := from.Manifest.Layout, to.Manifest.Layout
+	if before.ClusterId != after.ClusterId {
+		return fmt.Errorf("%w: the cluster was restored", errGap)
+	}
+	reached := map[uint32]marks.Entry{}
+	for _, e := range to.Entries {
+		reached[e.Partition] = e
+	}
+	for _, was := range from.Entries {
+		switch is := reached[was.Partition]; {
+		case after.Recovered != before.Recovered:
+			return fmt.Errorf("%w: the cluster was recovered", errGap)
+		case is.Index <= was.Index || format.VouchedBetween(was.Term, is.Term):
+			return fmt.Errorf("%w: partition %d was vouched for", errGap, was.Partition)
+		}
+	}
+	return nil
+}
+
+// shipment carries the entries between two marks from the nodes to the store.
+type shipment struct {
+	*Shipper
+	to      *marks.Mark
+	uploads *errgroup.Group
+
+	packing sync.Mutex
+	pack    marks.Pack
+	names   []*marks.PackName
+	// born are the partitions whose forks have been read, and those forks.
+	born []marks.Entry
+}
+
+// shipLogs reads parents before their children, since only a fork tells where a child's log begins.
+func (s *Shipper) shipLogs(ctx context.Context, from, to *marks.Mark) ([]marks.PackName, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sh := &shipment{Shipper: s, to: to, uploads: new(errgroup.Group)}
+	sh.uploads.SetLimit(packsAtOnce)
+	var err error
+	shipped := 0
+	for generation := from.Entries; len(generation) > 0 && err == nil; generation, sh.born = sh.born, nil {
+		err, shipped = each(ctx, generation, func(reading context.Context, e marks.Entry) error { return sh.shipLog(reading, ctx, e) }), shipped+len(generation)
+	}
+	if err == nil && shipped != len(to.Entries) {
+		err = fmt.Errorf("%w: a partition has begun without a fork", errGap)
+	}
+	if err == nil {
+		sh.send(ctx)
+	} else {
+		cancel()
+	}
+	if err := cmp.Or(err, sh.uploads.Wait()); err != nil {
+		return nil, err
+	}
+	names := make([]marks.PackName, len(sh.names))
+	for i, name := range sh.names {
+		names[i] = *name
+	}
+	return names, nil
+}
+
+// shipLog reads a partition's entries after one. The packs that it fills are sent under uploading.
+func (sh *shipment) shipLog(ctx, uploading context.Context, at marks.Entry) error {
+	i := slices.IndexFunc(sh.to.Entries, func(e marks.Entry) bool { return e.Partition == at.Partition })
+	if i < 0 {
+		return fmt.Errorf("%w: the layout has lost partition %d", errGap, at.Partition)
+	}
+	end := sh.to.Entries[i]
+	for at.Index < end.Index {
+		read, err := sh.readLog(ctx, &api.LogRange{Partition: at.Partition, AfterTerm: at.Term, AfterIndex: at.Index, ToIndex: end.Index})
+		if err != nil {
+			return fmt.Errorf("partition %d, after entry %d: %w", at.Partition, at.Index, err)
+		}
+		var born []marks.Entry
+		for _, e := range read.Entries {
+			if e.Index != at.Index+1 {
+				return fmt.Errorf("partition %d: entry %d has come after %d", at.Partition, e.Index, at.Index)
+			}
+			if at.Term, at.Index = e.Term, e.Index; logged(e).Child() != 0 {
+				born = append(born, marks.Entry{Partition: logged(e).Child(), Term: e.Term, Index: e.Index})
+			}
+		}
+		sh.add(uploading, at.Partition, read, born)
+	}
+	if at.Term != end.Term || at.Index != end.Index {
+		return fmt.Errorf("%w: partition %d has had another history", errGap, at.Partition)
+	}
+	return nil
+}
+
+func logged(e *api.LogEntry) replica.Logged {
+	return replica.Logged{Term: e.Term, Index: e.Index, Data: e.Data}
+}
+
+// add holds up all readers while the store is behind.
+func (sh *shipment) add(ctx context.Context, partition uint32, read *api.LogEntries, born []marks.Entry) {
+	sh.packing.Lock()
+	defer sh.packing.Unlock()
+	sh.born = append(sh.born, born...)
+	if sh.pack.Add(partition, read); len(sh.pack) >= marks.PackBytes {
+		sh.send(ctx)
+	}
+}
+
+func (sh *shipment) send(ctx context.Context) {
+	pack, name := sh.pack, new(marks.PackName)
+	if len(pack) == 0 {
+		return
+	}
+	sh.pack, sh.names = nil, append(sh.names, name)
+	sh.uploads.Go(func() error {
+		return sh.insist(ctx, func() (err error) {
+			if *name, err = pack.Store(ctx, sh.job.Store, sh.to.Number); err == nil {
+				sh.locked(func() {
+					sh.shipped.LogBytes += int64(len(pack))
+					sh.shipped.StoredBytes += name.Size
+				})
+			}
+			return err
+		})
+	})
+}
+
+// readLog asks the partition's nodes in turn. The entries are gone if all say so, or if some do and the others stay silent.
+func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.LogEntries, error) {
+	layout := sh.to.Manifest.Layout
+	var addrs []string
+	for _, node := range layout.Partition(wanted.Partition).Hosts() {
+		addrs = append(addrs, layout.Addr(node))
+	}
+	var pause driver.Backoff
+	var gone, failure error
+	for began := time.Now(); len(addrs) > 0 && time.Since(began) < logPatience; {
+		for _, addr := range sh.sources.order(wanted.Partition, addrs) {
+			read, err := call(ctx, sh.job, addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
+			if err == nil && len(read.Entries) > 0 {
+				return read, nil
+			}
+			switch refusal := driver.Refusal(err); {
+			case ctx.Err() != nil:
+				return nil, ctx.Err()
+			case refusal == nil:
+				sh.sources.suspect(addr)
+			case refusal.Code == api.Code_CODE_NOT_FOUND, refusal.Code == api.Code_CODE_CONFLICT:
+				gone, addrs = err, slices.DeleteFunc(addrs, func(other string) bool { return other == addr })
+			}
+			failure = err
+		}
+		if err := pause.Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if gone != nil {
+		return nil, fmt.Errorf("%w: %w", errGap, gone)
+	}
+	return nil, cmp.Or(failure, errors.New("no node has given the entries"))
+}
+
+// sources remembers which nodes have been silent, so that a frozen one delays one read and not each.
+type sources struct {
+	mu       sync.Mutex
+	silentAt map[string]time.Time
+}
+
+func (s *sources) suspect(addr string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.silentAt == nil {
+		s.silentAt = map[string]time.Time{}
+	}
+	s.silentAt[addr] = time.Now()
+}
+
+// order spreads the partitions over their nodes.
+func (s *sources) order(partition uint32, addrs []string) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var trusted, suspects []string
+	for i := range addrs {
+		if addr := addrs[(i+int(partition))%len(addrs)]; time.Since(s.silentAt[addr]) < suspectTime {
+			suspects = append(suspects, addr)
+		} else {
+			trusted = append(trusted, addr)
+		}
+	}
+	return append(trusted, suspects...)
+}
