@@ -167,6 +167,7 @@ In about the order of the work.
 | [review-of-tests-for-the-views-engine](review-of-tests-for-the-views-engine.md) | Review of the tests that the views' engine changed |
 | [review-of-the-thin-link-and-five-fixes](review-of-the-thin-link-and-five-fixes.md) | A second reading of the thin link, and of five fixes |
 | [reading-ahead](reading-ahead.md) | Reading ahead |
+| [rows](rows.md) | Followers take the leader's rows |
 | [review-of-the-go-worker](review-of-the-go-worker.md) | A second reading of the Go worker |
 | [review-of-the-nodes-threads](review-of-the-nodes-threads.md) | A second reading of the node's threads and the leader |
 | [review-of-reading-ahead](review-of-reading-ahead.md) | A second reading of reading ahead, and of three changed checks |
