@@ -190,6 +190,7 @@ func jobIsTakenAway(j job, _ string, _ *cluster.Cluster) {
 }
 
 // The first attempt is put off, and so not counted, since its checkpoint gets no answer. That arrives during the second.
+// The branch beside it keeps the run with its worker beyond the back-off.
 func jobIsPutOff(j job, _ string, c *cluster.Cluster) {
 	var stalled atomic.Pointer[string]
 	p := startProxy(j.t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
@@ -204,11 +205,15 @@ func jobIsPutOff(j job, _ string, c *cluster.Cluster) {
 	defer closeAll(proxied)
 	worker := proxied.begin("work")
 	defer worker.stop()
-	j.start(j.pages(true, `, "timeoutMs": 4000`))
+	j.start(fmt.Sprintf(`{"op": "parallel", "name": "both", "branches": [[%s], [{"op": "call", "name": "beside", "takesMs": 7500}]]}`,
+		j.pages(true, `, "timeoutMs": 4000`)))
 	worker.awaitEvent("page 2")
+	if tokens := worker.tokens(); tokens[0] == tokens[1] {
+		j.t.Errorf("two attempts have had one token: %q", tokens)
+	}
 	j.checkpointBy("http", *stalled.Load(), "{r}/n", notCurrent)
 	j.openGate()
-	j.begin(`result {"run": "r"}`).want(`"ok"`)
+	j.begin(`result {"run": "r"}`).want(`"(ok|ok)"`)
 }
 
 func jobStrays(j job, _ string, c *cluster.Cluster) {
