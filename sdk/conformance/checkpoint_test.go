@@ -142,7 +142,7 @@ func jobSucceedsLate(j job, _ string, c *cluster.Cluster) {
 }
 
 // The branch beside it keeps the run with its worker, so both attempts have one hold.
-func jobIsRetried(j job, _ string, _ *cluster.Cluster) {
+func jobIsRetried(j job, _ string, c *cluster.Cluster) {
 	worker := j.begin("work")
 	defer worker.stop()
 	j.start(fmt.Sprintf(`{"op": "parallel", "name": "both", "branches": [[%s, {"op": "call", "name": "after", "hang": true}], [%s]]}`,
@@ -157,10 +157,16 @@ func jobIsRetried(j job, _ string, _ *cluster.Cluster) {
 			j.checkpointBy(way, malformed, "{r}/n", "is not an attempt's token")
 		}
 	}
+	once := func() {
+		operate(j.t, c, "tx", fmt.Sprintf(`{"conditions": [{"attempt": %q}], "effects": [{"add": {"key": "{r}/n", "delta": 1}}]}`, current),
+			"--idempotency-key", current+"/1", "--namespace", j.options["namespace"].(string))
+	}
+	once()
 	j.openGate()
 	worker.awaitEvent("called after")
+	once() // A repeat gets the first answer.
 	j.checkpointBy("http", current, "{r}/n", notCurrent)
-	j.begin(`get {"key": "{r}/n"}`).want(`"2"`)
+	j.begin(`get {"key": "{r}/n"}`).want(`"3"`)
 	j.wantOutput("begin", "begin", "0", "1", "2", "3")
 }
 
