@@ -43,6 +43,18 @@ func TestCompactionsRestTheLessTheDeeperLevelZeroIs(t *testing.T) {
 	})
 }
 
+func TestASplitsScanRestsLongerOnANodeThatIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for short, want := range map[bool]float64{false: 2, true: 4} {
+			p := pacer{short: func() bool { return short }}
+			p.restPercent.Store(100)
+			if got := stretch(&p); got != want {
+				t.Errorf("short %v: it takes %v times as long", short, got)
+			}
+		}
+	})
+}
+
 // categoryFS notes the categories of the files that are created.
 type categoryFS struct {
 	vfs.FS
