@@ -54,6 +54,8 @@ type conn struct {
 	receipts gateway.Sender
 	// used is set by each frame that arrives.
 	used atomic.Bool
+	// quiet is set from when the node has broken its promise of quick pings until its next frame.
+	quiet atomic.Bool
 }
 
 // Send goes to a partition's replica on a node. It never blocks, and may lose the message.
@@ -141,6 +143,8 @@ func (c *conn) read() {
 		if c.heardOn.Load() == c {
 			c.lose(c.node, c.partitions())
 		}
+		c.quiet.Store(true)
+		c.divertRelays(c.relays.takeAll(false))
 	})
 	var seat beat.Seat
 	for {
@@ -149,6 +153,7 @@ func (c *conn) read() {
 			return
 		}
 		c.used.Store(true)
+		c.quiet.Store(false)
 		c.heardOn.Store(c)
 		c.cfg.Rounds.Join(&seat)
 		err = c.deliver(frames)

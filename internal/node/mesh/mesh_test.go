@@ -23,6 +23,8 @@ type cluster struct {
 	t      *testing.T
 	layout *api.Layout
 	nodes  map[uint32]*Mesh
+	// connect gives the two ends of a new connection.
+	connect func() (near, far *transport.Conn)
 
 	mu     sync.Mutex
 	events []string
@@ -39,7 +41,7 @@ func inCluster(t *testing.T, test func(*cluster)) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c := &cluster{t: t, layout: layout, nodes: map[uint32]*Mesh{}}
+		c := &cluster{t: t, layout: layout, nodes: map[uint32]*Mesh{}, connect: transport.Pipe}
 		for _, n := range layout.Nodes {
 			c.nodes[n.Id] = New(Config{Node: n.Id, Dial: c.dialFrom(n.Id), Forward: c.gatewayOf(n.Id), Rounds: new(beat.Rounds)}, layout)
 			defer c.nodes[n.Id].Close()
@@ -54,7 +56,7 @@ func (c *cluster) dialFrom(from uint32) func(context.Context, uint32) (*transpor
 		if c.note("dial %d", to); to == c.down {
 			return nil, errors.New("refused")
 		}
-		near, far := transport.Pipe()
+		near, far := c.connect()
 		c.nodes[to].Serve(from, far)
 		c.mu.Lock()
 		defer c.mu.Unlock()

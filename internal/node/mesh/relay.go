@@ -57,10 +57,15 @@ func (m *Mesh) Relay(slot uint32, batch []byte, done func(*api.Error)) {
 		}
 	}
 	suspect := r.to.leader.Load()
-	if suspect != 0 && !m.link(suspect).broken.Load() {
+	if suspect != 0 && !m.link(suspect).hasFailed() {
 		suspect = 0
 	}
 	m.forward(r, suspect)
+}
+
+func (l *link) hasFailed() bool {
+	c := l.current.Load()
+	return l.broken.Load() || c != nil && c.quiet.Load()
 }
 
 // shortcut is nil if the batch must go through the gateway. A node with one partition has nobody to share a write with.
@@ -76,6 +81,9 @@ func (m *Mesh) shortcut(r *relay) *conn {
 	c := l.current.Load()
 	if c == nil {
 		return l.hold(nil)
+	}
+	if c.quiet.Load() {
+		return nil
 	}
 	if c.wire.Queued() >= congestedBytes {
 		r.to.bulkAt.Store(new(time.Now()))
@@ -128,19 +136,28 @@ func (c *conn) takeReceipt(answer *api.Answer) {
 	}
 }
 
-// abandonRelays names the node as suspect. The gateway's own links to it have rested, and each would need as long again to find it silent.
+// abandonRelays is for a connection that has ended.
 func (c *conn) abandonRelays() {
-	a := &c.relays
-	a.mu.Lock()
-	left := a.byTag
-	a.byTag, a.ended = nil, true
-	a.mu.Unlock()
+	left := c.relays.takeAll(true)
 	if len(left) > 0 && c.current.Load() == nil {
 		c.broken.Store(true)
 	}
-	for _, tag := range slices.Sorted(maps.Keys(left)) {
-		c.forward(left[tag], c.node)
+	c.divertRelays(left)
+}
+
+// divertRelays names the node as suspect. The gateway's own links to it have rested, and each would need as long again to find it silent.
+func (c *conn) divertRelays(byTag map[uint64]*relay) {
+	for _, tag := range slices.Sorted(maps.Keys(byTag)) {
+		c.forward(byTag[tag], c.node)
 	}
+}
+
+func (a *awaitedRelays) takeAll(ended bool) map[uint64]*relay {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	all := a.byTag
+	a.byTag, a.ended = nil, ended
+	return all
 }
 
 // add gives 0 if the connection has ended.
