@@ -159,6 +159,18 @@ func TestALeaderThatKeepsUpHoldsNoClaimBack(t *testing.T) {
 	want(t, "entries that held claims back", d.p.Work().ClaimsHeld, 0)
 }
 
+func TestALeaderWithTimeToSpareHoldsNoClaimBackHoweverSlowItsEntries(t *testing.T) {
+	d := newWindowDesk(t)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: forEver}, 300)
+	d.saturate()
+	d.slowRounds(8, f)
+	want(t, "runs are held back while the loop is occupied", f.runs <= 2*testWindow+runsPerClaim, true)
+	d.p.SetTimeToSpare(true)
+	d.slowRounds(12, f)
+	want(t, "runs claimed", f.runs, 300)
+	want(t, "how long a claim has been held", d.p.ClaimsHeldFor(), 0)
+}
+
 func TestRunsThatWaitForOthersTakeNoRoomInTheWindow(t *testing.T) {
 	farKey, _ := nameIn(1, "test", "k", 0)
 	for name, f := range map[string]fleet{"a dead partition": {stepsPerRun: 1, farKey: farKey}, "a slow outside call": {}} {
