@@ -99,6 +99,9 @@ const SealedPrefix = "\xffKeelson"
 // ClusterHeader names the cluster that a caller knows, so that another one's node passes no judgment on its token.
 const ClusterHeader = "Keelson-Cluster"
 
+// AnotherCluster is in that node's refusal, and clients look for these words.
+const AnotherCluster = "belongs to another cluster"
+
 // Hosts are the nodes that may have a replica of the partition.
 func (p *Partition) Hosts() []uint32 { return slices.Concat(p.GetNodes(), p.GetLeaving()) }
 

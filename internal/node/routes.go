@@ -82,7 +82,7 @@ func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
 	case m == nil:
 		return access.Caller{}, errEmpty
 	case !slices.Contains([]string{"", m.Layout().ClusterId}, r.Header.Get(api.ClusterHeader)):
-		return access.Caller{}, api.Errorf(api.Code_CODE_UNAVAILABLE, "this node belongs to another cluster")
+		return access.Caller{}, api.Errorf(api.Code_CODE_UNAVAILABLE, "this node %s", api.AnotherCluster)
 	default:
 		return m.Keyring.Identify(r.Context(), secret)
 	}

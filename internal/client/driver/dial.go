@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -66,12 +67,17 @@ func interleave(a, b []string) (both []string) {
 // reason: later, a service should outlast a mistake with certificates.
 func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 	var pause Backoff
+	var warnedAt time.Time
 	reason := ctx.Err()
 	for unnamedRounds := 0; ctx.Err() == nil; {
 		l, errs, refusers := d.dialEach(ctx, addrs)
 		if l != nil {
 			d.dialRefusal.Store(nil)
 			return l, nil
+		}
+		if i := slices.IndexFunc(errs, isStranger); i >= 0 && ctx.Err() == nil && time.Since(warnedAt) >= strangerWarningGap {
+			warnedAt = time.Now()
+			slog.Warn("keelson: another cluster answers in place of this client's. If yours has been restored, restart this program", "error", errs[i])
 		}
 		// A client that reaches no node by its own address, as behind a load balancer, cannot count nodes, and counts rounds.
 		// Each of those might have reached the same node, so its own clock must bear that node out.
@@ -99,6 +105,12 @@ func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 	}
 	return nil, reason
 }
+
+// strangerWarningGap spaces the warnings of a client that reaches only another cluster. It goes on trying, since its own may come back.
+const strangerWarningGap = time.Minute
+
+// isStranger goes by the words, since a node that is sent a token says so itself, with a status that means many things.
+func isStranger(err error) bool { return strings.Contains(err.Error(), api.AnotherCluster) }
 
 // majority is more than half of the cluster's nodes, or of addrs while those are not known.
 func (d *Driver) majority(addrs []string) int {
@@ -211,7 +223,7 @@ func (d *Driver) checkLayout(layout *api.Layout) error {
 		return errors.New("the node belongs to no cluster yet")
 	}
 	if ours := d.Layout(); ours != nil && ours.ClusterId != layout.ClusterId {
-		return fmt.Errorf("the node belongs to cluster %s, not %s", layout.ClusterId, ours.ClusterId)
+		return fmt.Errorf("the node %s, %s, and not to %s", api.AnotherCluster, layout.ClusterId, ours.ClusterId)
 	}
 	if layout.Version < d.Layout().GetRecovered() {
 		return errors.New("the node has not heard that the cluster was recovered, and may be one that was given up")

@@ -75,7 +75,7 @@ async def test_a_write_that_is_too_old_begins_again_only_if_no_copy_can_have_app
         assert await numbers.add(own, "k", 1) == 1
 
 
-async def test_a_client_does_not_go_on_in_another_cluster(client, proxy):
+async def test_a_client_does_not_go_on_in_another_cluster(client, proxy, caplog):
     def pose_as_another(request, response):
         if response.HasField("layout"):
             response.layout.cluster_id = "another"
@@ -84,10 +84,14 @@ async def test_a_client_does_not_go_on_in_another_cluster(client, proxy):
     async def is_refused():
         return "another cluster" in own._connection.dial_problem
 
+    async def warnings():
+        return caplog.text.count("If yours has been restored")
+
     async with keelson.connect(proxy.addr) as own:
         proxy.loses = pose_as_another
         read = asyncio.create_task(numbers.get(own, "k"))
         await eventually(is_refused, True)
+        await eventually(warnings, 1)
         write = asyncio.create_task(numbers.add(own, "k", 1))
     for request in (read, write):
         with refused("unavailable", "closed"):

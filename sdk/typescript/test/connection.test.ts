@@ -9,11 +9,14 @@ import { setImmediate, setTimeout } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { keys, workflow, type Tx } from "keelson";
 import { Halt, ignore, Room } from "../src/async.js";
+import { Connection } from "../src/driver/connection.js";
 import { objection } from "../src/driver/dial.js";
 import { SLOTS } from "../src/driver/limits.js";
 import { Link, parseAddr } from "../src/driver/link.js";
+import { refuse } from "../src/errors.js";
 import { LayoutSchema } from "../src/gen/api/cluster_pb.js";
-import { open, serve } from "./fixture.js";
+import { Code } from "../src/gen/api/errors_pb.js";
+import { eventually, open, serve } from "./fixture.js";
 
 /** A way to the cluster that can stop reading what the client sends, while it keeps pinging. */
 async function clog(t: TestContext): Promise<{ addr: string; stop(): void }> {
@@ -30,6 +33,31 @@ async function clog(t: TestContext): Promise<{ addr: string; stop(): void }> {
 }
 
 describe("a connection", () => {
+  test("warns once when only another cluster answers", async (t) => {
+    let isRestored = false;
+    let refusals = 0;
+    const sockets: Socket[] = [];
+    const server = createServer((near) => {
+      const refusal = "this node belongs to another cluster";
+      sockets.push(near.on("error", ignore));
+      if (isRestored) return void near.end(`HTTP/1.1 503 No\r\ncontent-length: ${refusal.length}\r\n\r\n${refusal}`, () => refusals++);
+      sockets.push(near.pipe(dial(parseAddr(process.env.KEELSON_ADDR!))).on("error", ignore));
+      sockets.at(-1)!.pipe(near);
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    t.after(() => (sockets.forEach((socket) => socket.destroy()), server.close()));
+    const addr = `127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const connection = await Connection.open({ addrs: [addr], credentials: {}, zone: "", oneConnection: true });
+    t.after(() => connection.close(refuse(Code.UNAVAILABLE, "the test is over")));
+    const warn = t.mock.method(console, "warn", ignore);
+    connection.layout.nodes = []; // Its own nodes are gone.
+    isRestored = true;
+    for (const socket of sockets) socket.destroy();
+    await eventually(() => refusals > 3);
+    assert.equal(warn.mock.callCount(), 1);
+    assert.match(String(warn.mock.calls[0]!.arguments[0]), /If yours has been restored/);
+  });
+
   test("is not made to a lone node from before the cluster grew", () => {
     const layout = (ids: number[], version: bigint, recovered = 0n) =>
       create(LayoutSchema, {

@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import itertools
+import logging
 import os
 import random
 import socket
@@ -27,6 +28,9 @@ _FIRST_TIMEOUT_MS, _MAX_TIMEOUT_MS = 2000, 32_000
 _LEAVE_AFTER_MS = 8000
 _DIAL_GAP = 0.2
 _GAPS_PER_DIALING = 15
+# A node that is sent a token refuses in these words too.
+_ANOTHER_CLUSTER = "belongs to another cluster"
+_STRANGER_WARNING_GAP = 60
 # A job that nobody wants gets its attempt back even after its lease, so this many efforts to give one back outlast an outage.
 _MAX_PATIENT_CLEAN_UPS, _PATIENT_CLEAN_UP_SECONDS = 256, 600
 _CLEAN_UP_SECONDS = 5
@@ -78,6 +82,7 @@ class Connection:
         self._link: Link | None = None
         self._dialing: asyncio.Task[None] | None = None
         self._silence_ticks = FIRST_SILENCE_TICKS
+        self._quiet_until = 0.0
         self._looked_up: set[str] = set()
         self._lookups: dict[str, asyncio.Future[Any]] = {}
         self._room = asyncio.Semaphore(_MAX_OUTSTANDING)
@@ -236,6 +241,7 @@ class Connection:
         """Gives None once it has a link. It begins with the next address when one has failed or is slow."""
         opening: dict[asyncio.Task[Exception | None], Link] = {}
         refusals: dict[Link, KeelsonError] = {}
+        stranger = ""
         cluster = self._layout.cluster_id if self._layout else ""
         try:
             tls = self.credentials.tls()
@@ -256,13 +262,24 @@ class Connection:
                         return None
                     link.end()
                     self.dial_problem = str(problem)
+                    if _ANOTHER_CLUSTER in self.dial_problem:
+                        stranger = self.dial_problem
                     if isinstance(problem, KeelsonError):
                         refusals[link] = problem
+            self._warn_of(stranger)
             return refusals
         finally:
             for task, link in opening.items():
                 task.cancel()
                 link.end()
+
+    def _warn_of(self, stranger: str) -> None:
+        """The client goes on trying, since its own cluster may come back."""
+        if stranger and (now := asyncio.get_running_loop().time()) >= self._quiet_until:
+            self._quiet_until = now + _STRANGER_WARNING_GAP
+            logging.getLogger("keelson").warning(
+                "another cluster answers in place of this client's. If yours has been restored, restart this program: %s", stranger
+            )
 
     async def _look_up(self, addr: str) -> list[str]:
         """A lookup outlives the dialing that began it, or a slow one would never be of use."""
@@ -287,8 +304,10 @@ class Connection:
         if ours is None:
             return None
         from_before_growth = len(its.nodes) == 1 and its.last_node < ours.last_node and its.recovered <= ours.recovered
-        if its.cluster_id != ours.cluster_id or its.version < ours.recovered or from_before_growth:
-            return ConnectionError(f"{link.addr} belongs to another cluster, or to an abandoned past of this one")
+        if its.cluster_id != ours.cluster_id:
+            return ConnectionError(f"{link.addr} {_ANOTHER_CLUSTER}, {its.cluster_id}, and not to {ours.cluster_id}")
+        if its.version < ours.recovered or from_before_growth:
+            return ConnectionError(f"{link.addr} belongs to an abandoned past of this cluster")
         return None
 
     def clean_up(self, work: Coroutine[Any, Any, object]) -> None:

@@ -1,6 +1,7 @@
 // Finding a node to talk to.
 
 import { Bell, childOf, within } from "../async.js";
+import { messageOf } from "../errors.js";
 import { Duty, type Layout, type Node } from "../gen/api/cluster_pb.js";
 import { SLOTS } from "./limits.js";
 import { BadToken, Link, type Credentials } from "./link.js";
@@ -9,6 +10,22 @@ import { BadToken, Link, type Credentials } from "./link.js";
 const DIAL_STAGGER_MS = 200;
 /** That is counted in ticks, since a dial takes a few turns of the event loop, and more dials would only make slow turns slower. */
 const DIAL_STAGGER_TICKS = 5;
+/** A node that is sent a token refuses in these words too. */
+const ANOTHER_CLUSTER = "belongs to another cluster";
+const STRANGER_WARNING_GAP_MS = 60_000;
+
+/** Gives a function for the errors of each round of dialing that finds no node. The client goes on trying, since its own cluster may come back. */
+export function warnOfStrangers(): (errors: unknown[]) => void {
+  let quietUntilMs = 0;
+  return (errors) => {
+    const stranger = errors.map(messageOf).find((message) => message.includes(ANOTHER_CLUSTER));
+    if (!stranger || performance.now() < quietUntilMs) return;
+    quietUntilMs = performance.now() + STRANGER_WARNING_GAP_MS;
+    console.warn(
+      `keelson: another cluster answers in place of this client's. If yours has been restored, restart this program: ${stranger}`,
+    );
+  };
+}
 
 /**
  * Tries each address once, and does not wait for a slow one to fail before it tries the next. It gives the first link, or else
@@ -50,7 +67,7 @@ export async function race(addrs: string[], credentials: Credentials, ours: Layo
 /** Says why a node with this layout cannot serve a client that has ours, if it cannot. */
 export function objection(theirs: Layout | undefined, ours: Layout | undefined): string | undefined {
   if (!theirs?.partitions.some((partition) => partition.slotEnd === SLOTS)) return "the node belongs to no cluster yet";
-  if (ours && ours.clusterId !== theirs.clusterId) return `the node belongs to cluster ${theirs.clusterId}, not ${ours.clusterId}`;
+  if (ours && ours.clusterId !== theirs.clusterId) return `the node ${ANOTHER_CLUSTER}, ${theirs.clusterId}, and not to ${ours.clusterId}`;
   if (ours && theirs.version < ours.recovered) return "the node has not heard that the cluster was recovered, and may have been given up";
   // A node that is alone has admitted the next one itself, so it cannot merely have missed the news.
   // Only a later recovery of the directory can forget a node.

@@ -11,7 +11,7 @@ import { KeelsonError, refuse } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
 import type { Answer } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
-import { candidates, isDoubtful, race } from "./dial.js";
+import { candidates, isDoubtful, race, warnOfStrangers } from "./dial.js";
 import { BadToken, SlowPatience, type Credentials, type Link } from "./link.js";
 
 /** Times are counted in sweeps, so that a pause of this process is not blamed on a node. */
@@ -251,6 +251,7 @@ export class Links {
     if (this.#replacing) return;
     this.#replacing = true;
     const { owner, reach } = this;
+    const warn = warnOfStrangers();
     let unnamedRounds = 0;
     for (const pause = new Backoff(); !owner.life.aborted; await pause.wait(owner.life)) {
       const addrs = candidates(reach.addrs, owner.layout, old.addr, reach.zone);
@@ -267,6 +268,7 @@ export class Links {
         if (!this.#all.has(outcome)) this.#add(outcome);
         return owner.moved();
       }
+      warn(outcome);
       // A service should outlast a mistake with certificates, but nothing can mend a bad token.
       const badToken = outcome.find((error) => error instanceof BadToken);
       // That takes the word of most nodes, since fewer may have wrong clocks. Behind a load balancer only rounds can be counted.
