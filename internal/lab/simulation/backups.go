@@ -36,20 +36,23 @@ func (c *cluster) noteAnswer(call *api.Call, sent time.Duration, answer *api.Ans
 // backUp makes one attempt at a cut, as package node does. But it is in no hurry between the rounds,
 // and its orders do not leave together, so that pauses run out.
 func (t *task) backUp() {
+	t.cut(t.c.next(), pick(t.c, []uint32{1, 20, 200}), 100*time.Millisecond)
+}
+
+// cut makes a mark if backup is 0. Its orders leave within spread of each other. It gives nil if it fails.
+func (t *task) cut(backup uint64, pauseMs uint32, spread time.Duration) []*api.Answer {
 	c, layout := t.c, t.c.layout
-	pause := &api.CutOrder{PauseMs: pick(c, []uint32{1, 20, 200})}
-	paused := t.order(layout, func(int) *api.CutOrder { return pause })
+	paused := t.order(layout, spread, func(int) *api.CutOrder { return &api.CutOrder{PauseMs: pauseMs} })
 	if paused == nil {
-		return
+		return nil
 	}
-	t.sleep(c.upTo(20 * time.Millisecond))
-	backup := c.next()
-	cut := t.order(layout, func(i int) *api.CutOrder {
-		return &api.CutOrder{Backup: backup, Term: paused[i].Term, Index: paused[i].Index}
+	t.sleep(c.upTo(spread / 5))
+	cut := t.order(layout, spread, func(i int) *api.CutOrder {
+		return &api.CutOrder{Backup: backup, Mark: backup == 0, Term: paused[i].Term, Index: paused[i].Index}
 	})
 	if cut == nil || len(c.layout.Partitions) != len(layout.Partitions) {
 		c.counts["cuts refused"]++
-		return
+		return nil
 	}
 	indexes := map[uint32]uint64{}
 	for _, answer := range cut {
@@ -57,14 +60,15 @@ func (t *task) backUp() {
 	}
 	c.note("a backup is cut at %v", indexes)
 	c.backups.cuts = append(c.backups.cuts, indexes)
+	return cut
 }
 
 // order sends each partition its CutOrder, and gives nil unless every leader has obeyed.
-func (t *task) order(layout *api.Layout, of func(i int) *api.CutOrder) []*api.Answer {
+func (t *task) order(layout *api.Layout, spread time.Duration, of func(i int) *api.CutOrder) []*api.Answer {
 	partitions := layout.DataPartitions()
 	answers, left := make([]*api.Answer, len(partitions)), len(partitions)
 	for i, p := range partitions {
-		t.After(t.c.upTo(100*time.Millisecond), func() {
+		t.After(t.c.upTo(spread), func() {
 			t.link.attempt(&api.Call{Slot: p.Slot, Cut: api.Encode(of(i))}, 0, func(answer *api.Answer) {
 				if answer.GetPartition() == p.Id && replyOf(answer).Error == nil {
 					answers[i] = answer

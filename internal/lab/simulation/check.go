@@ -22,6 +22,7 @@ const (
 	timers       = "no early timers"
 	retention    = "nothing is removed early"
 	oneInstant   = "backups are of one instant"
+	replaysAgree = "a replay has the digest of each mark"
 	bounds       = "limits hold"
 	agreement    = "replicas agree"
 	progress     = "progress"
@@ -61,6 +62,7 @@ func (c *cluster) play(scenario func()) (err error) {
 			c.describe()
 		}
 		c.stopAll()
+		c.replays.close()
 	}()
 	scenario()
 	return nil

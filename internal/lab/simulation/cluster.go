@@ -81,6 +81,7 @@ type cluster struct {
 	carts   carts
 	tenders tenders
 	backups backups
+	replays replays
 	limits  limits
 
 	// serial numbers tags, tokens and moments.

@@ -92,6 +92,7 @@ func (c *cluster) startLoad() {
 		user.repeat(streamGap, func(t *task) { from = t.readStream(stream, from, t.someConsistency(), 500).NextOffset })
 	}
 	c.clients[firstUserID].repeat(4*time.Second, (*task).squeezeLimit)
+	c.clients[firstUserID].repeat(time.Second, (*task).archive)
 	brief := &briefStream{name: within(pick(c, c.routes), "brief")}
 	c.clients[firstUserID].repeat(streamGap, func(t *task) { t.useBriefStream(brief) })
 	for _, id := range idsFrom(firstWorkerID, workerNodes) {

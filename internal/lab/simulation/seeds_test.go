@@ -102,7 +102,7 @@ func TestSeeds(t *testing.T) {
 	})
 	if *seeds >= 12 && !t.Failed() {
 		for _, name := range []string{"faults", "digests", "stretches taken", "stretches checked", "key operations", "records", "ages", "job leases", "runs", "fenced steps", "turns", "prefetched keys", "attempts at the site",
-			"visits asked for", "waits for a message", "visible effects", "moves", "splits", "folders deleted", "cuts", "cuts refused", "limits reached",
+			"visits asked for", "waits for a message", "visible effects", "moves", "splits", "folders deleted", "cuts", "cuts refused", "marks", "replays checked", "limits reached",
 			"calls that carry a wait", "waits in memory", "signals read", "undelivered signals", "replaced runs",
 			"updates answered", "updates unanswered", "races", "shared syncs before a crash", "calls opened", "compensations that a terminate left owed",
 			"claims held back"} {

@@ -299,6 +299,9 @@ var bugs = []bug{
 	{"cut-after-the-pause", []edit{
 		{"internal/core/partition/cut.go", "order.Term != term || order.Index != l.lastIndex || ", ""},
 	}},
+	{"replay-skips-cuts", []edit{
+		{"internal/core/replica/replay.go", "k == kindMembers || k == kindDigest", "k == kindMembers || k == kindDigest || k == kindCopy"},
+	}},
 	{"backup-copies-a-later-state", []edit{
 		{"internal/core/replica/flush.go", " || r.copies.due != nil", ""},
 	}},
