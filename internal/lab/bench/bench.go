@@ -62,6 +62,8 @@ type Options struct {
 	Drain time.Duration
 	// PowerCut cuts the power of all nodes after the drain, so that the audit sees only what they had synced.
 	PowerCut bool
+	// Archive is the store to which a shipper runs meanwhile, if it has an address.
+	Archive cluster.Store
 	// Dir is where to make a folder for data and logs. The logs of a run that fails are kept.
 	Dir string
 	// Profiles is a folder for CPU profiles of the first measured phase.
@@ -81,7 +83,8 @@ type run struct {
 	credentials cluster.Credentials
 	reach       trust.Client
 	source      audit.Source
-	homes       []uint32 // each truck's partition
+	homes       []uint32         // each truck's partition
+	shipper     *cluster.Shipper // nil without an archive
 	crew        *crew
 	audit       *audit.Audit
 
@@ -154,7 +157,10 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	addr, err := r.crew.awaitReady(ctx)
-	r.source.Gateway = gateway.NewClient(addr)
+	if r.source.Gateway = gateway.NewClient(addr); err == nil && r.Archive.Address != "" {
+		r.say("Shipping to %s, and waiting for a base.", r.Archive.Address)
+		r.shipper, err = r.cluster.Ship(ctx, r.Archive)
+	}
 	return err
 }
 
@@ -229,6 +235,13 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.shipper != nil {
+		cost, err := r.shipper.Stop(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.say("\n%s", cost)
+	}
 	if r.PowerCut {
 		if err := r.cutPower(ctx); err != nil {
 			return nil, fmt.Errorf("the power cut before the audit: %w", err)
@@ -258,6 +271,9 @@ func (r *run) close(passed bool) (err error) {
 	r.abort(errors.New("the benchmark is over"))
 	if r.crew != nil {
 		r.crew.stop()
+	}
+	if r.shipper != nil {
+		r.shipper.Close()
 	}
 	if r.source.Client != nil {
 		_ = r.source.Client.Close()

@@ -51,6 +51,7 @@ const maxExamples = 3
 // stream. So runs and streams can be read in parallel without a lock.
 type Audit struct {
 	schedule *workload.Schedule
+	promises []promise
 	bookings []evidence
 	streams  []stream
 	free     []int64 // by truck
@@ -73,7 +74,7 @@ type breaches struct {
 func New(s *workload.Schedule) *Audit {
 	a := &Audit{
 		schedule: s, bookings: make([]evidence, s.Len()), streams: make([]stream, s.Shippers), free: make([]int64, s.Trucks),
-		breaches: map[promise]*breaches{},
+		promises: promises, breaches: map[promise]*breaches{},
 	}
 	for i := range a.streams {
 		a.streams[i].Shipper = i
@@ -117,7 +118,7 @@ func (a *Audit) Checklist() (lines []string) {
 		sleepersStay: a.schedule.Sleeping.Count == 0, endedStay: a.schedule.Ended == 0, namesStay: !a.schedule.Filled(),
 		memoryKept: a.schedule.NodeMemoryMB == 0,
 	}
-	for _, p := range promises {
+	for _, p := range a.promises {
 		if b := a.breaches[p]; b != nil {
 			lines = append(lines, fmt.Sprintf("FAILED  %s. %d against it: %s%s", p, b.count, strings.Join(b.examples, "; "), b.worst))
 		} else if !untested[p] {

@@ -15,7 +15,9 @@ func (a *Audit) compareRows(ctx context.Context, src Source, layout *api.Layout)
 	if a.breaches[replicasAgree] != nil { // Some replica may never come to the entry at which rows are compared.
 		return
 	}
-	at := func(addr string) apiconnect.ClusterClient { return apiconnect.NewClusterClient(src.Driver.AtNode(addr)) }
+	at := func(addr string) apiconnect.ClusterClient {
+		return apiconnect.NewClusterClient(src.Driver.AtNode(addr))
+	}
 	if err := samerows.Check(ctx, layout, at); err != nil {
 		a.breach(replicasAgree, "%v", err)
 	}

@@ -25,6 +25,7 @@ func benchCommand() *cobra.Command {
 		workers int
 		command string
 		network string
+		archive string
 		ended   int
 		cloned  bool
 	)
@@ -56,6 +57,13 @@ func benchCommand() *cobra.Command {
 			opts.Progress, opts.WorkerCommand = cmd.OutOrStdout(), strings.Fields(command)
 			if !cmd.Flags().Changed("generator-cores") && opts.Listen == "" {
 				opts.GeneratorCores = bench.GeneratorCoresFor(opts.Workload, opts.NodeCores)
+			}
+			if opts.Archive.Address = archive; archive == "local" {
+				var stop func()
+				if opts.Archive, stop, err = localBucket(); err != nil {
+					return err
+				}
+				defer stop()
 			}
 			result, err := bench.Run(cmd.Context(), opts)
 			if err != nil {
@@ -103,6 +111,9 @@ func benchCommand() *cobra.Command {
 		"cores that the generator has to itself, or 0 to share all (default: what the load needs, if the machine can spare that)")
 	flags.IntVar(&opts.NodeCores, "node-cores", 0, "cores that the nodes share, while all else runs on the others (default: all share all)")
 	flags.StringVar(&command, "worker-command", "", "start each worker with these words, such as \"node sdk/typescript/dist/test/bench-worker.js\"")
+	flags.StringVar(&archive, "archive", "", `run "keelson archive run" meanwhile, to this empty store, or with "local" to an S3 server that is started here`)
+	cmd.MarkFlagsMutuallyExclusive("archive", "addr")
+	cmd.MarkFlagsMutuallyExclusive("archive", "secure")
 	cmd.MarkFlagsMutuallyExclusive("addr", "nodes")
 	cmd.MarkFlagsMutuallyExclusive("addr", "node-cores")
 	cmd.MarkFlagsMutuallyExclusive("addr", "secure")

@@ -16,7 +16,7 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	root := &cobra.Command{Use: "tidewell", Short: "Run Tidewell's freight bookings on Keelson, and audit every answer", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(benchCommand(), capacityCommand(), compareCommand(), plotCommand(), demoCommand(), scaleCommand(),
+	root.AddCommand(benchCommand(), capacityCommand(), compareCommand(), plotCommand(), demoCommand(), disasterCommand(), scaleCommand(),
 		workerCommand(), generatorCommand(), gatewayCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "tidewell:", err)

@@ -10,8 +10,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,6 +36,26 @@ type Server struct {
 	Endpoint string
 	// Client reaches it without any of the product's code.
 	Client *minio.Client
+
+	group int // of processes
+}
+
+// Environment has what a program needs to reach the server, and none of the machine's own settings for AWS.
+func (s *Server) Environment() []string {
+	env := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "AWS_") })
+	return append(env, "AWS_ENDPOINT_URL="+s.Endpoint, "AWS_ACCESS_KEY_ID="+AccessKey, "AWS_SECRET_ACCESS_KEY="+SecretKey,
+		"AWS_CONFIG_FILE="+os.DevNull, "AWS_SHARED_CREDENTIALS_FILE="+os.DevNull)
+}
+
+// Freeze stops the server's process until thaw is called. Its sockets stay open.
+func (s *Server) Freeze() (thaw func() error, err error) {
+	return func() error { return syscall.Kill(-s.group, syscall.SIGCONT) }, syscall.Kill(-s.group, syscall.SIGSTOP)
+}
+
+// Start is for a program that is no test, and may be called once. It must run within the source.
+func Start() (_ *Server, end func(), _ error) {
+	server, err := shared()
+	return server, stop, err
 }
 
 var (
@@ -111,7 +133,7 @@ func startOnce(weed string) (*Server, error) {
 		"-master.telemetry=false", "-master.volumeSizeLimitMB=256", "-volume.max=100", "-volume.minFreeSpace=0",
 		"-s3", "-s3.config=s3.json", "-s3.iam=false", "-s3.port.iceberg=0"}, ports...)...)
 	var log bytes.Buffer
-	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, &log, &log
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = dir, &log, &log, &syscall.SysProcAttr{Setpgid: true}
 	input, err := cmd.StdinPipe()
 	if err := errors.Join(err, cmd.Start()); err != nil {
 		return nil, err
@@ -141,7 +163,7 @@ func startOnce(weed string) (*Server, error) {
 		stop()
 		return nil, fmt.Errorf("start SeaweedFS: %w\n%s", err, &log)
 	}
-	return &Server{"http://" + addr, client}, nil
+	return &Server{"http://" + addr, client, cmd.Process.Pid}, nil
 }
 
 func portFlags() (flags []string, s3Addr string, err error) {
