@@ -231,6 +231,15 @@ groups:
           summary: "The cluster has had no backup for 36 hours"
           runbook: docs/monitoring.md#keelsonbackupold
 
+      - alert: KeelsonArchiveOld
+        # With a spare shipper, one of the two is down.
+        expr: min by (job) (timestamp(keelson_archive_restorable_timestamp_seconds) - keelson_archive_restorable_timestamp_seconds) > 30 or max by (job) (up{job=~".*archive.*"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive is over 30 s behind, or its shipper is down"
+          runbook: docs/monitoring.md#keelsonarchiveold
+
       - alert: KeelsonCensusCut
         expr: keelson_census_cut == 1
         for: 15m

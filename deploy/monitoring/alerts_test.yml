@@ -304,6 +304,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelson_archive_restorable_timestamp_seconds{job="archive-behind"}', values: 0+50x30}
+      - {series: 'keelson_archive_restorable_timestamp_seconds{job="archive-good"}', values: -20+60x30}
+      - {series: 'up{job="archive-good",instance="spare"}', values: 0x30}
+      - {series: 'up{job="archive-good",instance="first"}', values: 1x30}
+      - {series: 'up{job="archive-down"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelsonArchiveOld",job="archive-behind"}', value: 1}
+          - {labels: '{alertname="KeelsonArchiveOld",job="archive-down"}', value: 1}
+
+  - interval: 1m
+    input_series:
       - {series: 'keelson_census_cut{partition="bad"}', values: 1x30}
       - {series: 'keelson_census_cut{partition="good"}', values: 0x30}
     promql_expr_test:

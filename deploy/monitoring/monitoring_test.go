@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
@@ -22,6 +24,8 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/backup"
+	"keelson.dev/keelson/internal/backup/objects"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/wire/trust"
 )
@@ -72,10 +76,22 @@ func TestEachAlertFiresAndSaysWhatToDo(t *testing.T) {
 // prometheus is a server's URL.
 type prometheus string
 
+// startShipper gives the address of its metrics.
+func startShipper(t *testing.T, cluster *nodetest.Cluster) string {
+	job := backup.Job{Store: objects.Folder(t.TempDir()), Addrs: cluster.Addrs, Client: cluster.Client.HTTP(0)}
+	shipper := job.Shipper(backup.Shipping{MarkEvery: time.Second, BaseEvery: time.Hour, Keep: time.Hour, BytesPerS: 1 << 30, Logger: slog.New(slog.DiscardHandler)})
+	var shipping sync.WaitGroup
+	shipping.Go(func() { must(0, shipper.Run(t.Context())) })
+	t.Cleanup(shipping.Wait)
+	server := httptest.NewServer(shipper.Metrics())
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
 // startPrometheus takes the configuration in this folder, with the cluster's addresses and a quicker pace.
 func startPrometheus(t *testing.T, cluster *nodetest.Cluster, token string) prometheus {
 	dir := t.TempDir()
-	config := strings.NewReplacer("db1:7420, db2:7420, db3:7420", strings.Join(cluster.Addrs, ", "), "15s", "1s").Replace(read("prometheus.yml"))
+	config := strings.NewReplacer("db1:7420, db2:7420, db3:7420", strings.Join(cluster.Addrs, ", "), "15s", "1s", "backup1:7421", startShipper(t, cluster)).Replace(read("prometheus.yml"))
 	for name, text := range map[string]string{
 		"prometheus.yml": config, "alerts.yml": read("alerts.yml"), "ca.crt": read(filepath.Join(cluster.CertsDir, trust.CAFile)), "keelson.token": token + "\n",
 	} {
@@ -158,7 +174,7 @@ func TestPrometheusScrapesASecuredCluster(t *testing.T) {
 
 	// Counters may miss an entry if a busy machine makes a lead move.
 	for _, fact := range []string{
-		`sum(up) == 3`, `sum(keelson_ready) == 3`, `min(keelson_partitions) == 3`, `sum(keelson_replica_leads) == 3`,
+		`sum(up{job="keelson"}) == 3`, `keelson_archive_restorable_timestamp_seconds > 0`, `sum(keelson_ready) == 3`, `min(keelson_partitions) == 3`, `sum(keelson_replica_leads) == 3`,
 		`sum(keelson_replica_role{role="follower"}) == 6`,
 		`sum(keelson_runs_started_total) > 0 <= 8`, `sum(keelson_steps_total) > 0 <= 10`,
 		`sum(keelson_runs_ended_total{status=~"completed|failed"}) > 0 <= 3`,

@@ -27,7 +27,7 @@ import (
 
 // These are for all partitions of a replay together.
 const (
-	replayCacheBytes = 256 << 20 // once for blocks, and once for rows
+	replayCacheBytes = 256 << 20 // each for blocks, rows, catalogs and filters
 	replayDirtyBytes = 512 << 20
 	replayOpenFiles  = 768
 )
@@ -76,6 +76,7 @@ func (j Job) replayTo(ctx context.Context, survey *marks.Survey, target marks.Ta
 	r := &replay{Job: j, survey: survey, work: j.FS.PathJoin(scratch, "work"), parts: map[uint32]*replayed{}}
 	r.options = store.Options{
 		BlockCache: pebble.NewCache(replayCacheBytes), RowCache: store.NewRowCache(replayCacheBytes), FileCache: store.NewFileCache(replayOpenFiles),
+		Catalogs: store.NewCatalogBudget(replayCacheBytes), Filters: store.NewFilterBudget(replayCacheBytes),
 	}
 	defer func() {
 		for _, p := range r.parts {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -56,7 +58,7 @@ func (g *globals) archiveRun() *cobra.Command {
 			}
 			shipper := job.Shipper(how)
 			if metricsAddr != "" {
-				stop, err := serveArchiveMetrics(metricsAddr, shipper.Shipped)
+				stop, err := serveMetrics(metricsAddr, shipper.Metrics())
 				if err != nil {
 					return fmt.Errorf("--metrics-listen: %w", err)
 				}
@@ -78,6 +80,18 @@ It needs no disk, and is safe to kill. The cluster never waits for it. Run one f
 	flags.StringVar(&metricsAddr, "metrics-listen", "", "an address at which to serve /metrics, without TLS or tokens (default: none)")
 	place.add(cmd)
 	return cmd
+}
+
+func serveMetrics(addr string, metrics http.Handler) (stop func(), err error) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", metrics)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() { _ = server.Serve(listener) }() // It ends with Close.
+	return func() { _ = server.Close() }, nil
 }
 
 func (g *globals) archiveStatus() *cobra.Command {
