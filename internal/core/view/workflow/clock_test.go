@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view"
 )
 
 const day = 24 * 60 * minute
@@ -187,6 +188,8 @@ func TestARunThatWaitsToBeToldTheTimeSaysSo(t *testing.T) {
 	c.at.Ceiling = c.at.Now + day
 	now()
 	want(t, "while it waits", says(), true)
+	c.partitions[home].machine = view.New(c.partitions[home].store)
+	want(t, "in views that have applied no entry, as after a leader's rows", says(), true)
 	c.at.Ceiling = 0
 	now()
 	c.at.Ceiling = c.at.Now + day
