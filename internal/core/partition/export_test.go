@@ -10,3 +10,6 @@ func (p *Partition) PollsWalked() int { return p.leader.polls.walked }
 func (p *Partition) PollsJudged() int { return p.leader.polls.judged }
 
 const EntriesInFlight, SmallEntriesInFlight = entriesInFlight, smallEntriesInFlight
+
+// Skip is what the replica calls once it has taken the rows of a stretch.
+func (p *Partition) Skip(term, index uint64, recap []byte) { (*machine)(p).Skip(term, index, recap) }
