@@ -1652,7 +1652,9 @@ type Digest struct {
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Sum   uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
 	// Of the entry at index. After a vouch, two histories may have committed different entries there.
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The nodes whose rows, and so whose digests, it has taken since all members last agreed.
+	Givers        []uint32 `protobuf:"varint,4,rep,packed,name=givers,proto3" json:"givers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1710,13 @@ func (x *Digest) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Digest) GetGivers() []uint32 {
+	if x != nil {
+		return x.Givers
+	}
+	return nil
+}
+
 // State is the replica's own row in the store, written in every flush.
 type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1729,7 +1738,9 @@ type State struct {
 	// Unset until an entry has begun an era.
 	Lineage *Lineage `protobuf:"bytes,22,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The index of the entry that last raised the format, or 0. The log before it is dropped.
-	RaisedAt      uint64 `protobuf:"varint,30,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
+	RaisedAt uint64 `protobuf:"varint,30,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
+	// As in Digest. Each replica has its own.
+	Givers        []uint32 `protobuf:"varint,31,rep,packed,name=givers,proto3" json:"givers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1846,6 +1857,13 @@ func (x *State) GetRaisedAt() uint64 {
 		return x.RaisedAt
 	}
 	return 0
+}
+
+func (x *State) GetGivers() []uint32 {
+	if x != nil {
+		return x.Givers
+	}
+	return nil
 }
 
 // Fork is an entry at which another group began, with a copy of this one's state.
@@ -2321,11 +2339,12 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Clock\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x17\n" +
 	"\x04wall\x18\x02 \x01(\x03H\x00R\x04wall\x88\x01\x01B\a\n" +
-	"\x05_wall\"D\n" +
+	"\x05_wall\"\\\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc7\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06givers\x18\x04 \x03(\rR\x06givers\"\xdf\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\aapplied\x122\n" +
@@ -2339,7 +2358,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rrefused_index\x18\x14 \x01(\x04R\frefusedIndex\x12%\n" +
 	"\x0erefused_serial\x18\x15 \x01(\rR\rrefusedSerial\x122\n" +
 	"\alineage\x18\x16 \x01(\v2\x18.keelson.replica.LineageR\alineage\x12\x1b\n" +
-	"\traised_at\x18\x1e \x01(\x04R\braisedAt\"}\n" +
+	"\traised_at\x18\x1e \x01(\x04R\braisedAt\x12\x16\n" +
+	"\x06givers\x18\x1f \x03(\rR\x06givers\"}\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12)\n" +
 	"\x02at\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\x02at\x124\n" +
