@@ -8,10 +8,17 @@ import (
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
+type fetchBudget struct {
+	fetches int64
+	short   bool
+}
+
+func (b *fetchBudget) AddFetches(n int64) int64 { b.fetches += n; return b.fetches }
+func (b *fetchBudget) Short() bool              { return b.short }
+
 // rebuildRate gives the MiB a second at which node 3 fetches a snapshot, beside so many others of its node.
 func rebuildRate(t *testing.T, others int64, short bool) float64 {
-	budget := &replica.FetchBudget{Short: func() bool { return short }}
-	budget.AddFetches(others)
+	budget := &fetchBudget{others, short}
 	g := newGroup(t, 1, 3, smallLog, func(cfg *replica.Config) { cfg.Fetches, cfg.FlushBytes = budget, 4<<20 })
 	g.padding = 64 << 10
 	g.leaveBehind(256)
