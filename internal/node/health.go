@@ -117,7 +117,7 @@ func (n *Node) measure(ctx context.Context) *metrics.Node {
 		reading.Diverged, reading.Detours = m.Divergence() != "", m.Detours()
 		reading.DiskFailed = m.DiskFailure() != ""
 		reading.SharedSyncs, reading.Stores = m.Replicas.SharedSyncs(), m.Replicas.StoreCounters()
-		reading.Catalogs = m.Replicas.Catalogs()
+		reading.Catalogs, reading.Filters = m.Replicas.Catalogs(), m.Replicas.Filters()
 		for i, hosted := range replicas {
 			all.Go(func() { reading.Replicas[i] = hosted.Vitals(ctx) })
 		}

@@ -45,6 +45,7 @@ type Node struct {
 	SharedSyncs       uint64
 	Stores            *store.Counters
 	Catalogs          *store.CatalogBudget
+	Filters           *store.FilterBudget
 	DroppedLogLines   uint64
 	CertificateExpiry time.Time
 }
@@ -101,6 +102,10 @@ func (n *Node) families() (all []*dto.MetricFamily) {
 	if c := n.Catalogs; c != nil {
 		s.gauge("store_catalog_bytes", float64(c.Used()), "The memory in which the node finds its sleeping runs.")
 		s.gauge("store_catalog_limit_bytes", float64(c.Limit()), "The most that it may take for that.")
+	}
+	if f := n.Filters; f != nil {
+		s.gauge("store_filter_bytes", float64(f.Bytes()), "The memory in which the node tells new ids and keys from those that it keeps.")
+		s.gauge("store_filter_limit_bytes", float64(f.Limit()), "The most that it may take for that, beside its catalogs.")
 	}
 	for _, f := range s.families {
 		slices.SortFunc(f.Metric, func(a, b *dto.Metric) int {

@@ -13,7 +13,7 @@ import (
 type Memory int64
 
 const (
-	// StandardMemory is the memory for which budgets are stated. Together they are about half of it.
+	// StandardMemory is the memory for which budgets are stated. Together they are about three quarters of it: see internal/core/BUDGETS.md.
 	StandardMemory Memory = 4 << 30
 	// MinMemory still leaves each budget room for the largest command.
 	MinMemory Memory = 512 << 20

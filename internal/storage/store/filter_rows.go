@@ -27,6 +27,8 @@ const (
 	noteRow, pieceRow = 'n', 'p'
 	// A flush saves so many bytes of pieces for each that it notes. The notes that are needed are then that many times smaller than the filter.
 	savesPerNote = 4
+	// A filter may have been saved by a node with far more memory. So it is fitted to the budget while it is read, after so many pieces.
+	piecesPerFit = 32
 	// maxLoadWait is how long a store's opening waits for its filters. Until one is loaded, its table's files are asked.
 	maxLoadWait = 10 * time.Millisecond
 )
@@ -242,6 +244,7 @@ func (f *filter) load() {
 				f.disk.guard.log.Warn("a filter will be built again", "table", f.table, "error", err)
 			}
 			f.isSaved.Store(false)
+			f.account(nil)
 		}
 		pieces := []*piece{{start: string(tableStart(int(f.table)))}}
 		f.notes, f.scanCredit = nil, scansPerRow*f.disk.filters.pieceKeys
@@ -265,14 +268,22 @@ func (f *filter) read() (pieces []*piece, err error) {
 			return visit(binary.BigEndian.Uint64(key[len(key)-8:]), value)
 		})
 	}
-	byID := map[uint64]*piece{}
 	err = each(pieceRow, func(id uint64, value []byte) error {
 		p, err := parsePiece(id, value)
-		pieces, byID[id], f.lastID = append(pieces, p), p, id
-		return err
+		if err != nil {
+			return err
+		}
+		if pieces, f.lastID = append(pieces, p), id; len(pieces)%piecesPerFit == 0 {
+			f.fit(pieces)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, err
+	}
+	byID := map[uint64]*piece{}
+	for _, p := range pieces {
+		byID[p.id] = p
 	}
 	slices.SortFunc(pieces, func(a, b *piece) int { return cmp.Compare(a.start, b.start) })
 	if len(pieces) == 0 || pieces[0].start != string(tableStart(int(f.table))) {

@@ -315,3 +315,47 @@ func TestARowThatIsWrittenWithLittleMemoryIsFoundWithMore(t *testing.T) {
 		succeed(t, errors.Join(flush(s), s.Close()))
 	}
 }
+
+func TestAFilterThatWasSavedWithMoreMemoryIsNeverHeldWhole(t *testing.T) {
+	t.Parallel()
+	const ids, budget = 60_000, 30_000
+	fs := vfs.NewMem()
+	roomy := filterOptions(1 << 20)
+	roomy.FilterPieceKeys = 192
+	s, err := Open(fs, dir, roomy)
+	succeed(t, err)
+	book(t, s, scatteredID, 0, ids, 0)
+	succeed(t, s.Close())
+
+	s = openFiltered(t, fs, dir, budget)
+	pieces, err := (&filter{disk: s.disk, table: idsTable}).read()
+	succeed(t, err)
+	size := 0
+	for _, p := range pieces {
+		size += 8 * len(p.words)
+	}
+	if size > 2*budget {
+		t.Errorf("a filter took %d bytes while it was read, with a budget of %d", size, budget)
+	}
+	expectNoRowHidden(t, s)
+}
+
+func TestFiltersYieldTheirMemoryToTheCatalogs(t *testing.T) {
+	t.Parallel()
+	const ids, both = 20_000, 100_000
+	opts := filterOptions(0)
+	opts.Catalogs = NewCatalogBudget(both * 4 / 5)
+	opts.Filters = NewFilterBudgetBeside(opts.Catalogs, both)
+	s, err := Open(vfs.NewMem(), dir, opts)
+	succeed(t, err)
+	defer s.Close()
+	book(t, s, scatteredID, 0, ids, 0)
+	expectFiltered(t, s, scatteredID, ids, 2)
+
+	opts.Catalogs.take(both*4/5, opts.Catalogs.Limit())
+	book(t, s, scatteredID, ids, ids+1000, 0)
+	if got := opts.Filters.Bytes() + opts.Catalogs.Used(); got > both {
+		t.Errorf("filters and catalogs take %d bytes of %d", got, both)
+	}
+	expectFiltered(t, s, scatteredID, ids, 25)
+}
