@@ -16,7 +16,9 @@ import (
 	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/backup/marks"
 	"keelson.dev/keelson/internal/backup/objects"
+	"keelson.dev/keelson/internal/backup/objects/s3"
 	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/lab/kit/s3test"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -167,6 +169,18 @@ func TestOfTwoShippersOneFails(t *testing.T) {
 	}
 	s.check(next.stop())
 	replayed(t, bucket, time.Time{}).requireChain(length)
+}
+
+func TestAShipperWithWrongCredentialsFailsAtOnce(t *testing.T) {
+	endpoint := s3test.Shared(t).Endpoint
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "a typo")
+	bucket, err := s3.Open("s3://"+s3test.Bucket+"/typo", s3.Options{Endpoint: endpoint})
+	if err == nil {
+		err = backup.Job{Store: bucket}.Shipper(backup.Shipping{}).Run(t.Context())
+	}
+	if err == nil || !strings.Contains(err.Error(), "check the credentials") {
+		t.Fatalf("the shipper gives %v", err)
+	}
 }
 
 func TestAShipperRefusesAStoreThatOverwrites(t *testing.T) {

@@ -118,6 +118,12 @@ func (s *story) play(i int) {
 }
 
 func (s *story) audit() *Audit {
+	a := s.gather()
+	a.judge(s.Observed)
+	return a
+}
+
+func (s *story) gather() *Audit {
 	a := New(s.Schedule)
 	for i, receipt := range s.receipts {
 		if receipt.Status == 0 {
@@ -139,7 +145,6 @@ func (s *story) audit() *Audit {
 		a.notePayment(payment)
 	}
 	a.free[0] = s.free
-	a.judge(s.Observed)
 	return a
 }
 

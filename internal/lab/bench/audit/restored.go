@@ -52,7 +52,6 @@ func (a *Audit) AwaitRestored(ctx context.Context, src Source) error {
 
 // JudgeRestored takes the place of Judge. No booking may have been placed or signaled since the loss, and no truck may have filled.
 func (a *Audit) JudgeRestored(ctx context.Context, src Source, r Restored) (loss Loss, err error) {
-	a.promises = []promise{upToTheMark, oneBooking, stepsStay, signalsStay, capacityAdds, eventsOnce, chargesStand, replicasAgree}
 	reads := []func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger, a.readReplicas}
 	if err := parallel.Each(reads, func(read func(context.Context, Source) error) error { return read(ctx, src) }); err != nil {
 		return loss, err
@@ -61,6 +60,7 @@ func (a *Audit) JudgeRestored(ctx context.Context, src Source, r Restored) (loss
 }
 
 func (a *Audit) judgeRestored(r Restored) (loss Loss) {
+	a.promises = []promise{upToTheMark, oneBooking, stepsStay, signalsStay, capacityAdds, eventsOnce, chargesStand, replicasAgree}
 	isEarly := func(t timeline.Time) bool { return t != 0 && t.Duration() < r.Mark-clockSlack }
 	held := make([]int64, len(a.free))
 	for i := range a.bookings {
@@ -83,7 +83,8 @@ func (a *Audit) judgeRestored(r Restored) (loss Loss) {
 					held[truck] += b.Pallets
 				}
 			}
-			if e.carried && (!b.Signaled || b.SignalAt > r.Mark+clockSlack) || !e.carried && isEarly(before.Signaled) && before.Signaled.Duration()+clockSlack < b.Deadline {
+			wasInTime := e.status != tidewell.Full && isEarly(before.Signaled) && before.Signaled.Duration()+clockSlack < b.Deadline
+			if e.carried && (!b.Signaled || b.SignalAt > r.Mark+clockSlack) || !e.carried && wasInTime {
 				a.breach(signalsStay, "booking %d has a carrier: %t. Its signal was due at %s", i, e.carried, b.SignalAt)
 			}
 		}
