@@ -27,7 +27,9 @@ func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
 	v.Machine.Leap(by, restoredMs, 0, nowMs)
 }
 
-func (frozenViews) Foresee([]byte) {}
+func (frozenViews) Foresee([]byte) [][]byte { return nil }
+
+func (frozenViews) ForeseeNext([][]byte) {}
 
 func (frozenViews) Scout() (func() error, []byte) { return nil, nil }
 

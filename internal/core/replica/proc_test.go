@@ -43,6 +43,9 @@ type proc struct {
 
 	// While holdReads is set, each entry wants rows from the disk, and no fetch of them gets anywhere. wanted says that the next work is one.
 	holdReads, wanted bool
+	// With wantsLate, an entry wants those only once it is the next. next is the proposal that was last said to be that, until it is applied.
+	wantsLate bool
+	next      []byte
 }
 
 type host struct {
@@ -218,7 +221,7 @@ func rowKey(n int) []byte {
 
 func (p *proc) Load(s *store.Store, _ uint32) {
 	p.require(!p.leading, "loaded a state while leading")
-	p.store, p.count = s, 0
+	p.store, p.count, p.next = s, 0, nil
 	p.loads++
 	if value, ok := s.Get(countKey); ok {
 		p.count = int(binary.BigEndian.Uint64(value))
@@ -227,6 +230,8 @@ func (p *proc) Load(s *store.Store, _ uint32) {
 
 func (p *proc) Apply(index uint64, at replica.Stamp, data []byte) {
 	g, entry := p.g, applied{index, binary.BigEndian.Uint64(data), at}
+	p.require(p.next == nil || bytes.Equal(p.next, data), "proposal %x was to be the next, and %x is", p.next, data)
+	p.next = nil
 	if member, ok := g.givenUp[p.id]; g.isLost(p.id, index) || ok && member == p.r.Status().Member {
 		return
 	}
@@ -264,7 +269,21 @@ func (p *proc) checkNew(e applied) {
 	p.require(e.at.Steady-last.at.Steady <= passed, "steady time gained %d µs in %d µs", e.at.Steady-last.at.Steady, passed)
 }
 
-func (p *proc) Foresee(data []byte) {
+func (p *proc) Foresee(data []byte) [][]byte {
+	if !p.wantsLate {
+		p.wantRows(data)
+	}
+	return [][]byte{data}
+}
+
+func (p *proc) ForeseeNext(parts [][]byte) {
+	p.require(p.next == nil, "two proposals were next at once")
+	if p.next = parts[0]; p.wantsLate {
+		p.wantRows(p.next)
+	}
+}
+
+func (p *proc) wantRows(data []byte) {
 	if p.holdReads {
 		p.wanted = p.store.WantRange(rowKey(int(binary.BigEndian.Uint64(data))), []byte{3}, 1)
 	}
@@ -273,6 +292,7 @@ func (p *proc) Foresee(data []byte) {
 func (p *proc) Recap() []byte { return nil }
 
 func (p *proc) Skip(_, index uint64, _ []byte) {
+	p.next = nil
 	p.require(!p.leading, "took rows while leading")
 	value, _ := p.store.Get(countKey)
 	p.count = int(binary.BigEndian.Uint64(value))

@@ -133,7 +133,8 @@ func (l *loop) Send(to uint32, m *replicapb.Message) {
 }
 
 func (l *loop) Load(s *store.Store, _ uint32) { l.store = s }
-func (l *loop) Foresee([]byte)                {}
+func (l *loop) Foresee([]byte) [][]byte       { return nil }
+func (l *loop) ForeseeNext([][]byte)          {}
 func (l *loop) Recap() []byte                 { return nil }
 func (l *loop) Skip(_, _ uint64, _ []byte)    {}
 func (l *loop) Leap(uint64)                   {}

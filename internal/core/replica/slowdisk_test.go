@@ -170,6 +170,22 @@ func TestAnHeirLeadsAfterFewSyncsInARow(t *testing.T) {
 	})
 }
 
+func TestAnEntryWaitsForTheRowsThatItWantsWhenItsTurnComes(t *testing.T) {
+	g := newGroup(t, 1, 3, repeatable)
+	g.write(1)
+	g.settle()
+	follower := g.procs[g.others(g.awaitLeader(g.ids...))[0]]
+	follower.holdReads, follower.wantsLate = true, true
+	before := follower.r.Applied()
+	g.write(5)
+	g.await("the commit", func() bool { return follower.r.Status().Commit == before+5 && follower.next != nil })
+	if applied := follower.r.Applied(); applied != before {
+		t.Errorf("it has applied up to %d from %d", applied, before)
+	}
+	follower.holdReads = false
+	g.settle()
+}
+
 // Its log is written as ever, and its loop is free for heartbeats.
 func TestAStuckFetchCostsTheLead(t *testing.T) {
 	g := newGroup(t, 1, 3, repeatable)

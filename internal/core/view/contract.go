@@ -15,7 +15,8 @@ type StateMachine interface {
 	Apply(at state.Time, term uint64, data []byte) (*Applied, error)
 	Leap(by uint64, restoredMs, nowMs int64)
 
-	Foresee(data []byte)
+	Foresee(data []byte) (takers [][]byte)
+	ForeseeNext(takers [][]byte)
 
 	// Reads for clients.
 	Query(*api.Query) (reply *api.Reply, wait state.Topic)

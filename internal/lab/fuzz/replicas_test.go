@@ -119,7 +119,7 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 // applyToTwin also shows that nothing which lasts points into the entry, or into memory that the entry uses again.
 func (w *trial) applyToTwin(p *partition, entry logEntry) *view.Applied {
 	data := bytes.Clone(entry.data)
-	p.twin.Foresee(data)
+	p.twin.ForeseeNext(p.twin.Foresee(data))
 	applied, err := p.twin.Apply(entry.at, entry.term, data)
 	rows.Must(err)
 	clear(data)

@@ -73,40 +73,6 @@ func ScanFew(tx *state.Tx, base state.Table, limit int, visit func(Item)) (all b
 	return tx.ScanFew(base+items, limit, func(key state.Key, value []byte) { visit(rowOf(ticketOf(key).place(), value).Item) })
 }
 
-// LookAhead shows want the items that will soon be taken, so that it can name their rows to Tx.Want. It may do nothing else.
-// The first n are about to be taken. They are shown again, since a line that moves slowly outlasts what was fetched for it.
-// LookAhead counts no work, and does nothing while the partition's rows are in memory.
-func (l Line) LookAhead(tx *state.Tx, n int, want func(Item)) {
-	if !tx.Cold() || n <= 0 {
-		return
-	}
-	tx.Unmetered(func() {
-		line := l.open(tx)
-		h := line.head.Value.levels()
-		if len(h) == 0 || h[0].count == 0 {
-			return
-		}
-		v := line.open(&h[0])
-		shares, share := v.shares(), state.Place{}
-		show := func(at state.Place, value []byte) {
-			r := rowOf(at, value)
-			if want(r.Item); r.fairnessKey != "" {
-				share.Rest = share.Rest[:0].Name(r.fairnessKey).In(state.WholePartition)
-				shares.Want(share)
-			}
-		}
-		left, last := min(n, int(v.count)), v.front()
-		v.items.Scan(v.front(), state.LastPlace, func(at state.Place, value []byte) bool {
-			show(at, value)
-			left, last = left-1, at
-			return left > 0
-		})
-		if n < int(v.count) {
-			v.items.LookAhead(last, n, show)
-		}
-	})
-}
-
 // Below gives copies of up to limit items whose priority is under the given one, beginning with the lowest.
 func (l Line) Below(tx *state.Tx, priority uint8, limit int) (found []Item) {
 	line := l.open(tx)

@@ -65,7 +65,9 @@ func (b *backlog) each(n int, command func(i int) *api.Command) [][]byte {
 	}
 	b.at.Now += 10
 	b.at.Steady += 10
-	part.machine.Foresee(api.Encode(entry))
+	takers := part.machine.Foresee(api.Encode(entry))
+	b.fetch()
+	part.machine.ForeseeNext(takers)
 	b.fetch()
 	replies := b.apply(home, entry).Commands
 	b.fetch()
@@ -174,12 +176,15 @@ func TestTheLoopReadsNothingForTimersAndTheRunsThatTheyHaveWoken(t *testing.T) {
 	t.Parallel()
 	b := newBacklog(t)
 	const sleepMs = 20 * second
+	var fetched float64
 	for first := 0; first < backlogBookings; first += bookingsInEntry {
 		b.each(bookingsInEntry, func(i int) *api.Command { return pushBooking(bookingID(first + i)) })
+		pushed := b.costs()["jobs"]
 		b.wait(b.claim(), func() *api.Command { return yielding(sleep(sleepMs)) })
-	}
-	if c := b.costs()["jobs"]; c.fetched > c.written {
-		t.Errorf("%.3f of the jobs were fetched, and only %.3f have left memory", c.fetched, c.written)
+		if now := b.costs()["jobs"]; now.written == pushed.written && now.fetched > fetched {
+			t.Fatalf("the jobs from %d on were fetched while they were in memory", first)
+		}
+		fetched = b.costs()["jobs"].fetched
 	}
 	b.forget()
 	for end := b.at.Now + sleepMs; b.at.Now <= end; {
@@ -191,5 +196,29 @@ func TestTheLoopReadsNothingForTimersAndTheRunsThatTheyHaveWoken(t *testing.T) {
 	}
 	if sum := b.total(); sum.loopGets > 0.02 || sum.loopScans > 0.01 {
 		t.Errorf("a booking costs %+.3v", sum)
+	}
+}
+
+// No lookout has seen what these claims take: they come after a lull, several in one entry, and go through three priorities.
+func TestTheLoopReadsNothingForLargeClaimsThatComeUnannounced(t *testing.T) {
+	t.Parallel()
+	b := newBacklog(t)
+	const claims, limit = 4, 100
+	priority := uint32(0)
+	b.send(func(id string) *api.Command {
+		cmd := pushBooking(id)
+		priority++
+		cmd.Effects[0].GetPush().Priority = priority % 3
+		return cmd
+	})
+	b.send(acceptBooking)
+	for range backlogBookings / claims / limit {
+		b.forget()
+		for _, reply := range b.each(claims, func(int) *api.Command { return b.w.claimCommand(limit) }) {
+			want(t, "runs claimed", len(b.decode(reply).Results[0].GetClaim().Runs), limit)
+		}
+	}
+	if costs := b.costs(); costs["runs"].loopGets > 0 || costs["jobs"].loopGets > 0 {
+		t.Errorf("for a booking, runs cost %+.3v and jobs %+.3v", costs["runs"], costs["jobs"])
 	}
 }
