@@ -222,3 +222,19 @@ func TestTheLoopReadsNothingForLargeClaimsThatComeUnannounced(t *testing.T) {
 		t.Errorf("for a booking, runs cost %+.3v and jobs %+.3v", costs["runs"], costs["jobs"])
 	}
 }
+
+func TestAPayloadIsFetchedOnlyIfItHasARow(t *testing.T) {
+	t.Parallel()
+	for size, rows := range map[int]float64{512: 0, 513: 1} {
+		b := newBacklog(t)
+		b.each(bookingsInEntry, func(i int) *api.Command {
+			return &api.Command{Effects: effects(&api.Push{Queue: jobs, RunId: bookingID(i), Payload: make([]byte, size)})}
+		})
+		b.forget()
+		b.claim()
+		c := b.costs()["payloads"]
+		if c.fetched != rows*bookingsInEntry/backlogBookings || c.fetched != c.written || c.loopGets > 0 {
+			t.Errorf("payloads of %d bytes cost %+.3v", size, c)
+		}
+	}
+}
