@@ -47,7 +47,7 @@ The simulator's stores have 8 KiB for excerpts. It caught excerpts that miss a f
 
 ## On real nodes
 
-**The goal of under 100 reads a second in a backlog is not shown.** `cold-stall.json` was scaled to a sixteenth of its rates, with 100,000 sleepers and `caches_shared_by` 60.
+These figures are from before [entries waited for their claims' rows](#the-rows-of-claims). `cold-stall.json` was scaled to a sixteenth of its rates, with 100,000 sleepers and `caches_shared_by` 60.
 `90f9a6f2` and the new build ran side by side on the same four cores, once. The machine's load was over 100 and 28% of it was stolen, so by our rules the run must be repeated,
 and its times say nothing. Both passed their audits, and neither recovered while the load lasted. The new build also had the window of steps and the collector's share, but no shelf.
 
@@ -61,12 +61,33 @@ and its times say nothing. Both passed their audits, and neither recovered while
 
 A build that noted the stack of each read on a loop showed what is left, the largest first.
 
-1. **A claim of hundreds comes after a lull**, or several entries are applied before any fetch ends. The loop then overtakes the lookout, and reads 64 rows at a time. The cure
-   would be for an entry to wait for the rows of its claims. Looking at a whole limit for each claim costs about as much as the claim, so that needs a count of what earlier entries will take.
+1. **A claim of hundreds comes after a lull**, or several entries are applied before any fetch ends. The loop then overtakes the lookout, and reads 64 rows at a time. The next section cures that.
 2. **A held run leaves a tiny cache** between the look at its entry and its step, or before its claim's reply is completed.
 3. **A reply's row is looked for** after its session has been written back, which may come after the look at its entry.
 
-A fetch for a pop also brings no order key's row, and a line's lookout sees only its highest priority.
+A fetch for a pop also brings no order key's row.
+
+## The rows of claims
+
+**An entry with pops or claims is looked at a second time, when its turn has come.** The state is then the one that it will meet, so the first items of its lines are what it will
+take, through all priorities. It waits for their rows, once. The limits of its takers are added up for each line, to 2,048 items in all. Counting what earlier entries will take
+would let the fetch begin sooner, but is a guess, and was not built: the lookouts already cover a line that moves evenly. While a store is cold, this costs a second decoding of those
+commands, and a second look at the items that they take.
+
+**Four fifths of the vain fetches were for payloads that have no row.** A ticket's size counts the job's names, so a payload a little under 512 bytes seemed to be over. From format 13 the
+ticket says that its payload is inline. A build that noted the stack of each wanted row showed this. The benchmark did not, since it lists the tables by their bytes.
+
+Each row is one run of `cold-stall.json`, scaled and shortened, on four cores of a machine whose load was 90 to 150. All passed their audits. **Their times say nothing, and recovery within 60 s is not shown.**
+
+| | reads a second on the worst loop after the pause | vain fetches for a booking: undisturbed, after the pause |
+|---|---|---|
+| a quarter, at `68867c17` | 82 | 0.39, 0.64 |
+| a quarter, with the second look only | 8 | 0.40, 0.43 |
+| an eighth, at `df598fd1` | 60 | 0.22, 2.6 |
+| an eighth, beside that, with both changes | 24 | 0.00, 3.4 |
+
+In the last two a quarter of the CPU was stolen, and both collapsed. Their figure after the pause is divided by the few bookings that were taken. What was still fetched in vain there
+was mostly runs and idempotency keys, and was not followed further. With no noise, claims that no lookout has seen cost the loop 1.04 gets of runs and 1.04 of jobs for a booking before, and none after.
 
 ## Not built
 
