@@ -694,3 +694,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [instruments-in-format-13](instruments-in-format-13.md) | Ways in which the instruments for cold state misled |
 | [lost-turns](lost-turns.md) | Four ways in which a turn on a key was never ended |
 | [converted-values-in-typescript](converted-values-in-typescript.md) | What a TypeScript schema converts, or moves within a list |
+| [backlog-under-test](backlog-under-test.md) | Lone signals and reading ahead, tried on real processes |
