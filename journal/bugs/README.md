@@ -695,3 +695,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [lost-turns](lost-turns.md) | Four ways in which a turn on a key was never ended |
 | [converted-values-in-typescript](converted-values-in-typescript.md) | What a TypeScript schema converts, or moves within a list |
 | [backlog-under-test](backlog-under-test.md) | Lone signals and reading ahead, tried on real processes |
+| [overload-under-test](overload-under-test.md) | Overload and silent leaders: a window that slowed an idle leader, and where a gap goes |

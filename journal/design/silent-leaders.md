@@ -60,6 +60,6 @@ A probe in the transport saw every busy connection to the silent node give up af
 
 ## What is left
 
-A leader with little to say, a client that it seldom answers, and relay batches on a node's shared link all take as long as before. The link's relays wait until it is given up, at 0.77 s.
+A leader with little to say, and a client that it seldom answers, take as long as before. [An independent test](../bugs/overload-under-test.md) traced the long gaps.
 
 Our mistake: a ping by itself made a reader drop its buffer, as a sign of an idle peer. With quick pings that cost a worker about 1.5 KB a booking, which the test of allocations showed.

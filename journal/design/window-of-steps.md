@@ -16,7 +16,7 @@ and two runs of the same old build on a quieter one differed by a quarter. The o
 
 ## The rule
 
-While entries take 5 ms longer than the quickest, a parked claim is logged only if fewer than 768 steps are queued or in flight. The runs that claims in flight should take count too.
+While entries take 5 ms longer than the quickest, and the loop or the node's cores are full ([why](../bugs/overload-under-test.md)), a parked claim is logged only if fewer than 768 steps are queued or in flight. The runs that claims in flight should take count too.
 Nothing in the log changes, so it needs no format. `partition/window.go` differs from the prototype in four ways, of which the first three have tests in virtual time.
 
 | the prototype | what would go wrong | the rule |
@@ -39,6 +39,6 @@ Seed 5 catches both planted bugs: a held claim that is not looked at again, and 
 
 ## What is left
 
-- If most of a group's disks or links turn slow at once, the leader counts as saturated until its quickest commit has followed, which takes thousands of entries. It then does 768 steps a commit, where it could do about 3,000.
+- A leader whose disks or links turn slow while others use up its node's cores still counts as saturated.
 - Runs on their way to a worker are not counted, so up to about two windows can be under way.
 - Many kinds of work with backlogs each get a claim in 100 ms, and can together pass the window. The leader then does as it did without one.
