@@ -13,7 +13,7 @@ The code is `sdk/typescript/src/converted.ts`, and the tests are `test/converted
 ## The rule
 
 - An item of a list that is written as it was read is that item, wherever it stands. In an edited or new item only a time is put back, since a fallback there
-  may be the code's own choice. Any other converted value there is refused.
+  may be the code's own choice. Any other converted value there is refused. A mere respelling is written as the code has it.
 - A stored item pairs with the decoded one that has all its leaves, or else by position if no item has moved. Otherwise the write is refused.
 - What is written must decode to the code's value. That refuses an amount and a unit that are converted together, once one has changed.
 - A swap with an idempotency key is refused if it would put a form back, since its repeat could not send the same bytes.

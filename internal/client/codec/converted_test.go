@@ -2,6 +2,7 @@ package codec
 
 import (
 	"encoding/json"
+	"fmt"
 	"math/big"
 	"slices"
 	"testing"
@@ -72,6 +73,23 @@ func TestAConvertedLeafFollowsOnlyAnUnchangedElement(t *testing.T) {
 		expectKept(t, stored, func(r *rows) { (*r)[0].N = 7 }, "value[]."+field)
 		expectKept(t, stored, func(r *rows) { (*r)[0] = convertedRow{1, "paid", "paid"} }, `[{"n":1,"s":"paid","z":"paid"},{"n":2,"s":"open"}]`)
 	}
+}
+
+type shortDecimal float64
+
+func (d shortDecimal) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%.4g", float64(d)), nil }
+
+func (d *shortDecimal) UnmarshalText(text []byte) error { return json.Unmarshal(text, (*float64)(d)) }
+
+func TestAnElementCanBeEditedWhoseAmountIsOnlySpelledInAnotherWay(t *testing.T) {
+	type lines []struct {
+		N   int
+		Sum shortDecimal
+	}
+	bump := func(l *lines) { (*l)[0].N++ }
+	expectKept(t, `[{"N":1,"Sum":"19.90"},{"N":5,"Sum":"2.50"}]`, bump, `[{"N":2,"Sum":"19.9"},{"N":5,"Sum":"2.50"}]`)
+	expectKept(t, `[{"N":1,"Sum":"100.00"}]`, bump, `[{"N":2,"Sum":"100"}]`)
+	expectKept(t, `[{"N":1,"Sum":"19.901"}]`, bump, "value[].Sum")
 }
 
 type grams struct {

@@ -65,6 +65,24 @@ test("rows keep their stored forms when they move, and their times when they are
   assert.deepEqual(await edited(t, sorted, [paid, first], (list) => list[1].n++), [first, { ...paid, n: 3 }]);
 });
 
+test("an edited row does not get the digits or the offset of another's time", async (t) => {
+  const dated = (...times: string[]) => times.map((at, n) => ({ at, state: "paid", n: 2 * n }));
+  const editAll = (list: any[]) => list.forEach((each) => each.n++);
+  for (const other of [NANOS, "2026-03-01T10:00:00.123+02:00"])
+    await assert.rejects(edited(t, rows, dated(other, "2026-03-01T08:00:00.123Z"), editAll), /would erase its field "\[\].at"/);
+  const spellings = dated("2026-03-01T08:00:00Z", "2026-03-01T08:00:00.000Z", "2026-03-01T08:00:00+00:00");
+  const want = spellings.map(({ state, n }) => ({ at: "2026-03-01T08:00:00.000Z", state, n: n + 1 }));
+  assert.deepEqual(await edited(t, rows, spellings, editAll), want);
+});
+
+test("a row can be edited whose amount is only spelled in another way", async (t) => {
+  const parse = (list: any[]) => list.map(({ sum, n }) => ({ sum: String(Number(sum)), n }));
+  const lines = (n: number, ...sums: string[]) => sums.map((sum) => ({ sum, n }));
+  const editAll = (list: any[]) => list.forEach((each) => each.n++);
+  assert.deepEqual(await edited(t, parse, lines(1, "19.90", "100.00", "0.050"), editAll), lines(2, "19.9", "100", "0.05"));
+  await assert.rejects(edited(t, parse, lines(1, "0.10000000000000000001"), editAll), /would erase/);
+});
+
 test("leaves that are converted together are not kept apart", async (t) => {
   const cents = ({ sum, unit }: any) => ({ sum: unit === "euro" ? sum * 100 : sum, unit: "cent" });
   await assert.rejects(
