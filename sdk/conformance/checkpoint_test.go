@@ -153,6 +153,7 @@ func jobIsRetried(j job, _ string, c *cluster.Cluster) {
 		j.checkpointBy(way, failed, "{r}/n", notCurrent)
 		j.checkpointBy(way, current, "{r}/n", applied)
 		j.checkpointBy(way, current, "{other}/n", "must keep to the run's")
+		job{client{j.subject, j.t, newPlace(c)}, j.gate}.checkpointBy(way, current, "{r}/n", "this namespace has no such run")
 		for _, malformed := range []string{"", "r", "0" + current, strings.TrimSuffix(current, "r")} {
 			j.checkpointBy(way, malformed, "{r}/n", "is not an attempt's token")
 		}
