@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,6 +27,8 @@ const (
 	foldRatio         = 4
 	changeRowOverhead = 32
 	maxFoldsPerCommit = 16
+	// loadBytes is how much of the catalog is loaded before a flush gets its turn.
+	loadBytes = 4 << 10
 	// repeatableLoads is how many shards a repeatable store loads in each flush.
 	repeatableLoads = catalogShards / 2
 )
@@ -113,10 +116,27 @@ func (d *disk) fold(b *pebble.Batch, shard byte) error {
 
 // readShard also shows the key of each row to passed, unless that is nil.
 func (d *disk) readShard(shard byte, passed func(key []byte) error) (all entries, _ error) {
-	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: shardKey(shard, 0), UpperBound: shardKey(shard, 1<<63)})
+	err := d.readShards(func(r shardReader) (err error) {
+		all, err = r.read(shard, passed)
+		return err
+	})
+	return all, err
+}
+
+// shardReader sees the saved catalog as of one moment. It is quickest with the shards in order.
+type shardReader struct{ rows *pebble.Iterator }
+
+func (d *disk) readShards(with func(shardReader) error) error {
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: shardKey(0, 0), UpperBound: shardKey(catalogShards-1, 1<<63)})
 	if err != nil {
-		return all, err
+		return err
 	}
+	err = with(shardReader{it})
+	return errors.Join(err, it.Close())
+}
+
+func (r shardReader) read(shard byte, passed func(key []byte) error) (all entries, err error) {
+	it, end := r.rows, shardKey(shard, 1<<63)
 	take := func() error {
 		value, err := it.ValueAndErr()
 		if err != nil {
@@ -130,10 +150,11 @@ func (d *disk) readShard(shard byte, passed func(key []byte) error) (all entries
 		}
 		return passed(it.Key())
 	}
-	for more := it.First(); more && err == nil; more = it.Next() {
+	// The limit keeps Pebble from the deleted rows of later shards, but it may return a live one.
+	for at := it.SeekGEWithLimit(shardKey(shard, 0), end); err == nil && at == pebble.IterValid && bytes.Compare(it.Key(), end) < 0; at = it.NextWithLimit(end) {
 		err = take()
 	}
-	return all, errors.Join(err, it.Close())
+	return all, errors.Join(err, it.Error())
 }
 
 // loader brings into memory the directories and shards that are not there, as far as the budget goes.
@@ -171,14 +192,17 @@ func (l *loader) goesOn() bool {
 	return l.running
 }
 
-func (d *disk) load(ctx context.Context, shards int) {
+func (d *disk) load(ctx context.Context, most int) {
 	d.loadDirectories(ctx)
-	for i := 0; i < catalogShards && shards > 0 && ctx.Err() == nil; i++ {
-		if !d.catalog.shards[i].wouldFit(d.catalog.budget) {
-			continue
+	var away []byte
+	for i := 0; i < catalogShards && len(away) < most; i++ {
+		if d.catalog.shards[i].wouldFit(d.catalog.budget) {
+			away = append(away, byte(i))
 		}
-		shards--
-		if err := d.loadShard(byte(i)); err != nil {
+	}
+	for len(away) > 0 && ctx.Err() == nil {
+		var err error
+		if away, err = d.loadSome(away); err != nil {
 			d.guard.fail(fmt.Errorf("load the catalog: %w", err))
 			return
 		}
@@ -192,20 +216,29 @@ func (s *catalogShard) wouldFit(budget *CatalogBudget) bool {
 	return s.away && budget.Used()+2*int64(s.need) < budget.forShards()
 }
 
-func (d *disk) loadShard(shard byte) error {
+// loadSome takes the first of some shards, and more while those are small. A flush waits for that.
+func (d *disk) loadSome(shards []byte) (rest []byte, _ error) {
 	d.segments.committing.Lock()
 	defer d.segments.committing.Unlock()
 	if err := d.guard.err(); err != nil { // Pebble may show a batch that is not durable.
-		return err
+		return nil, err
 	}
-	all, err := d.readShard(shard, nil)
-	if err != nil {
-		return err
-	}
-	s := &d.catalog.shards[shard]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.entries = all
-	s.settle(d.catalog.budget, 0)
-	return nil
+	err := d.readShards(func(r shardReader) error {
+		for read := 0; len(shards) > 0 && read < loadBytes; shards = shards[1:] {
+			s := &d.catalog.shards[shards[0]]
+			if !s.wouldFit(d.catalog.budget) {
+				continue
+			}
+			all, err := r.read(shards[0], nil)
+			if err != nil {
+				return err
+			}
+			s.mu.Lock()
+			s.entries, read = all, read+all.bytes()
+			s.settle(d.catalog.budget, 0)
+			s.mu.Unlock()
+		}
+		return nil
+	})
+	return shards, err
 }
