@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/core/view/kv"
 	"keelson.dev/keelson/internal/storage/store"
 )
 
@@ -55,6 +57,29 @@ func TestAQueryForRowsOnDiskCostsTheLoopNoRead(t *testing.T) {
 		d.commit()
 		want(t, name+": has the value", strings.Contains(string(api.Encode(d.reply(tag))), value), true)
 		want(t, name+": the loop's time in files", d.readTime(), before)
+	}
+}
+
+// Four full entries name more rows than a store keeps for them.
+func TestABacklogOfWritesToRowsOnDiskCostsTheLoopNoRead(t *testing.T) {
+	t.Parallel()
+	const keys = 5000
+	counters := new(store.Counters)
+	stores := store.Options{Repeatable: true, RowCache: store.NewRowCache(1), Counters: counters}
+	d := openDesk(t, replica.Config{Group: 1, Store: stores}, &api.Partition{Id: 1, SlotEnd: api.Slots})
+	putAll := func(value []byte) {
+		for i := range keys {
+			d.send(only(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprintf("%0500d", i), Value: value}}}))
+		}
+		d.commit()
+	}
+	putAll(make([]byte, 300))
+	d.pass(25 * time.Second) // for a flush
+	putAll(nil)
+	reads := &counters.Tables[kv.Values].Reads
+	onLoop, beside := reads[store.OnLoop][store.Found].Lookups.Load(), reads[store.Beside][store.Found].Lookups.Load()
+	if onLoop > 0 || beside > keys || beside < keys/2 {
+		t.Errorf("%d keys were read on the loop, and %d beside it", onLoop, beside)
 	}
 }
 

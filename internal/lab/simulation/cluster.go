@@ -41,6 +41,7 @@ type shape struct {
 	filePerTable bool
 	// catalogBytes is each store's budget for finding the rows of its shelf.
 	catalogBytes int
+	aheadRows    int
 	// These are for each store's filters.
 	filterBytes, filterPieceKeys int
 	rows                         rowsPlan

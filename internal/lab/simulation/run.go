@@ -27,6 +27,7 @@ func Run(w *virtual.World, seed uint64, log io.Writer, verbose bool) (Result, er
 	s.window = windowOf(seed)
 	s.filePerTable = seed%8 == 0 // Those cost half as much again.
 	s.catalogBytes = []int{1 << 20, 1 << 10, 1 << 20, 0, 256}[seed%5]
+	s.aheadRows = []int{0, 1, 4}[seed/2%3]
 	s.filterBytes, s.filterPieceKeys = []int{256, 2 << 10, 1 << 20}[seed%3], []int{4, 16, 16, 64, 1024}[seed/2%5]
 	s.rows = drawRows(seed)
 	c := newCluster(w, s, log)

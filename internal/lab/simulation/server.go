@@ -117,6 +117,7 @@ func (s *server) configure(partition uint32) replica.Config {
 		Group: partition, Node: s.id, FS: s.FS, Dir: folderOf(partition), Witness: virtual.Host{Process: s.Process, Group: partition},
 		FlushBytes: s.c.flushBytes, KeepLogBytes: s.c.keepLogBytes, Deliver: s.deliver, Newborn: s.newborns[partition],
 		OldLogTime:   5 * time.Second,
+		AheadRows:    s.c.aheadRows,
 		HoldsNothing: func(node uint32) bool { return node == s.c.stray },
 
 		SharedLog: s.log,
