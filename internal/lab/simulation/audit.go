@@ -28,6 +28,7 @@ func (c *cluster) audit() {
 	c.asAuditor((*task).auditLimits)
 	c.asAuditor((*task).auditStreams)
 	c.asAuditor((*task).auditReplicas)
+	c.asAuditor((*task).auditCounts)
 	// A new leader would have sent whatever its outbox held.
 	c.require(c.counts["relay batches"] == batches, progress, "an outbox has not drained")
 }
@@ -61,6 +62,20 @@ func (t *task) auditReplicas() {
 	}
 	for _, r := range t.c.runs.all {
 		t.compareReplicas(&api.Query{Kind: &api.Query_History{History: &api.History{RunId: r.id}}})
+	}
+}
+
+// auditCounts comes when all runs have ended. One that a split's recount has missed would be counted for ever.
+func (t *task) auditCounts() {
+	for _, p := range t.c.layout.DataPartitions() {
+		count := func() []*api.CountRunsResult_Entry {
+			return t.ask(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_CountRuns{CountRuns: &api.CountRuns{}}}).GetCountRuns().GetWorkflows()
+		}
+		counts := count()
+		for ; slices.ContainsFunc(counts, (*api.CountRunsResult_Entry).GetOvercounted); counts = count() {
+			t.sleep(10 * time.Millisecond)
+		}
+		t.c.require(len(counts) == 0, protocol, "partition %d counts runs that it does not have: %v", p.Id, counts)
 	}
 }
 

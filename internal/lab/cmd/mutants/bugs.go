@@ -341,7 +341,6 @@ var pointedTests = map[string]pointedTest{
 	"recovery-renumbers-a-split":      {simulator, "TestARecoveryJustAfterASplitBreaksNoPromise"},
 	"old-voters-have-no-say":          {simulator, "TestAGroupThatLeavesItsOnlyVoterBreaksNoPromise"},
 	"fork-copies-a-later-state":       {simulator, "TestKillsAtAForkLeaveBothHalvesToAMajority"},
-	"tour-skips-the-shelf":            {"./internal/storage/store", "TestRowsAreReadAndWrittenWhileTheCatalogLoads"},
 	"move-turns-back":                 {"./internal/core/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
 	"restarted-leader-answers-early":  {"./internal/core/replica", "TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp"},
 	"fork-ahead-of-the-log":           {"./internal/core/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
