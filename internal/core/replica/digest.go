@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"keelson.dev/keelson/internal/core/replica/replicapb"
@@ -20,11 +21,25 @@ type digests struct {
 	asked    int64 // tick
 	recent   []comparison
 	mismatch string
+
+	// givers has the nodes whose rows it has taken since all members last agreed, each with the last index of those.
+	givers map[NodeID]uint64
+	// failedCheck is set if it has parted from its leader within a stretch that all must execute.
+	failedCheck bool
 }
+
+func (d *digests) noteGiver(node NodeID, index uint64) {
+	if d.givers == nil {
+		d.givers = map[NodeID]uint64{}
+	}
+	d.givers[node] = index
+}
+
+func (d *digests) listGivers() []NodeID { return slices.Sorted(maps.Keys(d.givers)) }
 
 type comparison struct {
 	at   position // An index alone would not tell apart the histories before and after a vouch.
-	sums map[NodeID]uint64
+	sums map[NodeID]*replicapb.Digest
 }
 
 func (r *Replica) requestDigests() {
@@ -39,7 +54,7 @@ func (r *Replica) shareDigest() {
 	if r.isFenced() {
 		return
 	}
-	digest := &replicapb.Digest{Term: r.applied.term, Index: r.applied.index, Sum: r.store.Digest()}
+	digest := &replicapb.Digest{Term: r.applied.term, Index: r.applied.index, Sum: r.store.Digest(), Givers: r.digests.listGivers()}
 	for _, node := range nodesOf(r.members) {
 		r.send(node, &replicapb.Message{Digest: digest})
 	}
@@ -57,9 +72,9 @@ func (r *Replica) recordDigest(node NodeID, digest *replicapb.Digest) {
 			d.recent = slices.Delete(d.recent, 0, 1)
 		}
 		i = len(d.recent)
-		d.recent = append(d.recent, comparison{at, map[NodeID]uint64{}})
+		d.recent = append(d.recent, comparison{at, map[NodeID]*replicapb.Digest{}})
 	}
-	d.recent[i].sums[node] = digest.Sum
+	d.recent[i].sums[node] = digest
 	r.compare(d.recent[i])
 }
 
@@ -74,15 +89,19 @@ func (r *Replica) compare(c comparison) {
 	var differing []NodeID
 	votes, most := map[uint64]int{}, 0
 	for _, node := range nodes {
-		if sum, ok := c.sums[node]; ok && sum != own {
-			differing = append(differing, node)
-			votes[sum]++
-			most = max(most, votes[sum])
+		other, ok := c.sums[node]
+		if !ok || other.Sum == own.Sum {
+			continue
+		}
+		if differing = append(differing, node); r.countsAgainst(other) {
+			votes[other.Sum]++
+			most = max(most, votes[other.Sum])
 		}
 	}
 	if len(differing) == 0 {
 		if len(c.sums) >= len(nodes) {
-			r.digests.mismatch = ""
+			r.digests.mismatch, r.digests.failedCheck = "", false
+			maps.DeleteFunc(r.digests.givers, func(_ NodeID, index uint64) bool { return index <= c.at.index })
 		}
 		return
 	}
@@ -93,6 +112,12 @@ func (r *Replica) compare(c comparison) {
 	if most > len(nodes)/2 && hasArrived(r.members) {
 		r.Fail(fmt.Errorf("%w: %s", errDamaged, r.digests.mismatch))
 	}
+}
+
+// countsAgainst tells whether a digest that differs is a vote against this replica. One that came with a third's rows only repeats
+// what that third says, unless its sender too had to execute the entries at which this replica went its own way.
+func (r *Replica) countsAgainst(other *replicapb.Digest) bool {
+	return r.digests.failedCheck || !slices.ContainsFunc(other.Givers, func(giver NodeID) bool { return giver != r.cfg.Node })
 }
 
 // RowSums reads every row on the loop, which suits only a small state. It panics with a store.Failure as other reads do.

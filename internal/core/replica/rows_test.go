@@ -169,3 +169,41 @@ func TestANewLeaderDoesNotWaitForRows(t *testing.T) {
 	stop()
 	g.settle()
 }
+
+// It is one against one, so nobody can tell who is wrong. That stays so once the load is over, and after a restart.
+func TestAReplicaThatOnlyCopiesOutvotesNobody(t *testing.T) {
+	g, leader, followers, stop := rowsGroup(t, smallLog)
+	copier, sound := followers[0], followers[1]
+	g.procs[sound].r.SetRows(replica.RowsWish{})
+	g.Run(time.Second)
+	g.procs[leader].skewed = true
+	g.Run(200 * time.Millisecond)
+	g.procs[leader].skewed = false
+	g.await("the alarm", func() bool { return g.status(sound).Mismatch != "" })
+	stop()
+	for _, event := range []func(){func() {}, func() { g.kill(copier); g.start(copier) }} {
+		event()
+		for range 3 {
+			g.write(1)
+			g.Run(6 * time.Second)
+		}
+		g.requireFounder(g.ids...)
+		if s := g.status(sound); !s.Serving || s.Mismatch == "" {
+			t.Fatalf("the sound replica: %+v", s)
+		}
+	}
+}
+
+func TestAReplicaThatHasCopiedVotesAgainOnceAllHaveAgreed(t *testing.T) {
+	g, leader, followers, stop := rowsGroup(t)
+	g.Run(time.Second)
+	g.procs[leader].r.SetRows(replica.RowsWish{})
+	g.Run(6 * time.Second)
+	p := g.procs[followers[0]]
+	p.skewed = true
+	g.await("it to stop", func() bool { return replica.IsDamage(p.err) })
+	p.skewed = false
+	stop()
+	g.settle()
+	g.requireFounder(g.others(followers[0])...)
+}
