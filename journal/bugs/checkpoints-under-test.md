@@ -31,6 +31,7 @@ stopped, two partitions were split, and runs were canceled, paused and terminate
 |---|---|---|---|
 | plain | 695 | 50,982 | 0 |
 | the race detector in one node and in the Go worker | 618 | 40,981 | 0, and no race |
+| plain, after the fixes above | 712 | 51,323 | 0 |
 
 Nine in ten cancels ended their call within 1.0 s. The slowest took 8 s, and workers were frozen for 7 s.
 
