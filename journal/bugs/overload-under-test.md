@@ -42,7 +42,8 @@ It would also shorten the patience of idle clients on poor links, so it needs me
 | 20,000 runs of a hog, beside 1,500 calls that hang, 1,500 steps that wait for a dead partition, and a limit of 5 | Each step applied once, every value was intact, and the limit held. Small tenants in the same namespace and in another were served throughout. No lead was lost. |
 | Six floods of a node of 512 MiB | at most 418 MiB |
 | `wave`, `brownout`, `hot` and `zones`, at 800 bookings a second | The audits pass. No turn ran out in `hot`, and 180 to 1,000 did in the others, whose nodes were starved. |
-| Three recorded rounds of faults: TypeScript's workers, Python's, and an upgrade from `c0b31c01` | No lost or wrong answer. The checker knows only format 12. It complained of rows for calls that linger for 20 s, and of one compensation that was rightly listed as owed. |
+| Four recorded rounds of faults, after both fixes: Go's workers, TypeScript's, Python's, and an upgrade from `c0b31c01` | No lost or wrong answer. The checker knows only format 12, and no round passed it. It complained of three compensations that the guide says are listed as owed, and of rows for calls that linger for 20 s. In the upgrade those were printed 6 s after that time, from a backup whose moment was not recorded. |
+| The race detector on the transport, the driver, the worker, the headroom, the mesh, hosting and the window's tests; four tight seeds | They pass. One test of the collector measures the process's memory, and passes only without the detector. |
 
 ## The changed tests
 
@@ -52,4 +53,5 @@ The test of allocations leaves out the headroom's blocks, which are not garbage,
 ## Leads
 
 - Thousands of turns run out in a burst. A turn that is lent with a claim lasts 250 ms, and a worker that is behind may need longer.
+- At full size a burst's backlog ends in a trickle. The window is probably not the cause: in two small pairs with a hot truck, the backlog was gone after 21 and 16 s with it, and after 24 and 22 s without, with a longer trickle. We suspect the hottest key.
 - Priorities under overload, and a worker's headroom within a real container's limit, were not tried.
