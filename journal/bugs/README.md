@@ -697,3 +697,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [backlog-under-test](backlog-under-test.md) | Lone signals and reading ahead, tried on real processes |
 | [overload-under-test](overload-under-test.md) | Overload and silent leaders: a window that slowed an idle leader, and where a gap goes |
 | [checkpoints-under-test](checkpoints-under-test.md) | What an independent test of checkpoints and converted values found |
+| [filters-under-test](filters-under-test.md) | Budgets of memory that did not add up, and a saved filter that was read whole |

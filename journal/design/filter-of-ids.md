@@ -38,7 +38,7 @@ Why a saved filter is of these rows:
 - A key goes unnoted only if its bits are set in a piece that is no coarser than the saved one.
 - A clone's first flushes come before its filters are loaded, so that a split does not wait for that. They note each key in full.
 
-**Past the budget**, which is a fifth of the node's memory, all pieces get coarser together. New ones are made denser, and roomy ones are folded in half, which reads nothing. The
+**Past the budget**, which is a fifth of the node's memory less its catalogs, all pieces get coarser together. New ones are made denser, and roomy ones are folded in half, which reads nothing. The
 words are in arrays without pointers, which the collector does not scan.
 
 **Pebble's filters.** The prototype had none below level 0, for any table. That makes a get of a row that exists read a block in each level. So only a file of a filtered table that has
@@ -58,6 +58,32 @@ just after the node's start. There was one run of each, and both passed their au
 
 The second build also had the kept readers, the ring for small rows and other work on fetches. Only the filter keeps an absent id from the files, so the first three rows are its own. The p99 and the CPU among 20 million
 have not been compared with an empty partition's.
+
+## Each part by itself
+
+These are Go benchmarks of the store, on crowded cores, so trust the counts. Each ran once, and `BenchmarkFetch` twice.
+
+| part | benchmark | without | with |
+|---|---|---|---|
+| kept iterators | `Fetch`: µs for eight cached rows among 2 million | 152, 128 | 87, 81 |
+| the ring of small rows | `SmallRowsAmongRuns`: look-ups in the files for a truck, of which 0.08 are first reads | 0.68 | 0.20 |
+| no deep filters in Pebble | `OldID`: reads for a row among 12 million, with 8 MiB of block cache | 2.02 | 1.03 |
+| | their kB | 429 | 8.2 |
+| the filter | `NewID`: look-ups for a new id among 2 million, from the store's opening on | | 0.005 |
+
+The build with deep filters had `maxDeepFilterKeys` out of reach.
+
+**Many files.** A week at a fifth of the peak is about 520 GB for a replica, or some tens of thousands of files. `BenchmarkManyFiles` has one row in each, with keys of five bytes, so real manifests are larger by twice a key for each file.
+
+| files | to open, ms | a flush of one row, ms | to list them for a scrub, on the loop, ms | manifest, bytes a file | heap with the caches, bytes a file | open after reading all, of 384 |
+|---|---|---|---|---|---|---|
+| 1,024 | 37 | 6 | 2 | 48 | 2,982 | 96 |
+| 32,768 | 456 | 18 | 56 | 48 | 2,213 | 96 |
+
+So descriptors do not grow. The scrub's listing holds the loop at each scrub's start, and again when the scrub meets a file that has gone since the last. That is left.
+
+**Memory.** The node's peak was 382 MB in the first run of `cold-history.json` above, and 708 in the second. [The collector's share](collector-share.md), which was added at about that time, accounts for as much. Side by side
+on one build, the most that was resident was 840  MB with the share and 438  without. The filters took 14 MB in both.
 
 ## How it is checked
 
