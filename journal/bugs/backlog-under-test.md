@@ -10,6 +10,8 @@ Each signal had to be read once, whole and in order, or be listed once, and each
 
 A run whose first compensation panics was terminated after a pause, a resume or both, and a restart of each node. All three were listed as in doubt, and a run without a bug was not.
 
+Six seeds of the simulator with tight limits, 90 s of chaos, and the store's tests of fetches and excerpts under the race detector passed.
+
 ## Changed tests
 
 Judged by a second reader, a model.

@@ -85,9 +85,12 @@ Each row is one run of `cold-stall.json`, scaled and shortened, on four cores of
 | a quarter, with the second look only | 8 | 0.40, 0.43 |
 | an eighth, at `df598fd1` | 60 | 0.22, 2.6 |
 | an eighth, beside that, with both changes | 24 | 0.00, 3.4 |
+| a quarter, at `e2784c26`, twice | 26 and 8 | 0.35 and 0.00, 0.50 and 0.24 |
 
-In the last two a quarter of the CPU was stolen, and both collapsed. Their figure after the pause is divided by the few bookings that were taken. What was still fetched in vain there
-was mostly runs and idempotency keys, and was not followed further. With no noise, claims that no lookout has seen cost the loop 1.04 gets of runs and 1.04 of jobs for a booking before, and none after.
+In the two of an eighth, a quarter of the CPU was stolen and both collapsed, so their figure after the pause is divided by the few bookings that were taken. The first at `e2784c26` had 10% stolen,
+and a p99 of 1 s a minute after the pause. In the second, most of the vain fetches that were left were the followers', even of rows that commands name. Probably they had looked at entries whose [rows](rows.md) they then took.
+
+With no noise, claims that no lookout has seen cost the loop 1.04 gets of runs and 1.04 of jobs for a booking before, and none after.
 
 ## Not built
 
