@@ -698,3 +698,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [overload-under-test](overload-under-test.md) | Overload and silent leaders: a window that slowed an idle leader, and where a gap goes |
 | [checkpoints-under-test](checkpoints-under-test.md) | What an independent test of checkpoints and converted values found |
 | [filters-under-test](filters-under-test.md) | Budgets of memory that did not add up, and a saved filter that was read whole |
+| [shelf-under-test](shelf-under-test.md) | Sleeping runs on real processes, and a backlog whose fetched rows pushed each other out |

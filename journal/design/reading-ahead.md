@@ -9,7 +9,7 @@ for each wake-up on each replica. **That is not shown.** The scaled runs below a
 - **Wanting.** `Store.Want` is a hint. A row that no layer, filter, gap or cache can answer for joins the next `Fetch`, which reads its rows side
   by side. Fetched rows wait in two generations of 2 MiB. The end of a flush drops those that it wrote, and until then the layers hide them.
 - **Entries.** A leader looks at an entry as it logs it, and a follower once it is committed. The views name its runs, keys, heads of streams, jobs
-  and idempotency keys. It waits for exactly the fetches that have those, whoever asked first.
+  and idempotency keys. It waits for exactly the fetches that have those, whoever asked first. In a backlog [its look is put off](../bugs/shelf-under-test.md).
 - **Timers and lines** have lookouts, which name rows 250 ms or 512 rows ahead of their readers.
 - **Queries** are *attempted*. A read that needs the files wants its row and panics with `store.Miss`. The query waits for the fetch, and begins
   afresh, so none needs code that names its rows. It was admitted for a state that was new enough, and the state only gets newer, so it stays linearizable.

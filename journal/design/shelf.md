@@ -53,7 +53,7 @@ the split on, so that run has no times. It had blocks of 3 KiB.
 
 A lone node with 3 million sleepers, a sixteenth of the caches of 8 GiB, 5,000 wake-ups and 300 bookings a second passed its audit, but **did not keep up**. It shared four
 crowded cores with its workers and its load, and the host took 11% of the machine. A wake-up took 1.35 reads, and the p99 was 22 s. It ended no booking from second 32 to 36,
-and the cause of that was not found. `cold-node.json` on a quiet machine must show whether that was the machine.
+for which [a later test](../bugs/shelf-under-test.md) found two causes.
 
 ## What it costs
 
@@ -65,8 +65,8 @@ small blocks compress worse. These are the bytes of a run in one real file, and 
 | MinLZ | 472, 2,291 | 456, 2,825 | **435, 4,001** | 423, 5,260 | 412, 7,812 |
 | Zstandard | 402, 1,953 | 383, 2,376 | 362, 3,337 | 350, 4,347 | 335, 6,358 |
 
-The first choice was the prototype's 3 KiB, which made a sleeper 607 bytes. Zstandard would save 73 more. Its CPU was not measured, and it would also be spent on each run that
-merely waits through one flush, on nodes that are short of CPU.
+The first choice was the prototype's 3 KiB, which made a sleeper 607 bytes. Zstandard would save 73 more, and bring 50 million from 28 GB to 24.4. But on a real file it took 11 to 14 µs to write a run
+where MinLZ took 1.4, and 22 to 39 µs to read a block where that took 3 to 4 (10 to 22 with a decoder that is kept). Each run that merely waits through one flush would pay too, on nodes that are short of CPU.
 
 **Scans.** In the order of ids, each sleeper is a read. A search by prefix pays that, through Pebble's block cache, so that a fetch can warm it. A split's tour and the sums of
 a replica's rows go file by file instead. Without its shard in memory, a tour or the collector asks a locator for each row.
@@ -76,6 +76,7 @@ a replica's rows go file by file instead. Without its shard in memory, a tour or
 - The prototype's files had Pebble's older format of rows, whose blocks are simple to decode. That writer keeps channels in a pool, and ends any process that uses it both inside
   and outside `testing/synctest`. The shelf has the columnar format, like every other file.
 - The sums of a replica's rows were first made in the order of their keys, which would have taken an audit one read for each sleeper.
+- Each shard was read with an iterator of its own, which took half of the model test's time. Small shards share one.
 - A search gets each run that it scans. A directory passes by the block cache, so the loop would have read each of those again. A get takes the row that the scan is at.
 
 ## The checks
@@ -88,4 +89,4 @@ The store's model test and its tests of power cuts compare the whole catalog wit
 | A row that has left the shelf stays in the catalog. | seed 2 | fails |
 | Loading leaves out the changes. | seed 2 | fails |
 | A shard that is not in memory passes for empty. | seed 2 | fails |
-| A tour skips the shelf. | survived 12 seeds, so `make mutants` points at a test of the store | fails |
+| A tour skips the shelf. | seed 3, once its audit checked the counts of runs | fails |
