@@ -32,7 +32,7 @@ const (
 // depend on the number of workers.
 func (r *run) block(why *api.Failure) {
 	r.Trouble, r.BranchMovedAtMs = why, 0
-	r.StoppedByBug = r.StoppedByBug || r.tx.HasFormat(13) && why.GetKind() == api.Failure_KIND_PANIC
+	r.rememberBug()
 	if r.WakeAtMs == 0 {
 		const enoughDoublings = 20
 		backOffMs := min(int64(firstBlockedBackOffMs)<<min(r.Blocks, enoughDoublings), maxBlockedBackOffMs)
@@ -43,12 +43,18 @@ func (r *run) block(why *api.Failure) {
 
 // unblock is for a run that has got further.
 func (r *run) unblock() {
-	r.StoppedByBug = false
 	r.tryAgain()
+	r.StoppedByBug = false
 }
 
-// tryAgain cuts the back-off short. The bug may be in the first compensation, so a terminate must still know of it.
+// rememberBug outlasts the run's trouble, also one from before format 13. The bug may be in the first compensation, so a terminate must know of it.
+func (r *run) rememberBug() {
+	r.StoppedByBug = r.StoppedByBug || r.tx.HasFormat(13) && r.Trouble.GetKind() == api.Failure_KIND_PANIC
+}
+
+// tryAgain cuts the back-off short.
 func (r *run) tryAgain() {
+	r.rememberBug()
 	if r.Blocks > 0 {
 		r.WakeAtMs, r.WakeDoubt = 0, nil
 	}

@@ -298,6 +298,20 @@ func TestABulkActionThatNamesRunsTakesNoOther(t *testing.T) {
 	c.wantFound(&api.ListRuns{Status: api.RunStatus_RUN_STATUS_PAUSED}, "named")
 }
 
+func TestABugFromBeforeTheRaiseOutlastsAPauseAndAResume(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.at.Format = 12
+	h := c.worker(home, longLease).begin("run")
+	h.step("0", call("charge", ""))
+	h.blockBy(api.Failure_KIND_PANIC)
+	c.at.Format = 13
+	for _, action := range []api.Control_Action{api.Control_ACTION_PAUSE, api.Control_ACTION_RESUME, api.Control_ACTION_TERMINATE} {
+		c.control(h.id(), action)
+	}
+	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:")
+}
+
 func TestFormat12ListsAndMarksAsItsReleaseDid(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

@@ -44,6 +44,7 @@ func (r *run) pause(kind pb.Pause_Kind, why *api.Failure) {
 			return
 		}
 	}
+	r.rememberBug()
 	r.Paused, r.Trouble, r.Pauses = true, nil, append(slices.Clip(pauses), &pb.Pause{Kind: kind, Why: why})
 }
 
