@@ -38,8 +38,9 @@ The follower asks, in each of its Raft messages, and names its build there. `hos
 and not tuned. Rows lower the very readings that called for them, most of all on a node that leads nothing. So the low marks lie far below the
 high ones, and a latch that let go too early holds twice as long the next time.
 
-Rejected without building: an estimate of what the load would be without rows, which is 32 times a noisy reading on such a node; and
-discounting the vote of a follower that has copied its digest, which would leave a damaged third replica unrepaired for as long as the load lasts.
+Rejected without building: an estimate of what the load would be without rows, which is 32 times a noisy reading on such a node.
+So was discounting the vote of a follower that has copied its digest, which leaves a damaged third replica unrepaired. [A later test](../bugs/rows-under-test.md)
+built that, and has most of the figures that are missing below.
 
 ## What it gains by itself
 
