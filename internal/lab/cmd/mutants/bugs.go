@@ -39,7 +39,7 @@ var bugs = []bug{
 		{"internal/storage/store/shelf.go", "case r.kind != inserted || s.again:", "case false:"},
 	}},
 	{"catalog-loads-no-changes", []edit{
-		{"internal/storage/store/catalog_saved.go", "UpperBound: shardKey(shard, 1<<63)", "UpperBound: shardKey(shard, 1)"},
+		{"internal/storage/store/catalog_saved.go", "r.rows, shardKey(shard, 1<<63)", "r.rows, shardKey(shard, 1)"},
 	}},
 	{"shard-on-disk-passes-for-empty", []edit{
 		{"internal/storage/store/catalog.go", "return 0, !s.away", "return 0, true"},
