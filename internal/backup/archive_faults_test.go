@@ -14,6 +14,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup"
+	"keelson.dev/keelson/internal/backup/catalog"
 	"keelson.dev/keelson/internal/backup/marks"
 	"keelson.dev/keelson/internal/backup/objects"
 	"keelson.dev/keelson/internal/backup/objects/s3"
@@ -293,4 +294,52 @@ func TestReadLogGivesOnlyTheHistoryThatIsAskedFor(t *testing.T) {
 		}
 	}
 	s.awaitNoCopies()
+}
+
+func TestAShipperDeletesNothingBeforeItKnowsWhoseStoreItIs(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	store := objects.Folder(t.TempDir())
+	sh := s.ship(store, func(how *backup.Shipping) { how.BaseEvery = how.MarkEvery })
+	sh.await("bases", func(now backup.Shipped) bool { return now.Bases > catalog.MinKeep+1 })
+	s.check(sh.stop())
+	bases := len(s.look(store).Bases)
+
+	stranger := startEmpty(t, 1).ship(store, func(how *backup.Shipping) { how.Keep = time.Millisecond })
+	stranger.await("attempts", func(now backup.Shipped) bool { return now.MissedMarks > 2 })
+	s.check(stranger.stop())
+	if left := len(s.look(store).Bases); left != bases {
+		t.Errorf("%d of %d bases are left", left, bases)
+	}
+}
+
+func TestARestoreNeverStopsSilentlyAtABackupBeforeTheNewestMark(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	dir, c := t.TempDir(), s.newChain()
+	store := objects.Folder(dir)
+	before := c.grow(5)
+	s.takeTo(store)
+	sh := s.ship(store)
+	sh.catchUp()
+	length := c.grow(5)
+	sh.catchUp()
+	s.check(sh.stop())
+
+	s.check(os.RemoveAll(filepath.Join(dir, "pins")))
+	replayed(t, store, time.Time{}).requireChain(length)
+
+	records, _ := filepath.Glob(filepath.Join(dir, "backups/*"))
+	for _, record := range records {
+		if !strings.HasPrefix(filepath.Base(record), "000001.") {
+			s.check(os.Remove(record))
+		}
+	}
+	early, warned := startEmpty(t, 1), ""
+	job := early.replayJob(store, time.Time{})
+	job.Progress = func(p backup.Progress) { warned += fmt.Sprint(p.Warning) }
+	s.check(errorOf(job.Restore(t.Context(), early.Addrs, 0)))
+	if early.requireChain(before); !strings.Contains(warned, "gap") {
+		t.Error("the restore has not told of the marks without a base")
+	}
 }

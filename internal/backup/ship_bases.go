@@ -150,7 +150,13 @@ type basing struct {
 	awaitMark func() error
 }
 
+// keepPruning does not wait for a mark to be stored, since a full store may take none before a prune.
 func (s *Shipper) keepPruning(ctx context.Context) error {
+	select {
+	case <-s.owns:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	for {
 		if err := s.prune(ctx); errors.As(err, new(fatal)) || ctx.Err() != nil {
 			return err

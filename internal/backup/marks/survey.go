@@ -64,7 +64,35 @@ func Look(ctx context.Context, store objects.Store) (*Survey, error) {
 			s.Bases = append(s.Bases, Base{pin.Backup, mark})
 		}
 	}
+	if err := s.findUnpinned(ctx); err != nil {
+		return nil, err
+	}
 	return s, nil
+}
+
+// findUnpinned adds the newest bases if their pins are lost. They would pass for plain backups, and a restore would stop at them.
+// Older ones without a pin are what a prune has given up.
+func (s *Survey) findUnpinned(ctx context.Context) error {
+	if s.Newest == 0 {
+		return nil
+	}
+	pinned := len(s.Bases)
+	for b, err := range catalog.Backups(ctx, s.store) {
+		if errors.Is(err, archive.ErrDamaged) {
+			continue
+		} else if err != nil {
+			return err
+		} else if pinned > 0 && b.Number <= s.Bases[pinned-1].Backup {
+			break
+		}
+		mark, err := s.lastUpTo(ctx, time.UnixMilli(b.Manifest.TimeMs))
+		if err != nil {
+			return err
+		} else if mark != nil && mark.Manifest.Backup == b.Manifest.Backup {
+			s.Bases = slices.Insert(s.Bases, pinned, Base{b.Number, mark})
+		}
+	}
+	return nil
 }
 
 // Read gives a mark that should exist.
@@ -186,6 +214,22 @@ func (s *Survey) search(ctx context.Context, at time.Time) (found *Mark, err err
 	if at.IsZero() {
 		return s.Read(ctx, s.Newest)
 	}
+	if found, err = s.lastUpTo(ctx, at); err != nil {
+		return nil, err
+	}
+	if found == nil {
+		return nil, errors.Join(append(s.Damage, s.errTooEarly(at))...)
+	}
+	if found.Number < s.Newest && found.Time().Before(at) {
+		if _, err := s.Read(ctx, found.Number+1); err != nil {
+			return nil, fmt.Errorf("%w\nThe mark before it is of %s", err, stamp(found.Time()))
+		}
+	}
+	return found, nil
+}
+
+// lastUpTo passes over damaged marks, and gives nil if all others are later.
+func (s *Survey) lastUpTo(ctx context.Context, at time.Time) (found *Mark, _ error) {
 	for numbers := slices.Sorted(maps.Keys(s.sizes)); len(numbers) > 0; {
 		i := len(numbers) / 2
 		switch m, err := s.Read(ctx, numbers[i]); {
@@ -197,14 +241,6 @@ func (s *Survey) search(ctx context.Context, at time.Time) (found *Mark, err err
 			numbers = numbers[:i]
 		default:
 			found, numbers = m, numbers[i+1:]
-		}
-	}
-	if found == nil {
-		return nil, errors.Join(append(s.Damage, s.errTooEarly(at))...)
-	}
-	if found.Number < s.Newest && found.Time().Before(at) {
-		if _, err := s.Read(ctx, found.Number+1); err != nil {
-			return nil, fmt.Errorf("%w\nThe mark before it is of %s", err, stamp(found.Time()))
 		}
 	}
 	return found, nil

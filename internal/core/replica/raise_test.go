@@ -158,6 +158,24 @@ func (b builds) requirePastTheRaise(index uint64) {
 
 func (b builds) lastIndex() uint64 { return b.history[len(b.history)-1].index }
 
+func TestByDefaultTheOlderLogOutlastsARaiseByAMinute(t *testing.T) {
+	b := newBuilds(t)
+	tune := b.tune
+	b.tune = func(cfg *replica.Config) { tune(cfg); cfg.OldLogTime = 0 }
+	b.kill(b.ids...)
+	b.start(b.ids...)
+	b.write(1)
+	before := b.lastIndex()
+	b.raise()
+	b.Run(50 * time.Second)
+	for _, id := range b.ids {
+		if first := b.status(id).FirstIndex; first > before {
+			t.Errorf("node %d has a log from entry %d, less than a minute after a raise behind %d", id, first, before)
+		}
+	}
+	b.requirePastTheRaise(before)
+}
+
 func TestARaiseDropsTheOlderLogAndOnlyAMemberThatIsFarBehindGetsASnapshot(t *testing.T) {
 	b := newBuilds(t)
 	leader := b.awaitLeader(b.ids...)
