@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -79,7 +80,7 @@ func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
 	if now := sh.Shipped(); !now.Restorable.Before(now.Marked) {
 		t.Errorf("a mark without a base counts as restorable: %+v", now)
 	}
-	early, warned := startEmpty(t, 1), ""
+	early, warned := startInMemory(t, emptyNode), ""
 	job := early.replayJob(store, time.Time{})
 	job.Progress = func(p backup.Progress) { warned += fmt.Sprint(p.Warning) }
 	s.check(errorOf(job.Restore(t.Context(), early.Addrs, 0)))
@@ -99,7 +100,7 @@ func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
 
 func TestAShipperThatDiesAtAnyWriteIsFollowedByAnother(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	folder, c := objects.Folder(t.TempDir()), s.newChain()
 	for life := range 24 {
 		var writes atomic.Int64
@@ -135,7 +136,7 @@ func TestAShipperThatDiesAtAnyWriteIsFollowedByAnother(t *testing.T) {
 
 func TestOfTwoShippersOneFails(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	bucket, c := s.newBucket(), s.newChain()
 	first := s.ship(bucket, func(how *backup.Shipping) { how.MarkEvery = time.Second })
 	first.await("a base", func(now backup.Shipped) bool { return now.Bases > 0 })
@@ -186,7 +187,7 @@ func TestAShipperWithWrongCredentialsFailsAtOnce(t *testing.T) {
 
 func TestAShipperRefusesAStoreThatOverwrites(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	sh := s.ship(failing{objects.Folder(t.TempDir()), func(_ string, create func() error) error { _ = create(); return nil }})
 	if <-sh.ended; !errors.Is(sh.stop(), marks.ErrOverwrites) {
 		t.Fatalf("the shipper gives %v", sh.stop())
@@ -195,7 +196,7 @@ func TestAShipperRefusesAStoreThatOverwrites(t *testing.T) {
 
 func TestDamageToAnArchiveIsNamedAndFoundsNothing(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	dir, c := t.TempDir(), s.newChain()
 	store := objects.Folder(dir)
 	sh := s.ship(store)
@@ -213,7 +214,7 @@ func TestDamageToAnArchiveIsNamedAndFoundsNothing(t *testing.T) {
 	packFile := filepath.Join(dir, fmt.Sprintf("logs/%010d-%s", m.Number, m.Packs[0].Sha256))
 	baseFiles, _ := filepath.Glob(filepath.Join(dir, "files/*.sst-*"))
 
-	empty := startEmpty(t, 1)
+	empty := startInMemory(t, emptyNode)
 	requireRefused := func(path, named string, change func(data []byte) []byte, times ...time.Time) {
 		t.Helper()
 		sound, err := os.ReadFile(path)
@@ -267,7 +268,7 @@ func TestDamageToAnArchiveIsNamedAndFoundsNothing(t *testing.T) {
 
 func TestReadLogGivesOnlyTheHistoryThatIsAskedFor(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	backups, c := apiconnect.NewBackupsClient(s.Client.At(s.Addrs[0])), s.newChain()
 	mark := func() *api.MarkedEntry {
 		c.grow(3)
@@ -298,14 +299,14 @@ func TestReadLogGivesOnlyTheHistoryThatIsAskedFor(t *testing.T) {
 
 func TestAShipperDeletesNothingBeforeItKnowsWhoseStoreItIs(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	store := objects.Folder(t.TempDir())
 	sh := s.ship(store, func(how *backup.Shipping) { how.BaseEvery = how.MarkEvery })
 	sh.await("bases", func(now backup.Shipped) bool { return now.Bases > catalog.MinKeep+1 })
 	s.check(sh.stop())
 	bases := len(s.look(store).Bases)
 
-	stranger := startEmpty(t, 1).ship(store, func(how *backup.Shipping) { how.Keep = time.Millisecond })
+	stranger := startInMemory(t, emptyNode).ship(store, func(how *backup.Shipping) { how.Keep = time.Millisecond })
 	stranger.await("attempts", func(now backup.Shipped) bool { return now.MissedMarks > 2 })
 	s.check(stranger.stop())
 	if left := len(s.look(store).Bases); left != bases {
@@ -315,7 +316,7 @@ func TestAShipperDeletesNothingBeforeItKnowsWhoseStoreItIs(t *testing.T) {
 
 func TestARestoreNeverStopsSilentlyAtABackupBeforeTheNewestMark(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	dir, c := t.TempDir(), s.newChain()
 	store := objects.Folder(dir)
 	before := c.grow(5)
@@ -335,11 +336,39 @@ func TestARestoreNeverStopsSilentlyAtABackupBeforeTheNewestMark(t *testing.T) {
 			s.check(os.Remove(record))
 		}
 	}
-	early, warned := startEmpty(t, 1), ""
+	early, warned := startInMemory(t, emptyNode), ""
 	job := early.replayJob(store, time.Time{})
 	job.Progress = func(p backup.Progress) { warned += fmt.Sprint(p.Warning) }
 	s.check(errorOf(job.Restore(t.Context(), early.Addrs, 0)))
 	if early.requireChain(before); !strings.Contains(warned, "gap") {
 		t.Error("the restore has not told of the marks without a base")
 	}
+}
+
+// Each start on the copy wins the same term, so only the entries themselves tell the two histories apart.
+func TestAFolderThatWasPutBackIsAGap(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	store, saved := objects.Folder(t.TempDir()), t.TempDir()
+	s.Stop(0)
+	s.check(os.CopyFS(saved, os.DirFS(s.Dir(0))))
+	s.Restart(0)
+	sh := s.ship(store)
+	sh.catchUp()
+	s.check(sh.stop())
+	last, err := s.look(store).Read(t.Context(), s.look(store).Newest)
+	s.check(err)
+
+	s.Stop(0)
+	s.check(os.RemoveAll(s.Dir(0)), os.CopyFS(s.Dir(0), os.DirFS(saved)), os.RemoveAll(s.WitnessDir), os.MkdirAll(s.WitnessDir, 0o700))
+	s.Restart(0)
+	length := s.newChain().grow(5)
+	s.Await("longer logs than the lost ones", func() bool {
+		mark, err := apiconnect.NewBackupsClient(s.Client.At(s.Addrs[0])).Mark(t.Context(), &api.MarkRequest{PauseMs: 500})
+		return err == nil && slices.EqualFunc(mark.Entries, last.Entries, func(is *api.MarkedEntry, was marks.Entry) bool { return is.Index > was.Index })
+	})
+	sh = s.ship(store)
+	sh.catchUp()
+	s.check(sh.stop())
+	replayed(t, store, time.Time{}).requireChain(length)
 }

@@ -23,6 +23,14 @@ import (
 
 const links = 8
 
+var emptyNode = nodetest.Options{Nodes: 1, Empty: true}
+
+// startInMemory is for the many clusters whose files no test looks at. Creating those would take half of the time.
+func startInMemory(t *testing.T, opts nodetest.Options) site {
+	opts.Configure = nodetest.InMemory
+	return start(t, opts)
+}
+
 var chainKeys = keelson.NewKeys[int]("chain/")
 
 // chain writes its next number to the next of its keys, each after the last was acknowledged. So the keys show how many writes there were, and whether any is lacking.
@@ -150,7 +158,7 @@ func (s site) replayJob(store objects.Store, at time.Time) backup.Job {
 // replayed is a new node, restored from an archive.
 func replayed(t *testing.T, store objects.Store, at time.Time) site {
 	t.Helper()
-	s := startEmpty(t, 1)
+	s := startInMemory(t, emptyNode)
 	job := s.replayJob(store, at)
 	s.check(errorOf(job.Restore(t.Context(), s.Addrs, 0)))
 	if left, _ := os.ReadDir(job.Scratch); len(left) > 0 {
@@ -168,7 +176,7 @@ func (s site) look(store objects.Store) *marks.Survey {
 
 func TestAnArchiveFollowsSplitsAMoveAndTheLossOfANode(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 3, Partitions: 2}).putParcels()
+	s := startInMemory(t, nodetest.Options{Nodes: 3, Partitions: 2}).putParcels()
 	bucket, c := s.newBucket(), s.newChain()
 	sh := s.ship(bucket)
 	early, earlyAt := c.grow(20), sh.catchUp()
@@ -209,7 +217,7 @@ func TestAnArchiveFollowsSplitsAMoveAndTheLossOfANode(t *testing.T) {
 func TestOneMarkCanSpanManyPacksAndTwoGenerations(t *testing.T) {
 	t.Parallel()
 	const records = 100
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	store, c := objects.Folder(t.TempDir()), s.newChain()
 	sh := s.ship(store)
 	sh.catchUp()
@@ -236,7 +244,7 @@ func TestARaiseIsReplayedAndLeadsToANewBase(t *testing.T) {
 	for _, from := range []uint32{5, 12} {
 		t.Run(fmt.Sprint(from), func(t *testing.T) {
 			t.Parallel()
-			s := start(t, nodetest.Options{Nodes: 1, Partitions: 2, Format: from})
+			s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 2, Format: from})
 			store, c := objects.Folder(t.TempDir()), s.newChain()
 			sh := s.ship(store)
 			sh.catchUp()
@@ -248,7 +256,7 @@ func TestARaiseIsReplayedAndLeadsToANewBase(t *testing.T) {
 			sh.require(2, 0)
 			s.check(sh.stop())
 			replayed(t, store, beforeAt).requireChain(before)
-			across := startEmpty(t, 1)
+			across := startInMemory(t, emptyNode)
 			job := across.replayJob(store, at)
 			job.Number = 1
 			s.check(errorOf(job.Restore(t.Context(), across.Addrs, 0)))
@@ -259,7 +267,7 @@ func TestARaiseIsReplayedAndLeadsToANewBase(t *testing.T) {
 
 func TestARecoveryIsAGap(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 3, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 3, Partitions: 1})
 	store, c := objects.Folder(t.TempDir()), s.newChain()
 	sh := s.ship(store)
 	before, beforeAt := c.grow(20), sh.catchUp()
@@ -274,7 +282,7 @@ func TestARecoveryIsAGap(t *testing.T) {
 
 func TestOnlyARestoredClusterGoesOnWithAnArchive(t *testing.T) {
 	t.Parallel()
-	old := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	old := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	store := objects.Folder(t.TempDir())
 	sh := old.ship(store)
 	sh.catchUp()
@@ -287,7 +295,7 @@ func TestOnlyARestoredClusterGoesOnWithAnArchive(t *testing.T) {
 			t.Fatalf("another cluster's shipper gives %v", sh.stop())
 		}
 	}
-	requireRefused(start(t, nodetest.Options{Nodes: 1, Partitions: 1}))
+	requireRefused(startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1}))
 	heir := replayed(t, store, time.Time{})
 	c := heir.newChain()
 	c.length = length
@@ -302,7 +310,7 @@ func TestOnlyARestoredClusterGoesOnWithAnArchive(t *testing.T) {
 
 func TestARestoreTakesABackupThatIsNewerThanTheArchive(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	store, c := objects.Folder(t.TempDir()), s.newChain()
 	sh := s.ship(store)
 	sh.catchUp()
@@ -314,7 +322,7 @@ func TestARestoreTakesABackupThatIsNewerThanTheArchive(t *testing.T) {
 
 func TestPruningKeepsWhatTheKeptTimeNeeds(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	store, c := objects.Folder(t.TempDir()), s.newChain()
 	sh := s.ship(store, func(how *backup.Shipping) { how.BaseEvery = 200 * time.Millisecond })
 	stop := c.growMeanwhile()
@@ -333,7 +341,7 @@ func TestPruningKeepsWhatTheKeptTimeNeeds(t *testing.T) {
 	wanted := replayed(t, store, oldest).chainLength()
 	s.check(s.look(store).Prune(t.Context(), oldest, func(err error) { t.Error(err) }))
 	replayed(t, store, oldest).requireChain(wanted)
-	empty := startEmpty(t, 1)
+	empty := startInMemory(t, emptyNode)
 	if _, err := empty.replayJob(store, all[0].Mark.Time()).Restore(t.Context(), empty.Addrs, 0); err == nil || !strings.Contains(err.Error(), "begins at") {
 		t.Errorf("a restore of a pruned instant gives %v", err)
 	}

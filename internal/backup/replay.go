@@ -150,7 +150,7 @@ func (r *replay) open(id uint32) (err error) {
 // check compares each partition with what its leader has told.
 func (r *replay) check(m *marks.Mark) error {
 	for _, want := range m.Entries {
-		got := marks.Entry{Partition: want.Partition}
+		got := marks.Entry{Partition: want.Partition, Sum: want.Sum}
 		if p := r.parts[want.Partition]; p != nil {
 			got.Term, got.Index, got.Digest = p.Position()
 		}

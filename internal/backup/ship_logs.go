@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/api"
@@ -99,15 +100,26 @@ func (s *Shipper) shipLogs(ctx context.Context, from, to *marks.Mark) ([]marks.P
 
 // shipLog reads a partition's entries after one. The packs that it fills are sent under uploading.
 func (sh *shipment) shipLog(ctx, uploading context.Context, at marks.Entry) error {
-	i := slices.IndexFunc(sh.to.Entries, func(e marks.Entry) bool { return e.Partition == at.Partition })
+	i := slices.IndexFunc(sh.to.Manifest.Copies, func(c *api.Copy) bool { return c.Partition == at.Partition })
 	if i < 0 {
 		return fmt.Errorf("%w: the layout has lost partition %d", errGap, at.Partition)
 	}
-	end := sh.to.Entries[i]
+	end, known := &sh.to.Entries[i], at.Sum
+	if known != 0 { // That entry is read again. A cut is never the first of its term.
+		at.Index--
+	}
 	for at.Index < end.Index {
 		read, err := sh.readLog(ctx, &api.LogRange{Partition: at.Partition, AfterTerm: at.Term, AfterIndex: at.Index, ToIndex: end.Index})
 		if err != nil {
 			return fmt.Errorf("partition %d, after entry %d: %w", at.Partition, at.Index, err)
+		}
+		if known != 0 {
+			if sumOf(read.Entries[0]) != known {
+				return fmt.Errorf("%w: partition %d has another entry %d, as on a disk that was put back", errGap, at.Partition, at.Index+1)
+			}
+			if at.Index, known, read.Entries = at.Index+1, 0, read.Entries[1:]; len(read.Entries) == 0 {
+				continue
+			}
 		}
 		var born []marks.Entry
 		for _, e := range read.Entries {
@@ -119,12 +131,35 @@ func (sh *shipment) shipLog(ctx, uploading context.Context, at marks.Entry) erro
 			}
 		}
 		sh.add(uploading, at.Partition, read, born)
+		if at.Index == end.Index {
+			end.Sum = sumOf(read.Entries[len(read.Entries)-1])
+		}
 	}
 	if at.Term != end.Term || at.Index != end.Index {
 		return fmt.Errorf("%w: partition %d has had another history", errGap, at.Partition)
 	}
 	return nil
 }
+
+// sumEntries is for a mark that no log leads to. It passes over entries that are gone, since the next mark is then a gap too.
+func (s *Shipper) sumEntries(ctx context.Context, m *marks.Mark) error {
+	sh, entries := &shipment{Shipper: s, to: m}, make([]*marks.Entry, len(m.Entries))
+	for i := range entries {
+		entries[i] = &m.Entries[i]
+	}
+	return each(ctx, entries, func(ctx context.Context, e *marks.Entry) error {
+		read, err := sh.readLog(ctx, &api.LogRange{Partition: e.Partition, AfterTerm: e.Term, AfterIndex: e.Index - 1, ToIndex: e.Index})
+		if errors.Is(err, errGap) {
+			return nil
+		} else if err == nil {
+			e.Sum = sumOf(read.Entries[0])
+		}
+		return err
+	})
+}
+
+// sumOf is never 0.
+func sumOf(e *api.LogEntry) uint64 { return xxhash.Sum64(e.Data) | 1 }
 
 func logged(e *api.LogEntry) replica.Logged {
 	return replica.Logged{Term: e.Term, Index: e.Index, Data: e.Data}

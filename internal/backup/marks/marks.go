@@ -69,6 +69,8 @@ type Entry struct {
 	Term      uint64 `json:"term,string"`
 	Index     uint64 `json:"index,string"`
 	Digest    uint64 `json:"digest,string"`
+	// Sum is the entry's checksum, or 0 if that is unknown. Disks that were put back can give a term and an index to a second entry.
+	Sum uint64 `json:"sum,string,omitempty"`
 }
 
 // Time is by the cluster's clock.
