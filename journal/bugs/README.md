@@ -700,3 +700,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [filters-under-test](filters-under-test.md) | Budgets of memory that did not add up, and a saved filter that was read whole |
 | [shelf-under-test](shelf-under-test.md) | Sleeping runs on real processes, and a backlog whose fetched rows pushed each other out |
 | [rows-under-test](rows-under-test.md) | Followers' rows: a copy that outvoted the sound replica, and a link that they fill |
+| [archive-under-test](archive-under-test.md) | A stranger's prune, a lost pin, and two histories with one term |

@@ -21,7 +21,7 @@ The figures in this table are a prototype's, with three nodes on one overloaded 
 - **A mark's time is that of the second round**, the median of the leaders' stamps. With the first round's, as for backups, `--at T` could hold a
   write that was sent just after T.
 - **`ReadLog` names the term before its range.** Logs that agree on a term at an index agree up to there, so pieces from any replicas fit, and a
-  replica of a history that a vouch has given up cannot be mixed in.
+  replica of a history that a vouch has given up cannot be mixed in. Disks that were put back can repeat a term, so a mark also has its entries' checksums.
 - **Entries of all partitions share packs** of 8 MiB. The prototype wrote an object for each partition and mark, which is 200 writes a second for
   a thousand idle partitions. A pack's name has its mark's number, so a prune needs no rule about age and reads no mark.
 - **A base's cut is itself a mark**, made in the shipper's loop, and marks go on while it is uploaded. A first plan matched bases to marks by
@@ -68,7 +68,7 @@ replica, forks included. Twelve seeds compared 103 digests. The planted bug `rep
 
 ## Left open
 
-- A replay runs on one machine, with a barrier after each pack. Its speed on a large state was not measured. A standby would have nodes replay.
-- A replay passes refused items on from each mark's layout, but no test has one.
+- A replay runs on one machine, with a barrier after each pack. 245,000 bookings in 201 MB of packs took it 36 s of CPU. A standby would have nodes replay.
+- A replay passes refused items on from each mark's layout, but only [a trial by hand](../bugs/archive-under-test.md) has had one.
 - The shipper of a cluster whose bases keep failing prunes nothing.
 - Nothing reads old packs until a restore does.
