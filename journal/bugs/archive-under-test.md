@@ -29,8 +29,8 @@ run did not collapse. Failed attempts can pause the healthy partitions for a fif
 The tests of a raise set the older log's time to 5 s, which was the constant, so they are as strict as before. But nothing held the default to its minute, and a test now does, in
 virtual time. The changes to the tests of monitoring, of rights and of the catalog only add checks.
 
-The simulator's first twelve seeds had gone from 79 s to 128 s. A profile of those has the archive's task at 0.5% of the CPU. The task's draws give every seed another course, and
-seeds cost from 3 to 56 s. The dearest made no mark at all. So the task was left as it is.
+The simulator's first twelve seeds had gone from 79 s to 128 s. A profile of those has the archive's task at 0.5% of the CPU. Twenty seeds took 314 s of CPU and
+25.5 million events with it, and 348 s and 24.9 million without. Seed 11 alone takes over 50 s either way. So the task was left as it is.
 
 The archive's own tests spent half of their CPU in the kernel, much of it creating the nodes' files, and most now keep those in memory.
 
