@@ -128,9 +128,10 @@ func (l *lane) noteQuery(q *api.Query, reply *api.Reply) {
 	}
 	switch kind := q.Kind.(type) {
 	case *api.Query_Get:
-		// A read that only ends a turn is shown to nobody. One that is told that the key is busy is made again, in turn.
+		// A read that only ends a turn is shown to nobody. One that only looks, and finds the key busy, is made again in turn.
 		if q.Turn != api.Turn_TURN_UNSPECIFIED || q.EndsTurn == 0 {
-			raiseTo(h.indexOf(kind.Get.Key, reply.GetBusy()), l.index.Load())
+			looks := q.Turn == api.Turn_TURN_NOT_YET || q.Turn == api.Turn_TURN_ONLY_LOOK
+			raiseTo(h.indexOf(kind.Get.Key, looks && reply.GetBusy()), l.index.Load())
 		}
 	case *api.Query_Scan, *api.Query_Changes:
 		raiseTo(&h.any, l.index.Load())

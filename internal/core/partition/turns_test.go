@@ -79,3 +79,17 @@ func TestAReaderOfSeveralKeysGetsEveryOtherTurnAndACommittedValue(t *testing.T) 
 	d.commit()
 	want(t, "the key", string(d.reply(last).GetKey().GetValue()), "abc")
 }
+
+func TestAReaderWhoHasWaitedInVainIsToldThatTheKeyIsBusy(t *testing.T) {
+	d := newDesk(t)
+	first, last := d.read(api.Turn_TURN_AFTER_CONFLICT), uint64(0)
+	for range 8 { // None of them ends its turn.
+		last = d.read(api.Turn_TURN_IF_BUSY)
+	}
+	want(t, "busy, with a turn", d.reply(first).Busy, false)
+	for range 25 {
+		d.pass(50 * time.Millisecond)
+	}
+	want(t, "the last one's turn", d.reply(last).Turn, 0)
+	want(t, "busy, without one", d.reply(last).Busy, true)
+}

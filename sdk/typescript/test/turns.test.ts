@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { counters, workflow, type Client } from "keelson";
-import { CommandSchema, Turn as Wish } from "../src/gen/api/command_pb.js";
+import { CommandSchema, ReplySchema, Turn as Wish } from "../src/gen/api/command_pb.js";
 import { PrefetchedSchema } from "../src/gen/api/workers_pb.js";
 import { create, fromBinary } from "../src/protobuf.js";
 import { open, serve } from "./fixture.js";
@@ -54,6 +54,20 @@ describe("a turn", () => {
     assert.ok(count("query") < count("command"), `there were ${count("query")} reads for ${count("command")} commands`);
     assert.equal(await numbers.get(client, "k"), 200);
   });
+
+  for (const [busy, askers] of [
+    [true, 1],
+    [false, 9],
+  ] as const) {
+    test(`that is not given leaves ${askers} of 9 readers asking for a key that is ${busy ? "busy" : "quiet"}`, async (t) => {
+      const { driver } = await open(t);
+      const asks = t.mock.method(driver, "ask", () => new Promise(() => {}));
+      asks.mock.mockImplementationOnce(async () => create(ReplySchema, { busy, kind: { case: "key", value: { key: "k" } } }));
+      const reads = Array.from({ length: 10 }, () => driver.turns.take("k", Wish.IF_BUSY));
+      assert.equal((await reads[0]!).turn, undefined);
+      assert.equal(asks.mock.callCount(), 1 + askers);
+    });
+  }
 
   test("that comes late does not take the place of a later one", async (t) => {
     const client = await open(t);

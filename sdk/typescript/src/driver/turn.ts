@@ -123,7 +123,7 @@ class Line {
   #reader?: Share;
   /** Counts the commands on their way. The line outlives them, since a later turn may go on from what they leave. */
   #unanswered = 0;
-  /** A command has got through since the last sweep, and when one last had. */
+  /** A command has got through since the last sweep, or the leader has answered for a busy key, and when that last happened. */
   #moved = false;
   #movedMs = 0;
   /** What the commands so far will leave, if that is known. They are one chain, each resting on the one before, and chains are counted. */
@@ -223,17 +223,19 @@ class Line {
     const kind = { case: "get", value: { key: this.key } } as const;
     const query = { consistency: Consistency.HINT, turn: reader.wish, endsTurn: inLine ? this.#letGo() : 0n, kind };
     let value, turn;
+    let busy = false;
     try {
       const reply = await this.turns.driver.ask(query, reader.signal);
       value = partOf(reply, "key");
-      turn = reply.turn;
+      ({ turn, busy } = reply);
     } catch (error) {
       if (query.endsTurn) this.end(query.endsTurn); // The query may not have been sent.
       throw error;
     } finally {
       if (inLine) this.#asking = false;
-      // Nobody needs to wait for a key that is not busy.
-      if (inLine && !turn) this.#dismiss(() => !this.#held && !this.#reader);
+      if (inLine && (turn || busy)) this.#moved = true;
+      // Nobody needs to wait for a key that is not busy. If it is, the next asks for all, or a crowd would keep the leader's line too long.
+      if (inLine && !turn) this.#dismiss(() => !this.#held && !this.#reader && !busy);
     }
     if (!turn) return { value };
     const line = inLine ? this : this.turns.lineOf(this.key);
