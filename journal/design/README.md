@@ -181,6 +181,7 @@ In about the order of the work.
 | [overload](overload.md) | Working off an overload |
 | [The collector's share](collector-share.md) | A node that would collect often lets more garbage gather, as far as its memory has room. |
 | [A window of steps](window-of-steps.md) | A saturated leader finishes runs before it starts others. |
+| [What bounds a burst](bursts.md) | A crowd on a busy key renewed itself, and the window sees only a part of the steps under way. |
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
 | [one-link](one-link.md) | One link and one clock for a node's partitions |
