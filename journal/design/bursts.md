@@ -31,7 +31,7 @@ These pairs have one partition, six workers, a skew of 1.6, and 300 ms added to 
 | 1 | 732, 292 | 2,405, 305 | 7.3, 7.3 |
 | 2 | 574, 45 | 571, 124 | 12.7, 13.3 |
 
-In the first, the old build's crowd of 700 came back each second, for 4 s after the fault. **That this is the trickle at full size is an inference**: no scaled burst without a fault had such a crowd.
+In the first, the old build's crowd of 700 came back each second, for 4 s in which hardly a turn ran out. **That this is the trickle at full size is an inference**: no scaled burst without a fault had such a crowd.
 Readers still leave a line that hears nothing for 2 s, but their crowd is not renewed.
 
 ## Found, and not mended: the window does not see most steps
