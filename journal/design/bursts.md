@@ -53,6 +53,9 @@ We tried a window that goes by its peak in the last 200 ms, and also counts the 
 Workers got a tenth cheaper, but there were more entries, and the rate did not move. It would also hold a saturated leader to under 3,840 runs a second, which may cost capacity.
 So it waits for a quiet machine. To count a run only until its first step arrives would lift that bound.
 
+**Two runs with a tighter window had gaps of 9 and 11 s**, the second with nothing stolen. One had 256 steps, and one this memory. A gap is one client's, so a worker may only have lost
+its claims to the others. We did not trace it, and it must be understood before the window is tightened.
+
 ## Wrong guesses
 
 | the guess | what we counted |
