@@ -701,3 +701,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [shelf-under-test](shelf-under-test.md) | Sleeping runs on real processes, and a backlog whose fetched rows pushed each other out |
 | [rows-under-test](rows-under-test.md) | Followers' rows: a copy that outvoted the sound replica, and a link that they fill |
 | [archive-under-test](archive-under-test.md) | A stranger's prune, a lost pin, and two histories with one term |
+| [a-wait-that-passed-down-a-busy-id](a-wait-that-passed-down-a-busy-id.md) | One terminated call delayed all later refunds under its id |
