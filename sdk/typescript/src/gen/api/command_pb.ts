@@ -918,7 +918,7 @@ export type Reply = Message<"keelson.v1.Reply"> & {
   turn: bigint;
 
   /**
-   * The key is busy. Only for TURN_NOT_YET.
+   * The key is busy. For a reader who only looks, or who has waited for a turn in vain.
    *
    * @generated from field: bool busy = 21;
    */
