@@ -4,6 +4,7 @@ package audit
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -118,7 +119,13 @@ func (a *Audit) Checklist() (lines []string) {
 		sleepersStay: a.schedule.Sleeping.Count == 0, endedStay: a.schedule.Ended == 0, namesStay: !a.schedule.Filled(),
 		memoryKept: a.schedule.NodeMemoryMB == 0,
 	}
-	for _, p := range a.promises {
+	listed := slices.Clone(a.promises)
+	for _, p := range slices.Sorted(maps.Keys(a.breaches)) {
+		if !slices.Contains(listed, p) { // No breach may go unsaid.
+			listed = append(listed, p)
+		}
+	}
+	for _, p := range listed {
 		if b := a.breaches[p]; b != nil {
 			lines = append(lines, fmt.Sprintf("FAILED  %s. %d against it: %s%s", p, b.count, strings.Join(b.examples, "; "), b.worst))
 		} else if !untested[p] {
