@@ -40,3 +40,4 @@
 | [checks-of-format-13](checks-of-format-13.md) | The checks of format 13's rules |
 | [tests-replaced-for-format-13-fuzzer](tests-replaced-for-format-13-fuzzer.md) | The changes to the fuzzer and the simulator for format 13 |
 | [promises-with-rows-and-shelf](promises-with-rows-and-shelf.md) | The promises, with followers' rows, the shelf and the archive |
+| [peak-and-sleepers](peak-and-sleepers.md) | The peak and the sleepers, at full size |
