@@ -48,6 +48,8 @@ Python's own tests have one more.
 - A converted value is still written back within a binary encoding or a changed text, and into a next input by a higher version. A Go type with a `big.Float` of its own precision rounds a number that the code changes
 - A union within a pydantic model may read a long fraction for an `int` as its next type
 - The limits of converted values [hold in TypeScript too](converted-values-in-typescript.md#what-remains)
+- In [one run](../runs/peak-and-sleepers.md) of `failover.json`, format 13 stalled for up to 755 ms outside any fault, and its p99 was 1.8 times that of `c0b31c01`. The cause is unknown
+- The backlog of `overload.json` ends in a trickle, and its p99 is worse than that of `c0b31c01`. With `--follower-rows never` it also lasted longer, in one run
 - Six hundred waits hold up their HTTP/2 connection, where 250 did
 - A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`
 
