@@ -31,6 +31,9 @@ const (
 	Bulk_ACTION_PAUSE     Bulk_Action = 3
 	Bulk_ACTION_RESUME    Bulk_Action = 4
 	Bulk_ACTION_SIGNAL    Bulk_Action = 10
+	// Ends the retention of runs that have ended, replaced ones too. It counts as refused a run that is live, that other work
+	// still needs, or that owes a compensation, unless the filter asks for those. It needs format 13.
+	Bulk_ACTION_DELETE Bulk_Action = 11
 )
 
 // Enum value maps for Bulk_Action.
@@ -42,6 +45,7 @@ var (
 		3:  "ACTION_PAUSE",
 		4:  "ACTION_RESUME",
 		10: "ACTION_SIGNAL",
+		11: "ACTION_DELETE",
 	}
 	Bulk_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -50,6 +54,7 @@ var (
 		"ACTION_PAUSE":       3,
 		"ACTION_RESUME":      4,
 		"ACTION_SIGNAL":      10,
+		"ACTION_DELETE":      11,
 	}
 )
 
@@ -133,14 +138,15 @@ func (BulkInfo_Status) EnumDescriptor() ([]byte, []int) {
 	return file_api_bulk_proto_rawDescGZIP(), []int{2, 0}
 }
 
-// Bulk does one thing to each run that a filter finds and that has not ended. It goes on without its client, and
-// treats no run twice. The filter is judged in the entry that treats a run. Runs that begin after it are left out.
+// Bulk does one thing to each run that a filter finds and that has not ended, or deletes those that have. It goes on without
+// its client, and treats no run twice. The filter is judged in the entry that treats a run. Runs that begin after it are left out.
 type Bulk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's name for it. A repeat changes nothing, and a different request with the same id is ALREADY_EXISTS.
 	// Once the action is over, its id is kept for the retention of runs.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// It must not be empty: to mean all runs, set unfinished. It has no page, limit or count_only.
+	// It must not be empty: to mean all live runs, set unfinished. It has no page, limit or count_only.
+	// That of a deletion has no condition that only live runs meet.
 	Filter *ListRuns   `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	Action Bulk_Action `protobuf:"varint,3,opt,name=action,proto3,enum=keelson.v1.Bulk_Action" json:"action,omitempty"`
 	Reason string      `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -152,7 +158,10 @@ type Bulk struct {
 	// The most runs a second, which partitions share by their slots. 0 means 2,000.
 	Rate uint32 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"`
 	// If set, only the runs with these uids are treated, and they too must match. At most 1,000. It needs format 13.
-	Uids          []string `protobuf:"bytes,9,rep,name=uids,proto3" json:"uids,omitempty"`
+	Uids []string `protobuf:"bytes,9,rep,name=uids,proto3" json:"uids,omitempty"`
+	// Only for an SDK that takes a deletion, which slot 0 has begun, to another partition: BulkInfo.created_at_ms. The order that
+	// partitions pass on may wait behind data that a full disk refuses.
+	BegunAtMs     int64 `protobuf:"varint,10,opt,name=begun_at_ms,json=begunAtMs,proto3" json:"begun_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +257,13 @@ func (x *Bulk) GetUids() []string {
 		return x.Uids
 	}
 	return nil
+}
+
+func (x *Bulk) GetBegunAtMs() int64 {
+	if x != nil {
+		return x.BegunAtMs
+	}
+	return 0
 }
 
 // StopBulk ends a bulk action early in one partition, which passes that on to those with higher slots.
@@ -537,7 +553,7 @@ var File_api_bulk_proto protoreflect.FileDescriptor
 const file_api_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/bulk.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/runs.proto\"\x92\x03\n" +
+	"keelson.v1\x1a\x0eapi/runs.proto\"\xc5\x03\n" +
 	"\x04Bulk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x06filter\x18\x02 \x01(\v2\x14.keelson.v1.ListRunsR\x06filter\x12/\n" +
@@ -547,7 +563,9 @@ const file_api_bulk_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12%\n" +
 	"\x0epayload_digest\x18\a \x01(\fR\rpayloadDigest\x12\x12\n" +
 	"\x04rate\x18\b \x01(\rR\x04rate\x12\x12\n" +
-	"\x04uids\x18\t \x03(\tR\x04uids\"\x81\x01\n" +
+	"\x04uids\x18\t \x03(\tR\x04uids\x12\x1e\n" +
+	"\vbegun_at_ms\x18\n" +
+	" \x01(\x03R\tbegunAtMs\"\x94\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x14\n" +
@@ -555,7 +573,8 @@ const file_api_bulk_proto_rawDesc = "" +
 	"\fACTION_PAUSE\x10\x03\x12\x11\n" +
 	"\rACTION_RESUME\x10\x04\x12\x11\n" +
 	"\rACTION_SIGNAL\x10\n" +
-	"\"\x1a\n" +
+	"\x12\x11\n" +
+	"\rACTION_DELETE\x10\v\"\x1a\n" +
 	"\bStopBulk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x96\x03\n" +
 	"\bBulkInfo\x12$\n" +

@@ -49,6 +49,11 @@ func (m *Bulk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BegunAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BegunAtMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Uids) > 0 {
 		for iNdEx := len(m.Uids) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Uids[iNdEx])
@@ -396,6 +401,9 @@ func (m *Bulk) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BegunAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BegunAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -797,6 +805,25 @@ func (m *Bulk) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Uids = append(m.Uids, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BegunAtMs", wireType)
+			}
+			m.BegunAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BegunAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1734,6 +1761,25 @@ func (m *Bulk) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Uids = append(m.Uids, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BegunAtMs", wireType)
+			}
+			m.BegunAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BegunAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -166,7 +166,9 @@ type Error struct {
 	LeaderCommits bool `protobuf:"varint,81,opt,name=leader_commits,json=leaderCommits,proto3" json:"leader_commits,omitempty"`
 	// With outcome_unknown: the log has refused this request, but that does not bind its signal's key or its update's id. So only
 	// another request with that key may have applied, or may yet.
-	KeyUnbound    bool `protobuf:"varint,90,opt,name=key_unbound,json=keyUnbound,proto3" json:"key_unbound,omitempty"`
+	KeyUnbound bool `protobuf:"varint,90,opt,name=key_unbound,json=keyUnbound,proto3" json:"key_unbound,omitempty"`
+	// A stream's TRUNCATED: every record below offset was erased on purpose. A consumer group goes on from there.
+	Erased        bool `protobuf:"varint,100,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,12 +294,19 @@ func (x *Error) GetKeyUnbound() bool {
 	return false
 }
 
+func (x *Error) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
 var File_api_errors_proto protoreflect.FileDescriptor
 
 const file_api_errors_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/errors.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/keys.proto\"\xc9\x03\n" +
+	"keelson.v1\x1a\x0eapi/keys.proto\"\xe1\x03\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.keelson.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
@@ -312,7 +321,8 @@ const file_api_errors_proto_rawDesc = "" +
 	"\x0fconditions_held\x18F \x01(\bR\x0econditionsHeld\x12%\n" +
 	"\x0eleader_commits\x18Q \x01(\bR\rleaderCommits\x12\x1f\n" +
 	"\vkey_unbound\x18Z \x01(\bR\n" +
-	"keyUnbound*\xae\x03\n" +
+	"keyUnbound\x12\x16\n" +
+	"\x06erased\x18d \x01(\bR\x06erased*\xae\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +

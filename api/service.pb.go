@@ -776,7 +776,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\x03Add\x12\x0f.keelson.v1.Add\x1a\x15.keelson.v1.AddResult\x120\n" +
 	"\x04Scan\x12\x10.keelson.v1.Scan\x1a\x16.keelson.v1.ScanResult\x12;\n" +
 	"\x04Poll\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse\x12>\n" +
-	"\x05Watch\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse0\x012\xb9\x04\n" +
+	"\x05Watch\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse0\x012\xe8\x04\n" +
 	"\aStreams\x126\n" +
 	"\x06Append\x12\x12.keelson.v1.Append\x1a\x18.keelson.v1.AppendResult\x127\n" +
 	"\x04Read\x12\x17.keelson.v1.ReadRequest\x1a\x16.keelson.v1.ReadResult\x12;\n" +
@@ -785,7 +785,8 @@ const file_api_service_proto_rawDesc = "" +
 	"\x04List\x12\x17.keelson.v1.ListStreams\x1a\x1d.keelson.v1.ListStreamsResult\x12B\n" +
 	"\n" +
 	"ListGroups\x12\x16.keelson.v1.ListGroups\x1a\x1c.keelson.v1.ListGroupsResult\x128\n" +
-	"\x06Retain\x12\x1b.keelson.v1.RetentionChange\x1a\x11.keelson.v1.Empty\x12?\n" +
+	"\x06Retain\x12\x1b.keelson.v1.RetentionChange\x1a\x11.keelson.v1.Empty\x12-\n" +
+	"\x05Erase\x12\x11.keelson.v1.Erase\x1a\x11.keelson.v1.Empty\x12?\n" +
 	"\tSyncGroup\x12\x15.keelson.v1.SyncGroup\x1a\x1b.keelson.v1.SyncGroupResult\x12A\n" +
 	"\rDescribeGroup\x12\x19.keelson.v1.DescribeGroup\x1a\x15.keelson.v1.GroupInfo2\xed\x04\n" +
 	"\x06Queues\x120\n" +
@@ -876,72 +877,73 @@ var file_api_service_proto_goTypes = []any{
 	(*ListStreams)(nil),         // 22: keelson.v1.ListStreams
 	(*ListGroups)(nil),          // 23: keelson.v1.ListGroups
 	(*RetentionChange)(nil),     // 24: keelson.v1.RetentionChange
-	(*SyncGroup)(nil),           // 25: keelson.v1.SyncGroup
-	(*DescribeGroup)(nil),       // 26: keelson.v1.DescribeGroup
-	(*Push)(nil),                // 27: keelson.v1.Push
-	(*Ack)(nil),                 // 28: keelson.v1.Ack
-	(*Extend)(nil),              // 29: keelson.v1.Extend
-	(*Release)(nil),             // 30: keelson.v1.Release
-	(*ListQueues)(nil),          // 31: keelson.v1.ListQueues
-	(*DescribeQueue)(nil),       // 32: keelson.v1.DescribeQueue
-	(*ListDead)(nil),            // 33: keelson.v1.ListDead
-	(*ListLeased)(nil),          // 34: keelson.v1.ListLeased
-	(*Redrive)(nil),             // 35: keelson.v1.Redrive
-	(*EndLease)(nil),            // 36: keelson.v1.EndLease
-	(*Signal)(nil),              // 37: keelson.v1.Signal
-	(*DescribeRun)(nil),         // 38: keelson.v1.DescribeRun
-	(*History)(nil),             // 39: keelson.v1.History
-	(*ListRuns)(nil),            // 40: keelson.v1.ListRuns
-	(*CountRuns)(nil),           // 41: keelson.v1.CountRuns
-	(*Fork)(nil),                // 42: keelson.v1.Fork
-	(*Schedule)(nil),            // 43: keelson.v1.Schedule
-	(*ListSchedules)(nil),       // 44: keelson.v1.ListSchedules
-	(*Bulk)(nil),                // 45: keelson.v1.Bulk
-	(*ListBulks)(nil),           // 46: keelson.v1.ListBulks
-	(*StopBulk)(nil),            // 47: keelson.v1.StopBulk
-	(*Empty)(nil),               // 48: keelson.v1.Empty
-	(*CreateToken)(nil),         // 49: keelson.v1.CreateToken
-	(*RevokeToken)(nil),         // 50: keelson.v1.RevokeToken
-	(*ReinstateTokens)(nil),     // 51: keelson.v1.ReinstateTokens
-	(*LimitChange)(nil),         // 52: keelson.v1.LimitChange
-	(*LimitRemoval)(nil),        // 53: keelson.v1.LimitRemoval
-	(*ListLimits)(nil),          // 54: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 55: keelson.v1.ListUsage
-	(*KeyValue)(nil),            // 56: keelson.v1.KeyValue
-	(*PutResult)(nil),           // 57: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 58: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 59: keelson.v1.AddResult
-	(*ScanResult)(nil),          // 60: keelson.v1.ScanResult
-	(*AppendResult)(nil),        // 61: keelson.v1.AppendResult
-	(*ReadResult)(nil),          // 62: keelson.v1.ReadResult
-	(*StreamInfo)(nil),          // 63: keelson.v1.StreamInfo
-	(*ListStreamsResult)(nil),   // 64: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 65: keelson.v1.ListGroupsResult
-	(*SyncGroupResult)(nil),     // 66: keelson.v1.SyncGroupResult
-	(*GroupInfo)(nil),           // 67: keelson.v1.GroupInfo
-	(*PushResult)(nil),          // 68: keelson.v1.PushResult
-	(*PopResult)(nil),           // 69: keelson.v1.PopResult
-	(*ListQueuesResult)(nil),    // 70: keelson.v1.ListQueuesResult
-	(*QueueInfo)(nil),           // 71: keelson.v1.QueueInfo
-	(*ListDeadResult)(nil),      // 72: keelson.v1.ListDeadResult
-	(*ListLeasedResult)(nil),    // 73: keelson.v1.ListLeasedResult
-	(*RedriveResult)(nil),       // 74: keelson.v1.RedriveResult
-	(*StartResult)(nil),         // 75: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 76: keelson.v1.SignalResult
-	(*UpdateOutcome)(nil),       // 77: keelson.v1.UpdateOutcome
-	(*RunInfo)(nil),             // 78: keelson.v1.RunInfo
-	(*HistoryResult)(nil),       // 79: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 80: keelson.v1.ListRunsResult
-	(*CountRunsResult)(nil),     // 81: keelson.v1.CountRunsResult
-	(*ListSchedulesResult)(nil), // 82: keelson.v1.ListSchedulesResult
-	(*BulkInfo)(nil),            // 83: keelson.v1.BulkInfo
-	(*ListBulksResult)(nil),     // 84: keelson.v1.ListBulksResult
-	(*Rights)(nil),              // 85: keelson.v1.Rights
-	(*NewToken)(nil),            // 86: keelson.v1.NewToken
-	(*TokenList)(nil),           // 87: keelson.v1.TokenList
-	(*Revocation)(nil),          // 88: keelson.v1.Revocation
-	(*ListLimitsResult)(nil),    // 89: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 90: keelson.v1.ListUsageResult
+	(*Erase)(nil),               // 25: keelson.v1.Erase
+	(*SyncGroup)(nil),           // 26: keelson.v1.SyncGroup
+	(*DescribeGroup)(nil),       // 27: keelson.v1.DescribeGroup
+	(*Push)(nil),                // 28: keelson.v1.Push
+	(*Ack)(nil),                 // 29: keelson.v1.Ack
+	(*Extend)(nil),              // 30: keelson.v1.Extend
+	(*Release)(nil),             // 31: keelson.v1.Release
+	(*ListQueues)(nil),          // 32: keelson.v1.ListQueues
+	(*DescribeQueue)(nil),       // 33: keelson.v1.DescribeQueue
+	(*ListDead)(nil),            // 34: keelson.v1.ListDead
+	(*ListLeased)(nil),          // 35: keelson.v1.ListLeased
+	(*Redrive)(nil),             // 36: keelson.v1.Redrive
+	(*EndLease)(nil),            // 37: keelson.v1.EndLease
+	(*Signal)(nil),              // 38: keelson.v1.Signal
+	(*DescribeRun)(nil),         // 39: keelson.v1.DescribeRun
+	(*History)(nil),             // 40: keelson.v1.History
+	(*ListRuns)(nil),            // 41: keelson.v1.ListRuns
+	(*CountRuns)(nil),           // 42: keelson.v1.CountRuns
+	(*Fork)(nil),                // 43: keelson.v1.Fork
+	(*Schedule)(nil),            // 44: keelson.v1.Schedule
+	(*ListSchedules)(nil),       // 45: keelson.v1.ListSchedules
+	(*Bulk)(nil),                // 46: keelson.v1.Bulk
+	(*ListBulks)(nil),           // 47: keelson.v1.ListBulks
+	(*StopBulk)(nil),            // 48: keelson.v1.StopBulk
+	(*Empty)(nil),               // 49: keelson.v1.Empty
+	(*CreateToken)(nil),         // 50: keelson.v1.CreateToken
+	(*RevokeToken)(nil),         // 51: keelson.v1.RevokeToken
+	(*ReinstateTokens)(nil),     // 52: keelson.v1.ReinstateTokens
+	(*LimitChange)(nil),         // 53: keelson.v1.LimitChange
+	(*LimitRemoval)(nil),        // 54: keelson.v1.LimitRemoval
+	(*ListLimits)(nil),          // 55: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 56: keelson.v1.ListUsage
+	(*KeyValue)(nil),            // 57: keelson.v1.KeyValue
+	(*PutResult)(nil),           // 58: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 59: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 60: keelson.v1.AddResult
+	(*ScanResult)(nil),          // 61: keelson.v1.ScanResult
+	(*AppendResult)(nil),        // 62: keelson.v1.AppendResult
+	(*ReadResult)(nil),          // 63: keelson.v1.ReadResult
+	(*StreamInfo)(nil),          // 64: keelson.v1.StreamInfo
+	(*ListStreamsResult)(nil),   // 65: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 66: keelson.v1.ListGroupsResult
+	(*SyncGroupResult)(nil),     // 67: keelson.v1.SyncGroupResult
+	(*GroupInfo)(nil),           // 68: keelson.v1.GroupInfo
+	(*PushResult)(nil),          // 69: keelson.v1.PushResult
+	(*PopResult)(nil),           // 70: keelson.v1.PopResult
+	(*ListQueuesResult)(nil),    // 71: keelson.v1.ListQueuesResult
+	(*QueueInfo)(nil),           // 72: keelson.v1.QueueInfo
+	(*ListDeadResult)(nil),      // 73: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 74: keelson.v1.ListLeasedResult
+	(*RedriveResult)(nil),       // 75: keelson.v1.RedriveResult
+	(*StartResult)(nil),         // 76: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 77: keelson.v1.SignalResult
+	(*UpdateOutcome)(nil),       // 78: keelson.v1.UpdateOutcome
+	(*RunInfo)(nil),             // 79: keelson.v1.RunInfo
+	(*HistoryResult)(nil),       // 80: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 81: keelson.v1.ListRunsResult
+	(*CountRunsResult)(nil),     // 82: keelson.v1.CountRunsResult
+	(*ListSchedulesResult)(nil), // 83: keelson.v1.ListSchedulesResult
+	(*BulkInfo)(nil),            // 84: keelson.v1.BulkInfo
+	(*ListBulksResult)(nil),     // 85: keelson.v1.ListBulksResult
+	(*Rights)(nil),              // 86: keelson.v1.Rights
+	(*NewToken)(nil),            // 87: keelson.v1.NewToken
+	(*TokenList)(nil),           // 88: keelson.v1.TokenList
+	(*Revocation)(nil),          // 89: keelson.v1.Revocation
+	(*ListLimitsResult)(nil),    // 90: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 91: keelson.v1.ListUsageResult
 }
 var file_api_service_proto_depIdxs = []int32{
 	10, // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
@@ -963,108 +965,110 @@ var file_api_service_proto_depIdxs = []int32{
 	22, // 16: keelson.v1.Streams.List:input_type -> keelson.v1.ListStreams
 	23, // 17: keelson.v1.Streams.ListGroups:input_type -> keelson.v1.ListGroups
 	24, // 18: keelson.v1.Streams.Retain:input_type -> keelson.v1.RetentionChange
-	25, // 19: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
-	26, // 20: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
-	27, // 21: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
-	3,  // 22: keelson.v1.Queues.Pop:input_type -> keelson.v1.PopRequest
-	28, // 23: keelson.v1.Queues.Ack:input_type -> keelson.v1.Ack
-	29, // 24: keelson.v1.Queues.Extend:input_type -> keelson.v1.Extend
-	30, // 25: keelson.v1.Queues.Release:input_type -> keelson.v1.Release
-	31, // 26: keelson.v1.Queues.List:input_type -> keelson.v1.ListQueues
-	32, // 27: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
-	33, // 28: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
-	34, // 29: keelson.v1.Queues.ListLeased:input_type -> keelson.v1.ListLeased
-	35, // 30: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
-	36, // 31: keelson.v1.Queues.EndLease:input_type -> keelson.v1.EndLease
-	4,  // 32: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
-	14, // 33: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
-	37, // 34: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
-	6,  // 35: keelson.v1.Workflows.Update:input_type -> keelson.v1.UpdateRequest
-	38, // 36: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
-	7,  // 37: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
-	39, // 38: keelson.v1.Workflows.History:input_type -> keelson.v1.History
-	40, // 39: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
-	41, // 40: keelson.v1.Workflows.Count:input_type -> keelson.v1.CountRuns
-	8,  // 41: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
-	8,  // 42: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
-	8,  // 43: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
-	8,  // 44: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
-	8,  // 45: keelson.v1.Workflows.StopWaiting:input_type -> keelson.v1.ControlRequest
-	42, // 46: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
-	43, // 47: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
-	44, // 48: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
-	45, // 49: keelson.v1.Bulks.Start:input_type -> keelson.v1.Bulk
-	9,  // 50: keelson.v1.Bulks.Describe:input_type -> keelson.v1.DescribeBulk
-	46, // 51: keelson.v1.Bulks.List:input_type -> keelson.v1.ListBulks
-	47, // 52: keelson.v1.Bulks.Stop:input_type -> keelson.v1.StopBulk
-	48, // 53: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
-	49, // 54: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
-	48, // 55: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
-	50, // 56: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
-	51, // 57: keelson.v1.Tokens.Reinstate:input_type -> keelson.v1.ReinstateTokens
-	52, // 58: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
-	53, // 59: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
-	54, // 60: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
-	55, // 61: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
-	56, // 62: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	57, // 63: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	58, // 64: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	59, // 65: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	60, // 66: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 67: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 68: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	61, // 69: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	62, // 70: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	62, // 71: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	63, // 72: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	64, // 73: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
-	65, // 74: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
-	48, // 75: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	66, // 76: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	67, // 77: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	68, // 78: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	69, // 79: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	48, // 80: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	48, // 81: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	48, // 82: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	70, // 83: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
-	71, // 84: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	72, // 85: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	73, // 86: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
-	74, // 87: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	48, // 88: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
-	5,  // 89: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	75, // 90: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	76, // 91: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	77, // 92: keelson.v1.Workflows.Update:output_type -> keelson.v1.UpdateOutcome
-	78, // 93: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	78, // 94: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	79, // 95: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	80, // 96: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	81, // 97: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
-	48, // 98: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	48, // 99: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	48, // 100: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	48, // 101: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	48, // 102: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
-	48, // 103: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	48, // 104: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	82, // 105: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	83, // 106: keelson.v1.Bulks.Start:output_type -> keelson.v1.BulkInfo
-	83, // 107: keelson.v1.Bulks.Describe:output_type -> keelson.v1.BulkInfo
-	84, // 108: keelson.v1.Bulks.List:output_type -> keelson.v1.ListBulksResult
-	83, // 109: keelson.v1.Bulks.Stop:output_type -> keelson.v1.BulkInfo
-	85, // 110: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
-	86, // 111: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
-	87, // 112: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
-	88, // 113: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
-	87, // 114: keelson.v1.Tokens.Reinstate:output_type -> keelson.v1.TokenList
-	48, // 115: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
-	48, // 116: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
-	89, // 117: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
-	90, // 118: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
-	62, // [62:119] is the sub-list for method output_type
-	5,  // [5:62] is the sub-list for method input_type
+	25, // 19: keelson.v1.Streams.Erase:input_type -> keelson.v1.Erase
+	26, // 20: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
+	27, // 21: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
+	28, // 22: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
+	3,  // 23: keelson.v1.Queues.Pop:input_type -> keelson.v1.PopRequest
+	29, // 24: keelson.v1.Queues.Ack:input_type -> keelson.v1.Ack
+	30, // 25: keelson.v1.Queues.Extend:input_type -> keelson.v1.Extend
+	31, // 26: keelson.v1.Queues.Release:input_type -> keelson.v1.Release
+	32, // 27: keelson.v1.Queues.List:input_type -> keelson.v1.ListQueues
+	33, // 28: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
+	34, // 29: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
+	35, // 30: keelson.v1.Queues.ListLeased:input_type -> keelson.v1.ListLeased
+	36, // 31: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
+	37, // 32: keelson.v1.Queues.EndLease:input_type -> keelson.v1.EndLease
+	4,  // 33: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
+	14, // 34: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
+	38, // 35: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
+	6,  // 36: keelson.v1.Workflows.Update:input_type -> keelson.v1.UpdateRequest
+	39, // 37: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
+	7,  // 38: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
+	40, // 39: keelson.v1.Workflows.History:input_type -> keelson.v1.History
+	41, // 40: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
+	42, // 41: keelson.v1.Workflows.Count:input_type -> keelson.v1.CountRuns
+	8,  // 42: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
+	8,  // 43: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
+	8,  // 44: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
+	8,  // 45: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
+	8,  // 46: keelson.v1.Workflows.StopWaiting:input_type -> keelson.v1.ControlRequest
+	43, // 47: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
+	44, // 48: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
+	45, // 49: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
+	46, // 50: keelson.v1.Bulks.Start:input_type -> keelson.v1.Bulk
+	9,  // 51: keelson.v1.Bulks.Describe:input_type -> keelson.v1.DescribeBulk
+	47, // 52: keelson.v1.Bulks.List:input_type -> keelson.v1.ListBulks
+	48, // 53: keelson.v1.Bulks.Stop:input_type -> keelson.v1.StopBulk
+	49, // 54: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
+	50, // 55: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
+	49, // 56: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
+	51, // 57: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
+	52, // 58: keelson.v1.Tokens.Reinstate:input_type -> keelson.v1.ReinstateTokens
+	53, // 59: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
+	54, // 60: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
+	55, // 61: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
+	56, // 62: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
+	57, // 63: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	58, // 64: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	59, // 65: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	60, // 66: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	61, // 67: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 68: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 69: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	62, // 70: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	63, // 71: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	63, // 72: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	64, // 73: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	65, // 74: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	66, // 75: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	49, // 76: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	49, // 77: keelson.v1.Streams.Erase:output_type -> keelson.v1.Empty
+	67, // 78: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	68, // 79: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	69, // 80: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	70, // 81: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	49, // 82: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	49, // 83: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	49, // 84: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	71, // 85: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	72, // 86: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	73, // 87: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	74, // 88: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
+	75, // 89: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	49, // 90: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
+	5,  // 91: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	76, // 92: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	77, // 93: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	78, // 94: keelson.v1.Workflows.Update:output_type -> keelson.v1.UpdateOutcome
+	79, // 95: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	79, // 96: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	80, // 97: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	81, // 98: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	82, // 99: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
+	49, // 100: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	49, // 101: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	49, // 102: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	49, // 103: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	49, // 104: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
+	49, // 105: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	49, // 106: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	83, // 107: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	84, // 108: keelson.v1.Bulks.Start:output_type -> keelson.v1.BulkInfo
+	84, // 109: keelson.v1.Bulks.Describe:output_type -> keelson.v1.BulkInfo
+	85, // 110: keelson.v1.Bulks.List:output_type -> keelson.v1.ListBulksResult
+	84, // 111: keelson.v1.Bulks.Stop:output_type -> keelson.v1.BulkInfo
+	86, // 112: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
+	87, // 113: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
+	88, // 114: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
+	89, // 115: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
+	88, // 116: keelson.v1.Tokens.Reinstate:output_type -> keelson.v1.TokenList
+	49, // 117: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
+	49, // 118: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
+	90, // 119: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
+	91, // 120: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
+	63, // [63:121] is the sub-list for method output_type
+	5,  // [5:63] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

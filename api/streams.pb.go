@@ -387,6 +387,60 @@ func (x *RetentionChange) GetMaxBytes() uint64 {
 	return 0
 }
 
+// Erase deletes a stream's records below an offset. Offsets go on. A read from below it is TRUNCATED, with Error.erased. It needs format 13.
+type Erase struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// It must be set. One beyond the stream's end is a CONFLICT, so that a repeat never erases a later record.
+	Before        *uint64 `protobuf:"varint,2,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erase) Reset() {
+	*x = Erase{}
+	mi := &file_api_streams_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erase) ProtoMessage() {}
+
+func (x *Erase) ProtoReflect() protoreflect.Message {
+	mi := &file_api_streams_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erase.ProtoReflect.Descriptor instead.
+func (*Erase) Descriptor() ([]byte, []int) {
+	return file_api_streams_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Erase) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *Erase) GetBefore() uint64 {
+	if x != nil && x.Before != nil {
+		return *x.Before
+	}
+	return 0
+}
+
 // Read returns records in order. It can wait for the first. A page may end before its limit, and before the stream does.
 type Read struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +466,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_streams_proto_msgTypes[6]
+	mi := &file_api_streams_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +478,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[6]
+	mi := &file_api_streams_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +491,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{6}
+	return file_api_streams_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Read) GetStream() string {
@@ -526,7 +580,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_api_streams_proto_msgTypes[7]
+	mi := &file_api_streams_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +592,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[7]
+	mi := &file_api_streams_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +605,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{7}
+	return file_api_streams_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadResult) GetRecords() []*Record {
@@ -598,7 +652,7 @@ type DescribeStream struct {
 
 func (x *DescribeStream) Reset() {
 	*x = DescribeStream{}
-	mi := &file_api_streams_proto_msgTypes[8]
+	mi := &file_api_streams_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +664,7 @@ func (x *DescribeStream) String() string {
 func (*DescribeStream) ProtoMessage() {}
 
 func (x *DescribeStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[8]
+	mi := &file_api_streams_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +677,7 @@ func (x *DescribeStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeStream.ProtoReflect.Descriptor instead.
 func (*DescribeStream) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{8}
+	return file_api_streams_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeStream) GetStream() string {
@@ -650,7 +704,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_api_streams_proto_msgTypes[9]
+	mi := &file_api_streams_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +716,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[9]
+	mi := &file_api_streams_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +729,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{9}
+	return file_api_streams_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamInfo) GetStream() string {
@@ -747,7 +801,7 @@ type ListStreams struct {
 
 func (x *ListStreams) Reset() {
 	*x = ListStreams{}
-	mi := &file_api_streams_proto_msgTypes[10]
+	mi := &file_api_streams_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +813,7 @@ func (x *ListStreams) String() string {
 func (*ListStreams) ProtoMessage() {}
 
 func (x *ListStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[10]
+	mi := &file_api_streams_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +826,7 @@ func (x *ListStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreams.ProtoReflect.Descriptor instead.
 func (*ListStreams) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{10}
+	return file_api_streams_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListStreams) GetPrefix() string {
@@ -808,7 +862,7 @@ type ListStreamsResult struct {
 
 func (x *ListStreamsResult) Reset() {
 	*x = ListStreamsResult{}
-	mi := &file_api_streams_proto_msgTypes[11]
+	mi := &file_api_streams_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +874,7 @@ func (x *ListStreamsResult) String() string {
 func (*ListStreamsResult) ProtoMessage() {}
 
 func (x *ListStreamsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[11]
+	mi := &file_api_streams_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +887,7 @@ func (x *ListStreamsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResult.ProtoReflect.Descriptor instead.
 func (*ListStreamsResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{11}
+	return file_api_streams_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListStreamsResult) GetStreams() []*StreamInfo {
@@ -875,7 +929,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_api_streams_proto_msgTypes[12]
+	mi := &file_api_streams_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +941,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[12]
+	mi := &file_api_streams_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +954,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{12}
+	return file_api_streams_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Position) GetStream() string {
@@ -964,7 +1018,7 @@ type SyncGroup struct {
 
 func (x *SyncGroup) Reset() {
 	*x = SyncGroup{}
-	mi := &file_api_streams_proto_msgTypes[13]
+	mi := &file_api_streams_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1030,7 @@ func (x *SyncGroup) String() string {
 func (*SyncGroup) ProtoMessage() {}
 
 func (x *SyncGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[13]
+	mi := &file_api_streams_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1043,7 @@ func (x *SyncGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncGroup.ProtoReflect.Descriptor instead.
 func (*SyncGroup) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{13}
+	return file_api_streams_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SyncGroup) GetGroup() string {
@@ -1058,7 +1112,7 @@ type SyncGroupResult struct {
 
 func (x *SyncGroupResult) Reset() {
 	*x = SyncGroupResult{}
-	mi := &file_api_streams_proto_msgTypes[14]
+	mi := &file_api_streams_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1124,7 @@ func (x *SyncGroupResult) String() string {
 func (*SyncGroupResult) ProtoMessage() {}
 
 func (x *SyncGroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[14]
+	mi := &file_api_streams_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1137,7 @@ func (x *SyncGroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncGroupResult.ProtoReflect.Descriptor instead.
 func (*SyncGroupResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{14}
+	return file_api_streams_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SyncGroupResult) GetAssigned() []*Position {
@@ -1102,7 +1156,7 @@ type DescribeGroup struct {
 
 func (x *DescribeGroup) Reset() {
 	*x = DescribeGroup{}
-	mi := &file_api_streams_proto_msgTypes[15]
+	mi := &file_api_streams_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1168,7 @@ func (x *DescribeGroup) String() string {
 func (*DescribeGroup) ProtoMessage() {}
 
 func (x *DescribeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[15]
+	mi := &file_api_streams_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1181,7 @@ func (x *DescribeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeGroup.ProtoReflect.Descriptor instead.
 func (*DescribeGroup) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{15}
+	return file_api_streams_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DescribeGroup) GetGroup() string {
@@ -1148,7 +1202,7 @@ type GroupInfo struct {
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_api_streams_proto_msgTypes[16]
+	mi := &file_api_streams_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1214,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[16]
+	mi := &file_api_streams_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1227,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{16}
+	return file_api_streams_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupInfo) GetMembers() []string {
@@ -1212,7 +1266,7 @@ type ListGroups struct {
 
 func (x *ListGroups) Reset() {
 	*x = ListGroups{}
-	mi := &file_api_streams_proto_msgTypes[17]
+	mi := &file_api_streams_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1278,7 @@ func (x *ListGroups) String() string {
 func (*ListGroups) ProtoMessage() {}
 
 func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[17]
+	mi := &file_api_streams_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1291,7 @@ func (x *ListGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
 func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{17}
+	return file_api_streams_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListGroups) GetPrefix() string {
@@ -1280,7 +1334,7 @@ type ListGroupsResult struct {
 
 func (x *ListGroupsResult) Reset() {
 	*x = ListGroupsResult{}
-	mi := &file_api_streams_proto_msgTypes[18]
+	mi := &file_api_streams_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1346,7 @@ func (x *ListGroupsResult) String() string {
 func (*ListGroupsResult) ProtoMessage() {}
 
 func (x *ListGroupsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[18]
+	mi := &file_api_streams_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1359,7 @@ func (x *ListGroupsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsResult.ProtoReflect.Descriptor instead.
 func (*ListGroupsResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{18}
+	return file_api_streams_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListGroupsResult) GetGroups() []*GroupInfo {
@@ -1341,7 +1395,7 @@ type GroupInfo_Stream struct {
 
 func (x *GroupInfo_Stream) Reset() {
 	*x = GroupInfo_Stream{}
-	mi := &file_api_streams_proto_msgTypes[19]
+	mi := &file_api_streams_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1407,7 @@ func (x *GroupInfo_Stream) String() string {
 func (*GroupInfo_Stream) ProtoMessage() {}
 
 func (x *GroupInfo_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[19]
+	mi := &file_api_streams_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1420,7 @@ func (x *GroupInfo_Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo_Stream.ProtoReflect.Descriptor instead.
 func (*GroupInfo_Stream) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_streams_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *GroupInfo_Stream) GetStream() string {
@@ -1433,7 +1487,11 @@ const file_api_streams_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x03 \x01(\x04H\x01R\bmaxBytes\x88\x01\x01B\r\n" +
 	"\v_max_age_msB\f\n" +
 	"\n" +
-	"_max_bytes\"\xb6\x01\n" +
+	"_max_bytes\"G\n" +
+	"\x05Erase\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1b\n" +
+	"\x06before\x18\x02 \x01(\x04H\x00R\x06before\x88\x01\x01B\t\n" +
+	"\a_before\"\xb6\x01\n" +
 	"\x04Read\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x18\n" +
 	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x12\x19\n" +
@@ -1538,7 +1596,7 @@ func file_api_streams_proto_rawDescGZIP() []byte {
 	return file_api_streams_proto_rawDescData
 }
 
-var file_api_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_streams_proto_goTypes = []any{
 	(*Record)(nil),            // 0: keelson.v1.Record
 	(*StreamCondition)(nil),   // 1: keelson.v1.StreamCondition
@@ -1546,29 +1604,30 @@ var file_api_streams_proto_goTypes = []any{
 	(*AppendResult)(nil),      // 3: keelson.v1.AppendResult
 	(*Retain)(nil),            // 4: keelson.v1.Retain
 	(*RetentionChange)(nil),   // 5: keelson.v1.RetentionChange
-	(*Read)(nil),              // 6: keelson.v1.Read
-	(*ReadResult)(nil),        // 7: keelson.v1.ReadResult
-	(*DescribeStream)(nil),    // 8: keelson.v1.DescribeStream
-	(*StreamInfo)(nil),        // 9: keelson.v1.StreamInfo
-	(*ListStreams)(nil),       // 10: keelson.v1.ListStreams
-	(*ListStreamsResult)(nil), // 11: keelson.v1.ListStreamsResult
-	(*Position)(nil),          // 12: keelson.v1.Position
-	(*SyncGroup)(nil),         // 13: keelson.v1.SyncGroup
-	(*SyncGroupResult)(nil),   // 14: keelson.v1.SyncGroupResult
-	(*DescribeGroup)(nil),     // 15: keelson.v1.DescribeGroup
-	(*GroupInfo)(nil),         // 16: keelson.v1.GroupInfo
-	(*ListGroups)(nil),        // 17: keelson.v1.ListGroups
-	(*ListGroupsResult)(nil),  // 18: keelson.v1.ListGroupsResult
-	(*GroupInfo_Stream)(nil),  // 19: keelson.v1.GroupInfo.Stream
+	(*Erase)(nil),             // 6: keelson.v1.Erase
+	(*Read)(nil),              // 7: keelson.v1.Read
+	(*ReadResult)(nil),        // 8: keelson.v1.ReadResult
+	(*DescribeStream)(nil),    // 9: keelson.v1.DescribeStream
+	(*StreamInfo)(nil),        // 10: keelson.v1.StreamInfo
+	(*ListStreams)(nil),       // 11: keelson.v1.ListStreams
+	(*ListStreamsResult)(nil), // 12: keelson.v1.ListStreamsResult
+	(*Position)(nil),          // 13: keelson.v1.Position
+	(*SyncGroup)(nil),         // 14: keelson.v1.SyncGroup
+	(*SyncGroupResult)(nil),   // 15: keelson.v1.SyncGroupResult
+	(*DescribeGroup)(nil),     // 16: keelson.v1.DescribeGroup
+	(*GroupInfo)(nil),         // 17: keelson.v1.GroupInfo
+	(*ListGroups)(nil),        // 18: keelson.v1.ListGroups
+	(*ListGroupsResult)(nil),  // 19: keelson.v1.ListGroupsResult
+	(*GroupInfo_Stream)(nil),  // 20: keelson.v1.GroupInfo.Stream
 }
 var file_api_streams_proto_depIdxs = []int32{
 	0,  // 0: keelson.v1.ReadResult.records:type_name -> keelson.v1.Record
-	9,  // 1: keelson.v1.ListStreamsResult.streams:type_name -> keelson.v1.StreamInfo
-	12, // 2: keelson.v1.SyncGroup.holding:type_name -> keelson.v1.Position
-	12, // 3: keelson.v1.SyncGroup.releasing:type_name -> keelson.v1.Position
-	12, // 4: keelson.v1.SyncGroupResult.assigned:type_name -> keelson.v1.Position
-	19, // 5: keelson.v1.GroupInfo.streams:type_name -> keelson.v1.GroupInfo.Stream
-	16, // 6: keelson.v1.ListGroupsResult.groups:type_name -> keelson.v1.GroupInfo
+	10, // 1: keelson.v1.ListStreamsResult.streams:type_name -> keelson.v1.StreamInfo
+	13, // 2: keelson.v1.SyncGroup.holding:type_name -> keelson.v1.Position
+	13, // 3: keelson.v1.SyncGroup.releasing:type_name -> keelson.v1.Position
+	13, // 4: keelson.v1.SyncGroupResult.assigned:type_name -> keelson.v1.Position
+	20, // 5: keelson.v1.GroupInfo.streams:type_name -> keelson.v1.GroupInfo.Stream
+	17, // 6: keelson.v1.ListGroupsResult.groups:type_name -> keelson.v1.GroupInfo
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1583,18 +1642,19 @@ func file_api_streams_proto_init() {
 	}
 	file_api_streams_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_streams_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_streams_proto_msgTypes[6].OneofWrappers = []any{
+	file_api_streams_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_streams_proto_msgTypes[7].OneofWrappers = []any{
 		(*Read_Offset)(nil),
 		(*Read_TimeMs)(nil),
 	}
-	file_api_streams_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_streams_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_streams_proto_rawDesc), len(file_api_streams_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

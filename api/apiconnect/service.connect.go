@@ -75,6 +75,8 @@ const (
 	StreamsListGroupsProcedure = "/keelson.v1.Streams/ListGroups"
 	// StreamsRetainProcedure is the fully-qualified name of the Streams's Retain RPC.
 	StreamsRetainProcedure = "/keelson.v1.Streams/Retain"
+	// StreamsEraseProcedure is the fully-qualified name of the Streams's Erase RPC.
+	StreamsEraseProcedure = "/keelson.v1.Streams/Erase"
 	// StreamsSyncGroupProcedure is the fully-qualified name of the Streams's SyncGroup RPC.
 	StreamsSyncGroupProcedure = "/keelson.v1.Streams/SyncGroup"
 	// StreamsDescribeGroupProcedure is the fully-qualified name of the Streams's DescribeGroup RPC.
@@ -431,6 +433,7 @@ type StreamsClient interface {
 	List(context.Context, *api.ListStreams) (*api.ListStreamsResult, error)
 	ListGroups(context.Context, *api.ListGroups) (*api.ListGroupsResult, error)
 	Retain(context.Context, *api.RetentionChange) (*api.Empty, error)
+	Erase(context.Context, *api.Erase) (*api.Empty, error)
 	SyncGroup(context.Context, *api.SyncGroup) (*api.SyncGroupResult, error)
 	DescribeGroup(context.Context, *api.DescribeGroup) (*api.GroupInfo, error)
 }
@@ -488,6 +491,12 @@ func NewStreamsClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(streamsMethods.ByName("Retain")),
 			connect.WithClientOptions(opts...),
 		),
+		erase: connect.NewClient[api.Erase, api.Empty](
+			httpClient,
+			baseURL+StreamsEraseProcedure,
+			connect.WithSchema(streamsMethods.ByName("Erase")),
+			connect.WithClientOptions(opts...),
+		),
 		syncGroup: connect.NewClient[api.SyncGroup, api.SyncGroupResult](
 			httpClient,
 			baseURL+StreamsSyncGroupProcedure,
@@ -512,6 +521,7 @@ type streamsClient struct {
 	list          *connect.Client[api.ListStreams, api.ListStreamsResult]
 	listGroups    *connect.Client[api.ListGroups, api.ListGroupsResult]
 	retain        *connect.Client[api.RetentionChange, api.Empty]
+	erase         *connect.Client[api.Erase, api.Empty]
 	syncGroup     *connect.Client[api.SyncGroup, api.SyncGroupResult]
 	describeGroup *connect.Client[api.DescribeGroup, api.GroupInfo]
 }
@@ -575,6 +585,15 @@ func (c *streamsClient) Retain(ctx context.Context, req *api.RetentionChange) (*
 	return nil, err
 }
 
+// Erase calls keelson.v1.Streams.Erase.
+func (c *streamsClient) Erase(ctx context.Context, req *api.Erase) (*api.Empty, error) {
+	response, err := c.erase.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SyncGroup calls keelson.v1.Streams.SyncGroup.
 func (c *streamsClient) SyncGroup(ctx context.Context, req *api.SyncGroup) (*api.SyncGroupResult, error) {
 	response, err := c.syncGroup.CallUnary(ctx, connect.NewRequest(req))
@@ -603,6 +622,7 @@ type StreamsHandler interface {
 	List(context.Context, *api.ListStreams) (*api.ListStreamsResult, error)
 	ListGroups(context.Context, *api.ListGroups) (*api.ListGroupsResult, error)
 	Retain(context.Context, *api.RetentionChange) (*api.Empty, error)
+	Erase(context.Context, *api.Erase) (*api.Empty, error)
 	SyncGroup(context.Context, *api.SyncGroup) (*api.SyncGroupResult, error)
 	DescribeGroup(context.Context, *api.DescribeGroup) (*api.GroupInfo, error)
 }
@@ -656,6 +676,12 @@ func NewStreamsHandler(svc StreamsHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(streamsMethods.ByName("Retain")),
 		connect.WithHandlerOptions(opts...),
 	)
+	streamsEraseHandler := connect.NewUnaryHandlerSimple(
+		StreamsEraseProcedure,
+		svc.Erase,
+		connect.WithSchema(streamsMethods.ByName("Erase")),
+		connect.WithHandlerOptions(opts...),
+	)
 	streamsSyncGroupHandler := connect.NewUnaryHandlerSimple(
 		StreamsSyncGroupProcedure,
 		svc.SyncGroup,
@@ -684,6 +710,8 @@ func NewStreamsHandler(svc StreamsHandler, opts ...connect.HandlerOption) (strin
 			streamsListGroupsHandler.ServeHTTP(w, r)
 		case StreamsRetainProcedure:
 			streamsRetainHandler.ServeHTTP(w, r)
+		case StreamsEraseProcedure:
+			streamsEraseHandler.ServeHTTP(w, r)
 		case StreamsSyncGroupProcedure:
 			streamsSyncGroupHandler.ServeHTTP(w, r)
 		case StreamsDescribeGroupProcedure:
@@ -723,6 +751,10 @@ func (UnimplementedStreamsHandler) ListGroups(context.Context, *api.ListGroups) 
 
 func (UnimplementedStreamsHandler) Retain(context.Context, *api.RetentionChange) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Streams.Retain is not implemented"))
+}
+
+func (UnimplementedStreamsHandler) Erase(context.Context, *api.Erase) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Streams.Erase is not implemented"))
 }
 
 func (UnimplementedStreamsHandler) SyncGroup(context.Context, *api.SyncGroup) (*api.SyncGroupResult, error) {

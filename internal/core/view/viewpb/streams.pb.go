@@ -42,9 +42,11 @@ type StreamHead struct {
 	// Where each epoch begins in which records have been appended, the oldest first. Epoch 0 is left out.
 	Epochs []*StreamEpoch `protobuf:"bytes,40,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// The api.Provenance of the last epoch in which records have been appended.
-	Term          uint64 `protobuf:"varint,41,opt,name=term,proto3" json:"term,omitempty"`
-	TermFrom      uint64 `protobuf:"varint,42,opt,name=term_from,json=termFrom,proto3" json:"term_from,omitempty"`
-	TermBefore    uint64 `protobuf:"varint,43,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
+	Term       uint64 `protobuf:"varint,41,opt,name=term,proto3" json:"term,omitempty"`
+	TermFrom   uint64 `protobuf:"varint,42,opt,name=term_from,json=termFrom,proto3" json:"term_from,omitempty"`
+	TermBefore uint64 `protobuf:"varint,43,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
+	// The records below it were erased on purpose. It is at most first.
+	ErasedBelow   uint64 `protobuf:"varint,44,opt,name=erased_below,json=erasedBelow,proto3" json:"erased_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *StreamHead) GetTermFrom() uint64 {
 func (x *StreamHead) GetTermBefore() uint64 {
 	if x != nil {
 		return x.TermBefore
+	}
+	return 0
+}
+
+func (x *StreamHead) GetErasedBelow() uint64 {
+	if x != nil {
+		return x.ErasedBelow
 	}
 	return 0
 }
@@ -599,7 +608,7 @@ var File_internal_core_view_viewpb_streams_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_streams_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/view/viewpb/streams.proto\x12\fkeelson.view\"\xa5\x04\n" +
+	"'internal/core/view/viewpb/streams.proto\x12\fkeelson.view\"\xc8\x04\n" +
 	"\n" +
 	"StreamHead\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x04R\x06stored\x12\x14\n" +
@@ -621,7 +630,8 @@ const file_internal_core_view_viewpb_streams_proto_rawDesc = "" +
 	"\x04term\x18) \x01(\x04R\x04term\x12\x1b\n" +
 	"\tterm_from\x18* \x01(\x04R\btermFrom\x12\x1f\n" +
 	"\vterm_before\x18+ \x01(\x04R\n" +
-	"termBefore\";\n" +
+	"termBefore\x12!\n" +
+	"\ferased_below\x18, \x01(\x04R\verasedBelow\";\n" +
 	"\vStreamEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa6\x01\n" +

@@ -49,6 +49,13 @@ func (m *StreamHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ErasedBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedBelow))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.TermBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermBefore))
 		i--
@@ -557,6 +564,9 @@ func (m *StreamHead) SizeVT() (n int) {
 	if m.TermBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermBefore))
 	}
+	if m.ErasedBelow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedBelow))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1044,6 +1054,25 @@ func (m *StreamHead) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TermBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBelow", wireType)
+			}
+			m.ErasedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedBelow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2253,6 +2282,25 @@ func (m *StreamHead) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TermBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedBelow", wireType)
+			}
+			m.ErasedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedBelow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

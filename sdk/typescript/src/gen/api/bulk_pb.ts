@@ -12,11 +12,11 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/bulk.proto.
  */
 export const file_api_bulk: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvYnVsay5wcm90bxIKa2VlbHNvbi52MSLKAgoEQnVsaxIKCgJpZBgBIAEoCRIkCgZmaWx0ZXIYAiABKAsyFC5rZWVsc29uLnYxLkxpc3RSdW5zEicKBmFjdGlvbhgDIAEoDjIXLmtlZWxzb24udjEuQnVsay5BY3Rpb24SDgoGcmVhc29uGAQgASgJEg4KBnNpZ25hbBgFIAEoCRIPCgdwYXlsb2FkGAYgASgMEhYKDnBheWxvYWRfZGlnZXN0GAcgASgMEgwKBHJhdGUYCCABKA0SDAoEdWlkcxgJIAMoCSKBAQoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEEhEKDUFDVElPTl9TSUdOQUwQCiIWCghTdG9wQnVsaxIKCgJpZBgBIAEoCSK+AgoIQnVsa0luZm8SHgoEYnVsaxgBIAEoCzIQLmtlZWxzb24udjEuQnVsaxIrCgZzdGF0dXMYAiABKA4yGy5rZWVsc29uLnYxLkJ1bGtJbmZvLlN0YXR1cxIVCg1jcmVhdGVkX2F0X21zGAMgASgDEg8KB3RyZWF0ZWQYBCABKAQSDwoHcmVmdXNlZBgFIAEoBBIPCgdyZWZ1c2FsGAYgASgJEhMKC3Nsb3RzX2JlZ3VuGAcgASgNEhIKCnNsb3RzX292ZXIYCCABKA0SEgoKbmFtZWRfcnVucxgJIAEoDSJeCgZTdGF0dXMSFgoSU1RBVFVTX1VOU1BFQ0lGSUVEEAASEgoOU1RBVFVTX1JVTk5JTkcQARIUChBTVEFUVVNfQ09NUExFVEVEEAISEgoOU1RBVFVTX1NUT1BQRUQQAyI1CglMaXN0QnVsa3MSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0SCgoCaWQYAyABKAkiUwoPTGlzdEJ1bGtzUmVzdWx0EiMKBWJ1bGtzGAEgAygLMhQua2VlbHNvbi52MS5CdWxrSW5mbxIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM", [file_api_runs]);
+  fileDesc("Cg5hcGkvYnVsay5wcm90bxIKa2VlbHNvbi52MSLyAgoEQnVsaxIKCgJpZBgBIAEoCRIkCgZmaWx0ZXIYAiABKAsyFC5rZWVsc29uLnYxLkxpc3RSdW5zEicKBmFjdGlvbhgDIAEoDjIXLmtlZWxzb24udjEuQnVsay5BY3Rpb24SDgoGcmVhc29uGAQgASgJEg4KBnNpZ25hbBgFIAEoCRIPCgdwYXlsb2FkGAYgASgMEhYKDnBheWxvYWRfZGlnZXN0GAcgASgMEgwKBHJhdGUYCCABKA0SDAoEdWlkcxgJIAMoCRITCgtiZWd1bl9hdF9tcxgKIAEoAyKUAQoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEEhEKDUFDVElPTl9TSUdOQUwQChIRCg1BQ1RJT05fREVMRVRFEAsiFgoIU3RvcEJ1bGsSCgoCaWQYASABKAkivgIKCEJ1bGtJbmZvEh4KBGJ1bGsYASABKAsyEC5rZWVsc29uLnYxLkJ1bGsSKwoGc3RhdHVzGAIgASgOMhsua2VlbHNvbi52MS5CdWxrSW5mby5TdGF0dXMSFQoNY3JlYXRlZF9hdF9tcxgDIAEoAxIPCgd0cmVhdGVkGAQgASgEEg8KB3JlZnVzZWQYBSABKAQSDwoHcmVmdXNhbBgGIAEoCRITCgtzbG90c19iZWd1bhgHIAEoDRISCgpzbG90c19vdmVyGAggASgNEhIKCm5hbWVkX3J1bnMYCSABKA0iXgoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhIKDlNUQVRVU19SVU5OSU5HEAESFAoQU1RBVFVTX0NPTVBMRVRFRBACEhIKDlNUQVRVU19TVE9QUEVEEAMiNQoJTGlzdEJ1bGtzEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNEgoKAmlkGAMgASgJIlMKD0xpc3RCdWxrc1Jlc3VsdBIjCgVidWxrcxgBIAMoCzIULmtlZWxzb24udjEuQnVsa0luZm8SDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCUIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_runs]);
 
 /**
- * Bulk does one thing to each run that a filter finds and that has not ended. It goes on without its client, and
- * treats no run twice. The filter is judged in the entry that treats a run. Runs that begin after it are left out.
+ * Bulk does one thing to each run that a filter finds and that has not ended, or deletes those that have. It goes on without
+ * its client, and treats no run twice. The filter is judged in the entry that treats a run. Runs that begin after it are left out.
  *
  * @generated from message keelson.v1.Bulk
  */
@@ -30,7 +30,8 @@ export type Bulk = Message<"keelson.v1.Bulk"> & {
   id: string;
 
   /**
-   * It must not be empty: to mean all runs, set unfinished. It has no page, limit or count_only.
+   * It must not be empty: to mean all live runs, set unfinished. It has no page, limit or count_only.
+   * That of a deletion has no condition that only live runs meet.
    *
    * @generated from field: keelson.v1.ListRuns filter = 2;
    */
@@ -78,6 +79,14 @@ export type Bulk = Message<"keelson.v1.Bulk"> & {
    * @generated from field: repeated string uids = 9;
    */
   uids: string[];
+
+  /**
+   * Only for an SDK that takes a deletion, which slot 0 has begun, to another partition: BulkInfo.created_at_ms. The order that
+   * partitions pass on may wait behind data that a full disk refuses.
+   *
+   * @generated from field: int64 begun_at_ms = 10;
+   */
+  begunAtMs: bigint;
 };
 
 /**
@@ -122,6 +131,14 @@ export enum Bulk_Action {
    * @generated from enum value: ACTION_SIGNAL = 10;
    */
   SIGNAL = 10,
+
+  /**
+   * Ends the retention of runs that have ended, replaced ones too. It counts as refused a run that is live, that other work
+   * still needs, or that owes a compensation, unless the filter asks for those. It needs format 13.
+   *
+   * @generated from enum value: ACTION_DELETE = 11;
+   */
+  DELETE = 11,
 }
 
 /**

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/streams.proto.
  */
 export const file_api_streams: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvc3RyZWFtcy5wcm90bxIKa2VlbHNvbi52MSI3CgZSZWNvcmQSDgoGb2Zmc2V0GAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDAoEZGF0YRgDIAEoDCIuCg9TdHJlYW1Db25kaXRpb24SDgoGc3RyZWFtGAEgASgJEgsKA2VuZBgCIAEoBCJJCgZBcHBlbmQSDgoGc3RyZWFtGAEgASgJEg8KB3JlY29yZHMYAiADKAwSEwoGaWZfZW5kGAMgASgESACIAQFCCQoHX2lmX2VuZCIxCgxBcHBlbmRSZXN1bHQSFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEgsKA2VuZBgCIAEoBCJtCgZSZXRhaW4SDgoGc3RyZWFtGAEgASgJEhIKCm1heF9hZ2VfbXMYAiABKAMSEQoJbWF4X2J5dGVzGAMgASgEEhQKDGtlZXBfbWF4X2FnZRgEIAEoCBIWCg5rZWVwX21heF9ieXRlcxgFIAEoCCJvCg9SZXRlbnRpb25DaGFuZ2USDgoGc3RyZWFtGAEgASgJEhcKCm1heF9hZ2VfbXMYAiABKANIAIgBARIWCgltYXhfYnl0ZXMYAyABKARIAYgBAUINCgtfbWF4X2FnZV9tc0IMCgpfbWF4X2J5dGVzIoQBCgRSZWFkEg4KBnN0cmVhbRgBIAEoCRIQCgZvZmZzZXQYAiABKARIABIRCgd0aW1lX21zGAMgASgDSAASDQoFbGltaXQYBCABKA0SEgoFZXBvY2gYCiABKARIAYgBARISCgpwcm92ZW5hbmNlGAsgASgJQgYKBGZyb21CCAoGX2Vwb2NoInYKClJlYWRSZXN1bHQSIwoHcmVjb3JkcxgBIAMoCzISLmtlZWxzb24udjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVlcG9jaBgKIAEoBBISCgpwcm92ZW5hbmNlGAsgASgJIiAKDkRlc2NyaWJlU3RyZWFtEg4KBnN0cmVhbRgBIAEoCSKYAQoKU3RyZWFtSW5mbxIOCgZzdHJlYW0YASABKAkSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVieXRlcxgEIAEoBBISCgptYXhfYWdlX21zGAUgASgDEhEKCW1heF9ieXRlcxgGIAEoBBINCgVlcG9jaBgKIAEoBBISCgpwcm92ZW5hbmNlGAsgASgJIjsKC0xpc3RTdHJlYW1zEg4KBnByZWZpeBgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDSJZChFMaXN0U3RyZWFtc1Jlc3VsdBInCgdzdHJlYW1zGAEgAygLMhYua2VlbHNvbi52MS5TdHJlYW1JbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkiawoIUG9zaXRpb24SDgoGc3RyZWFtGAEgASgJEg4KBm9mZnNldBgCIAEoBBINCgViZWd1bhgFIAEoCBISCgVlcG9jaBgKIAEoBEgAiAEBEhIKCnByb3ZlbmFuY2UYCyABKAlCCAoGX2Vwb2NoIsIBCglTeW5jR3JvdXASDQoFZ3JvdXAYASABKAkSDgoGbWVtYmVyGAIgASgJEhMKC2FkZF9zdHJlYW1zGAMgAygJEiUKB2hvbGRpbmcYBCADKAsyFC5rZWVsc29uLnYxLlBvc2l0aW9uEicKCXJlbGVhc2luZxgFIAMoCzIULmtlZWxzb24udjEuUG9zaXRpb24SEAoIbGVhc2VfbXMYBiABKAMSDQoFbGVhdmUYByABKAgSEAoIc3RvcHBpbmcYCCABKAgiOQoPU3luY0dyb3VwUmVzdWx0EiYKCGFzc2lnbmVkGAEgAygLMhQua2VlbHNvbi52MS5Qb3NpdGlvbiIeCg1EZXNjcmliZUdyb3VwEg0KBWdyb3VwGAEgASgJIqIBCglHcm91cEluZm8SDwoHbWVtYmVycxgBIAMoCRItCgdzdHJlYW1zGAIgAygLMhwua2VlbHNvbi52MS5Hcm91cEluZm8uU3RyZWFtEg0KBWdyb3VwGAMgASgJGkYKBlN0cmVhbRIOCgZzdHJlYW0YASABKAkSDgoGb2Zmc2V0GAIgASgEEg0KBW93bmVyGAMgASgJEg0KBWVwb2NoGAogASgEIkoKCkxpc3RHcm91cHMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNEg4KBnN0cmVhbRgEIAEoCSJWChBMaXN0R3JvdXBzUmVzdWx0EiUKBmdyb3VwcxgBIAMoCzIVLmtlZWxzb24udjEuR3JvdXBJbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAlCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw");
+  fileDesc("ChFhcGkvc3RyZWFtcy5wcm90bxIKa2VlbHNvbi52MSI3CgZSZWNvcmQSDgoGb2Zmc2V0GAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDAoEZGF0YRgDIAEoDCIuCg9TdHJlYW1Db25kaXRpb24SDgoGc3RyZWFtGAEgASgJEgsKA2VuZBgCIAEoBCJJCgZBcHBlbmQSDgoGc3RyZWFtGAEgASgJEg8KB3JlY29yZHMYAiADKAwSEwoGaWZfZW5kGAMgASgESACIAQFCCQoHX2lmX2VuZCIxCgxBcHBlbmRSZXN1bHQSFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEgsKA2VuZBgCIAEoBCJtCgZSZXRhaW4SDgoGc3RyZWFtGAEgASgJEhIKCm1heF9hZ2VfbXMYAiABKAMSEQoJbWF4X2J5dGVzGAMgASgEEhQKDGtlZXBfbWF4X2FnZRgEIAEoCBIWCg5rZWVwX21heF9ieXRlcxgFIAEoCCJvCg9SZXRlbnRpb25DaGFuZ2USDgoGc3RyZWFtGAEgASgJEhcKCm1heF9hZ2VfbXMYAiABKANIAIgBARIWCgltYXhfYnl0ZXMYAyABKARIAYgBAUINCgtfbWF4X2FnZV9tc0IMCgpfbWF4X2J5dGVzIjcKBUVyYXNlEg4KBnN0cmVhbRgBIAEoCRITCgZiZWZvcmUYAiABKARIAIgBAUIJCgdfYmVmb3JlIoQBCgRSZWFkEg4KBnN0cmVhbRgBIAEoCRIQCgZvZmZzZXQYAiABKARIABIRCgd0aW1lX21zGAMgASgDSAASDQoFbGltaXQYBCABKA0SEgoFZXBvY2gYCiABKARIAYgBARISCgpwcm92ZW5hbmNlGAsgASgJQgYKBGZyb21CCAoGX2Vwb2NoInYKClJlYWRSZXN1bHQSIwoHcmVjb3JkcxgBIAMoCzISLmtlZWxzb24udjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVlcG9jaBgKIAEoBBISCgpwcm92ZW5hbmNlGAsgASgJIiAKDkRlc2NyaWJlU3RyZWFtEg4KBnN0cmVhbRgBIAEoCSKYAQoKU3RyZWFtSW5mbxIOCgZzdHJlYW0YASABKAkSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVieXRlcxgEIAEoBBISCgptYXhfYWdlX21zGAUgASgDEhEKCW1heF9ieXRlcxgGIAEoBBINCgVlcG9jaBgKIAEoBBISCgpwcm92ZW5hbmNlGAsgASgJIjsKC0xpc3RTdHJlYW1zEg4KBnByZWZpeBgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDSJZChFMaXN0U3RyZWFtc1Jlc3VsdBInCgdzdHJlYW1zGAEgAygLMhYua2VlbHNvbi52MS5TdHJlYW1JbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkiawoIUG9zaXRpb24SDgoGc3RyZWFtGAEgASgJEg4KBm9mZnNldBgCIAEoBBINCgViZWd1bhgFIAEoCBISCgVlcG9jaBgKIAEoBEgAiAEBEhIKCnByb3ZlbmFuY2UYCyABKAlCCAoGX2Vwb2NoIsIBCglTeW5jR3JvdXASDQoFZ3JvdXAYASABKAkSDgoGbWVtYmVyGAIgASgJEhMKC2FkZF9zdHJlYW1zGAMgAygJEiUKB2hvbGRpbmcYBCADKAsyFC5rZWVsc29uLnYxLlBvc2l0aW9uEicKCXJlbGVhc2luZxgFIAMoCzIULmtlZWxzb24udjEuUG9zaXRpb24SEAoIbGVhc2VfbXMYBiABKAMSDQoFbGVhdmUYByABKAgSEAoIc3RvcHBpbmcYCCABKAgiOQoPU3luY0dyb3VwUmVzdWx0EiYKCGFzc2lnbmVkGAEgAygLMhQua2VlbHNvbi52MS5Qb3NpdGlvbiIeCg1EZXNjcmliZUdyb3VwEg0KBWdyb3VwGAEgASgJIqIBCglHcm91cEluZm8SDwoHbWVtYmVycxgBIAMoCRItCgdzdHJlYW1zGAIgAygLMhwua2VlbHNvbi52MS5Hcm91cEluZm8uU3RyZWFtEg0KBWdyb3VwGAMgASgJGkYKBlN0cmVhbRIOCgZzdHJlYW0YASABKAkSDgoGb2Zmc2V0GAIgASgEEg0KBW93bmVyGAMgASgJEg0KBWVwb2NoGAogASgEIkoKCkxpc3RHcm91cHMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNEg4KBnN0cmVhbRgEIAEoCSJWChBMaXN0R3JvdXBzUmVzdWx0EiUKBmdyb3VwcxgBIAMoCzIVLmtlZWxzb24udjEuR3JvdXBJbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAlCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw");
 
 /**
  * @generated from message keelson.v1.Record
@@ -186,6 +186,32 @@ export const RetentionChangeSchema: GenMessage<RetentionChange> = /*@__PURE__*/
   messageDesc(file_api_streams, 5);
 
 /**
+ * Erase deletes a stream's records below an offset. Offsets go on. A read from below it is TRUNCATED, with Error.erased. It needs format 13.
+ *
+ * @generated from message keelson.v1.Erase
+ */
+export type Erase = Message<"keelson.v1.Erase"> & {
+  /**
+   * @generated from field: string stream = 1;
+   */
+  stream: string;
+
+  /**
+   * It must be set. One beyond the stream's end is a CONFLICT, so that a repeat never erases a later record.
+   *
+   * @generated from field: optional uint64 before = 2;
+   */
+  before?: bigint | undefined;
+};
+
+/**
+ * Describes the message keelson.v1.Erase.
+ * Use `create(EraseSchema)` to create a new message.
+ */
+export const EraseSchema: GenMessage<Erase> = /*@__PURE__*/
+  messageDesc(file_api_streams, 6);
+
+/**
  * Read returns records in order. It can wait for the first. A page may end before its limit, and before the stream does.
  *
  * @generated from message keelson.v1.Read
@@ -245,7 +271,7 @@ export type Read = Message<"keelson.v1.Read"> & {
  * Use `create(ReadSchema)` to create a new message.
  */
 export const ReadSchema: GenMessage<Read> = /*@__PURE__*/
-  messageDesc(file_api_streams, 6);
+  messageDesc(file_api_streams, 7);
 
 /**
  * @generated from message keelson.v1.ReadResult
@@ -288,7 +314,7 @@ export type ReadResult = Message<"keelson.v1.ReadResult"> & {
  * Use `create(ReadResultSchema)` to create a new message.
  */
 export const ReadResultSchema: GenMessage<ReadResult> = /*@__PURE__*/
-  messageDesc(file_api_streams, 7);
+  messageDesc(file_api_streams, 8);
 
 /**
  * @generated from message keelson.v1.DescribeStream
@@ -305,7 +331,7 @@ export type DescribeStream = Message<"keelson.v1.DescribeStream"> & {
  * Use `create(DescribeStreamSchema)` to create a new message.
  */
 export const DescribeStreamSchema: GenMessage<DescribeStream> = /*@__PURE__*/
-  messageDesc(file_api_streams, 8);
+  messageDesc(file_api_streams, 9);
 
 /**
  * @generated from message keelson.v1.StreamInfo
@@ -359,7 +385,7 @@ export type StreamInfo = Message<"keelson.v1.StreamInfo"> & {
  * Use `create(StreamInfoSchema)` to create a new message.
  */
 export const StreamInfoSchema: GenMessage<StreamInfo> = /*@__PURE__*/
-  messageDesc(file_api_streams, 9);
+  messageDesc(file_api_streams, 10);
 
 /**
  * ListStreams lists one slot range's streams by name.
@@ -390,7 +416,7 @@ export type ListStreams = Message<"keelson.v1.ListStreams"> & {
  * Use `create(ListStreamsSchema)` to create a new message.
  */
 export const ListStreamsSchema: GenMessage<ListStreams> = /*@__PURE__*/
-  messageDesc(file_api_streams, 10);
+  messageDesc(file_api_streams, 11);
 
 /**
  * @generated from message keelson.v1.ListStreamsResult
@@ -419,7 +445,7 @@ export type ListStreamsResult = Message<"keelson.v1.ListStreamsResult"> & {
  * Use `create(ListStreamsResultSchema)` to create a new message.
  */
 export const ListStreamsResultSchema: GenMessage<ListStreamsResult> = /*@__PURE__*/
-  messageDesc(file_api_streams, 11);
+  messageDesc(file_api_streams, 12);
 
 /**
  * Position is the next offset that a consumer group will read from a stream.
@@ -465,7 +491,7 @@ export type Position = Message<"keelson.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_api_streams, 12);
+  messageDesc(file_api_streams, 13);
 
 /**
  * SyncGroup is all that a member of a consumer group ever says: it joins or stays, saves its
@@ -534,7 +560,7 @@ export type SyncGroup = Message<"keelson.v1.SyncGroup"> & {
  * Use `create(SyncGroupSchema)` to create a new message.
  */
 export const SyncGroupSchema: GenMessage<SyncGroup> = /*@__PURE__*/
-  messageDesc(file_api_streams, 13);
+  messageDesc(file_api_streams, 14);
 
 /**
  * @generated from message keelson.v1.SyncGroupResult
@@ -553,7 +579,7 @@ export type SyncGroupResult = Message<"keelson.v1.SyncGroupResult"> & {
  * Use `create(SyncGroupResultSchema)` to create a new message.
  */
 export const SyncGroupResultSchema: GenMessage<SyncGroupResult> = /*@__PURE__*/
-  messageDesc(file_api_streams, 14);
+  messageDesc(file_api_streams, 15);
 
 /**
  * @generated from message keelson.v1.DescribeGroup
@@ -570,7 +596,7 @@ export type DescribeGroup = Message<"keelson.v1.DescribeGroup"> & {
  * Use `create(DescribeGroupSchema)` to create a new message.
  */
 export const DescribeGroupSchema: GenMessage<DescribeGroup> = /*@__PURE__*/
-  messageDesc(file_api_streams, 15);
+  messageDesc(file_api_streams, 16);
 
 /**
  * @generated from message keelson.v1.GroupInfo
@@ -597,7 +623,7 @@ export type GroupInfo = Message<"keelson.v1.GroupInfo"> & {
  * Use `create(GroupInfoSchema)` to create a new message.
  */
 export const GroupInfoSchema: GenMessage<GroupInfo> = /*@__PURE__*/
-  messageDesc(file_api_streams, 16);
+  messageDesc(file_api_streams, 17);
 
 /**
  * @generated from message keelson.v1.GroupInfo.Stream
@@ -629,7 +655,7 @@ export type GroupInfo_Stream = Message<"keelson.v1.GroupInfo.Stream"> & {
  * Use `create(GroupInfo_StreamSchema)` to create a new message.
  */
 export const GroupInfo_StreamSchema: GenMessage<GroupInfo_Stream> = /*@__PURE__*/
-  messageDesc(file_api_streams, 16, 0);
+  messageDesc(file_api_streams, 17, 0);
 
 /**
  * ListGroups lists one slot range's consumer groups by name.
@@ -667,7 +693,7 @@ export type ListGroups = Message<"keelson.v1.ListGroups"> & {
  * Use `create(ListGroupsSchema)` to create a new message.
  */
 export const ListGroupsSchema: GenMessage<ListGroups> = /*@__PURE__*/
-  messageDesc(file_api_streams, 17);
+  messageDesc(file_api_streams, 18);
 
 /**
  * @generated from message keelson.v1.ListGroupsResult
@@ -696,5 +722,5 @@ export type ListGroupsResult = Message<"keelson.v1.ListGroupsResult"> & {
  * Use `create(ListGroupsResultSchema)` to create a new message.
  */
 export const ListGroupsResultSchema: GenMessage<ListGroupsResult> = /*@__PURE__*/
-  messageDesc(file_api_streams, 18);
+  messageDesc(file_api_streams, 19);
 
