@@ -32,7 +32,7 @@ const (
 // BulkInfo is the progress of a bulk action.
 type BulkInfo struct {
 	ID string
-	// Action is "cancel", "terminate", "pause", "resume" or "signal".
+	// Action is "cancel", "terminate", "pause", "resume", "signal" or "delete".
 	Action    string
 	Status    BulkStatus
 	CreatedAt time.Time
@@ -81,6 +81,13 @@ func (c *Client) PauseRuns(ctx context.Context, id string, filter RunFilter, opt
 // ResumeRuns is [Client.CancelRuns] for [Client.ResumeRun].
 func (c *Client) ResumeRuns(ctx context.Context, id string, filter RunFilter, options ...BulkOptions) (BulkInfo, error) {
 	return c.startBulk(ctx, &api.Bulk{Id: id, Action: api.Bulk_ACTION_RESUME}, filter, options)
+}
+
+// DeleteRuns begins a bulk action, as [Client.CancelRuns] does, that deletes each ended run which a filter finds, and frees its id.
+// It takes replaced runs too. It counts in [BulkInfo.Refused] a run that is live, that a parent or a fork still needs, or that owes a
+// compensation, unless the filter asks for those. docs/guides/deleting.md says which copies stay, and for how long.
+func (c *Client) DeleteRuns(ctx context.Context, id string, filter RunFilter, options ...BulkOptions) (BulkInfo, error) {
+	return c.startBulk(ctx, &api.Bulk{Id: id, Action: api.Bulk_ACTION_DELETE}, filter, options)
 }
 
 // SendToRuns is [Client.CancelRuns] for [Signal.Send]. The payload may have up to 16 KiB.

@@ -25,7 +25,7 @@ var (
 	ErrOutOfBounds = codeError(api.Code_CODE_OUT_OF_BOUNDS, "the number would leave its bounds")
 	// ErrLeaseLost means that a job's lease has ended, so somebody else may have the job, or that a checkpoint's attempt is over.
 	ErrLeaseLost = codeError(api.Code_CODE_LEASE_LOST, "the lease is no longer held")
-	// ErrTruncated means that retention has overtaken an offset or a cursor.
+	// ErrTruncated means that retention has overtaken an offset or a cursor, or that the offset was erased.
 	ErrTruncated = codeError(api.Code_CODE_TRUNCATED, "the offset or cursor is no longer kept")
 	// ErrIdempotencyMismatch means that the idempotency key was used for another request, whose outcome stands. This one may be its
 	// repeat in another spelling, which must not be sent again under another key.
@@ -71,6 +71,8 @@ type Error struct {
 	Offset uint64
 	// Epoch goes with Offset after ErrTruncated: see [ReadOptions].
 	Epoch uint64
+	// Erased says, after ErrTruncated, that all records below Offset were erased on purpose: see [Streams.Erase].
+	Erased bool
 
 	cause error
 	// misuse is set if the error matches errMisuse.
@@ -98,7 +100,8 @@ func publicError(err error) error {
 		code = api.Code_CODE_UNAVAILABLE
 	}
 	return &Error{
-		Code: code.Name(), Message: refusal.Message, OutcomeUnknown: refusal.OutcomeUnknown, Offset: refusal.Offset, Epoch: refusal.Epoch, cause: err,
+		Code: code.Name(), Message: refusal.Message, OutcomeUnknown: refusal.OutcomeUnknown,
+		Offset: refusal.Offset, Epoch: refusal.Epoch, Erased: refusal.Erased, cause: err,
 	}
 }
 

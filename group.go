@@ -342,7 +342,7 @@ func (m *member[T]) read(ctx, handling context.Context, stream string, r *reader
 						sentBackFrom = nil
 					}
 					r.moveTo(gone.Offset, gone.Epoch, "")
-				case m.opts.SkipTruncated:
+				case m.opts.SkipTruncated, gone.Erased:
 					r.moveTo(gone.Offset, gone.Epoch, "")
 				case sentBackFrom != nil: // Retention has removed that record since. Only the stream knows whether the group needs it.
 					r.next.Store(sentBackFrom)

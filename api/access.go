@@ -26,7 +26,8 @@ func (e *Effect) Needs() Right {
 		return Right_RIGHT_WRITE
 	case *Effect_Claim, *Effect_Renew, *Effect_Yield, *Effect_Finish, *Effect_Probation, *Effect_Tag, *Effect_AnswerUpdate:
 		return Right_RIGHT_WORKER
-	case *Effect_Retain, *Effect_Redrive, *Effect_EndLease, *Effect_Fork, *Effect_SetLimit, *Effect_ReleaseRuns, *Effect_Bulk, *Effect_StopBulk:
+	case *Effect_Retain, *Effect_Erase, *Effect_Redrive, *Effect_EndLease, *Effect_Fork, *Effect_SetLimit, *Effect_ReleaseRuns,
+		*Effect_Bulk, *Effect_StopBulk:
 		return Right_RIGHT_ADMIN
 	case *Effect_Control:
 		if kind.Control.GetAction() == Control_ACTION_CANCEL { // the run's own code decides how it ends

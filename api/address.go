@@ -44,6 +44,8 @@ func (e *Effect) Describe() (kind, name string) {
 		return "probation", k.Probation.GetHold().GetRunId()
 	case *Effect_Retain:
 		return "retain", k.Retain.GetStream()
+	case *Effect_Erase:
+		return "erase", k.Erase.GetStream()
 	case *Effect_SyncGroup:
 		return "sync_group", k.SyncGroup.GetGroup()
 	case *Effect_Redrive:

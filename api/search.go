@@ -108,12 +108,15 @@ func (k *checker) filter(l *ListRuns) {
 
 func (k *checker) bulk(b *Bulk) {
 	k.name("bulk action's id", b.Id)
-	k.require(b.Action != 0 && Bulk_Action_name[int32(b.Action)] != "", "the action must be cancel, terminate, pause, resume or signal")
+	k.require(b.Action != 0 && Bulk_Action_name[int32(b.Action)] != "", "the action must be cancel, terminate, pause, resume, signal or delete")
+	deletes := b.Action == Bulk_ACTION_DELETE
+	k.require(!deletes || b.Filter.SizeVT() > 0, "the deletion's filter is empty: if you mean all runs, give a time before which they were created")
 	k.require(b.Filter.SizeVT() > 0, "the bulk action's filter is empty: if you mean all runs, ask for those that are unfinished")
 	if f := b.Filter; f != nil {
 		k.listRuns(f)
 		k.require(len(f.Page) == 0 && f.Limit == 0 && !f.CountOnly, "a bulk action's filter has no page, limit or count_only")
-		k.require(!f.Status.Ended(), "a bulk action is only for runs that have not ended")
+		k.require(deletes || !f.Status.Ended(), "a bulk action other than a deletion is only for runs that have not ended")
+		k.require(!deletes || !f.OfUnfinished(), "the filter finds only live runs, and those cannot be deleted: cancel or terminate them first")
 	}
 	k.atMost("uids of a bulk action", len(b.Uids), MaxBulkUIDs)
 	for _, uid := range b.Uids[:min(len(b.Uids), MaxBulkUIDs)] {

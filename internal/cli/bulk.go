@@ -13,12 +13,13 @@ import (
 )
 
 func (g *globals) bulkCommand() *cobra.Command {
-	cmd := noun("bulk", "Cancel, signal, pause, resume or terminate all unfinished runs that a filter finds",
+	cmd := noun("bulk", "Cancel, signal, pause, resume or terminate all unfinished runs that a filter finds, or delete ended ones",
 		g.bulkStart(api.Bulk_ACTION_CANCEL, "Cancel runs, so that they compensate and end"),
 		g.bulkStart(api.Bulk_ACTION_SIGNAL, "Send runs a signal; a PAYLOAD of - is standard input"),
 		g.bulkStart(api.Bulk_ACTION_PAUSE, "Keep runs from going on"),
 		g.bulkStart(api.Bulk_ACTION_RESUME, "Let paused runs go on"),
 		g.bulkStart(api.Bulk_ACTION_TERMINATE, "End runs at once, without their compensations"),
+		g.bulkStart(api.Bulk_ACTION_DELETE, "Delete ended runs for good, and free their ids"),
 		g.bulkVerb("describe", "Show how far a bulk action has come", 0, (*driver.Driver).DescribeBulk),
 		g.bulkVerb("await", "Wait until a bulk action has completed or was stopped", api.MaxDuration, (*driver.Driver).AwaitBulk),
 		g.bulkVerb("stop", "End a bulk action early, which undoes nothing", 0, (*driver.Driver).StopBulk), g.bulkList())
@@ -30,6 +31,12 @@ in --since or --before means another time at each repeat, which is then refused.
 	return cmd
 }
 
+// finalActions cannot be taken back, and so need --force.
+var finalActions = map[api.Bulk_Action]string{
+	api.Bulk_ACTION_TERMINATE: "terminated runs undo nothing and cannot go on: confirm with --force, or use cancel",
+	api.Bulk_ACTION_DELETE:    "deleted runs cannot be brought back, and a repeated start runs again: confirm with --force",
+}
+
 func (g *globals) bulkStart(action api.Bulk_Action, short string) *cobra.Command {
 	var filter runFilter
 	var dryRun, force bool
@@ -38,8 +45,9 @@ func (g *globals) bulkStart(action api.Bulk_Action, short string) *cobra.Command
 	if action == api.Bulk_ACTION_SIGNAL {
 		use, args, example = use+" NAME [PAYLOAD]", cobra.RangeArgs(2, 3), example+" paid '{}'"
 	}
+	warning, isFinal := finalActions[action]
 	example += " --tag shipper=acme"
-	example += " --dry-run\n" + example + choose(action == api.Bulk_ACTION_TERMINATE, " --force", "")
+	example += " --dry-run\n" + example + choose(isFinal, " --force", "")
 	cmd := g.verb(use, args, short, example, func(s *session, args []string) (err error) {
 		// An unset shell variable must not widen the action.
 		for _, name := range []string{"status", "id-prefix", "waiting-for", "awaited-signal", "before"} {
@@ -50,12 +58,14 @@ func (g *globals) bulkStart(action api.Bulk_Action, short string) *cobra.Command
 		if bulk.Filter, err = filter.parse(); err != nil {
 			return err
 		}
-		if dryRun {
+		if dryRun && action == api.Bulk_ACTION_DELETE {
+			return s.printCount(bulk.Filter, "runs that match, with live ones and without replaced ones: %d")
+		} else if dryRun {
 			bulk.Filter.Unfinished = true
 			return s.printCount(bulk.Filter, "runs that it would "+name+": %d")
 		}
-		if action == api.Bulk_ACTION_TERMINATE && !force {
-			return errors.New("terminated runs undo nothing and cannot go on: confirm with --force, or use cancel")
+		if isFinal && !force {
+			return errors.New(warning)
 		}
 		bulk.Id, bulk.Signal = args[0], optional(args, 1)
 		if bulk.Payload, err = s.valueIfAny(args[min(2, len(args)):]); err != nil {
@@ -70,9 +80,9 @@ func (g *globals) bulkStart(action api.Bulk_Action, short string) *cobra.Command
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only count the runs")
 	cmd.Flags().Uint32Var(&bulk.Rate, "rate", 0, fmt.Sprintf("the most runs a second (default %d)", api.DefaultBulkRate))
 	if action != api.Bulk_ACTION_SIGNAL && action != api.Bulk_ACTION_RESUME {
-		cmd.Flags().StringVar(&bulk.Reason, "reason", "", "why, for whoever looks at the runs later")
+		cmd.Flags().StringVar(&bulk.Reason, "reason", "", "why, for whoever looks at the "+choose(action == api.Bulk_ACTION_DELETE, "action", "runs")+" later")
 	}
-	if action == api.Bulk_ACTION_TERMINATE {
+	if isFinal {
 		cmd.Flags().BoolVar(&force, "force", false, "confirm")
 	}
 	return filter.addTo(cmd)

@@ -11,7 +11,7 @@ import (
 
 func (g *globals) streamCommand() *cobra.Command {
 	return noun("stream", "Append to streams, and read them", g.streamAppend(), g.streamRead(), g.streamConsume(),
-		g.streamList(), g.streamInfo(), g.streamRetain(), g.streamGroups(), g.streamGroup())
+		g.streamList(), g.streamInfo(), g.streamRetain(), g.streamErase(), g.streamGroups(), g.streamGroup())
 }
 
 func (g *globals) streamAppend() *cobra.Command {
@@ -144,6 +144,18 @@ func (g *globals) streamRetain() *cobra.Command {
 	cmd.Flags().DurationVar(&age, "max-age", 0, "0 for any age (default: as it was set for this stream, or else the cluster's)")
 	cmd.Flags().Uint64Var(&bytes, "max-bytes", 0, "0 for any size (default: as it was set for this stream)")
 	cmd.MarkFlagsOneRequired("max-age", "max-bytes")
+	return cmd
+}
+
+func (g *globals) streamErase() *cobra.Command {
+	var before uint64
+	cmd := g.verb("erase STREAM", cobra.ExactArgs(1), "Delete a stream's records below an offset for good; consumer groups pass over them",
+		"  keelson stream erase events --before 1000",
+		func(s *session, args []string) error {
+			return s.perform(&api.Effect{Kind: &api.Effect_Erase{Erase: &api.Erase{Stream: args[0], Before: &before}}})
+		})
+	cmd.Flags().Uint64Var(&before, "before", 0, "the first offset to keep; the stream's end erases all of it")
+	cmd.MarkFlagsOneRequired("before")
 	return cmd
 }
 

@@ -228,7 +228,8 @@ func TestSearchesAreRefusedUntilTheRaiseAndThenFindTheRunsOfFormat5(t *testing.T
 	for sdk := range sdks {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		user.begin(`start {"run": "old", "steps": []}`).value()
-		for _, request := range []string{`search {"tags": {"a": "b"}}`, `countRuns {}`, `bulk {"name": "b", "action": "cancel", "prefix": "o"}`} {
+		for _, request := range []string{`search {"tags": {"a": "b"}}`, `countRuns {}`, `bulk {"name": "b", "action": "cancel", "prefix": "o"}`,
+			`bulk {"name": "d", "action": "delete", "prefix": "o"}`, `erase {"name": "s", "offset": 0}`} {
 			user.begin("%s", request).want(`error {"code": "invalid"}`)
 		}
 		places[sdk] = user.options

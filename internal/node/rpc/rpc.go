@@ -40,7 +40,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	})(apiconnect.NewKeysHandler(keys{}, options...))
 	service(access.Methods{
 		"Read": read, "Follow": read, "Describe": read, "DescribeGroup": read, "List": read, "ListGroups": read,
-		"Append": write, "SyncGroup": write, "Retain": admin,
+		"Append": write, "SyncGroup": write, "Retain": admin, "Erase": admin,
 	})(apiconnect.NewStreamsHandler(streams{}, options...))
 	service(access.Methods{
 		"List": read, "Describe": read, "ListDead": read, "ListLeased": read,

@@ -43,6 +43,8 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return collect(read(ctx, c, r.Name, keelson.ReadOptions{Offset: r.Offset, Epoch: r.Epoch, Provenance: r.Provenance}), r.Count, showRecord)
 	case "retain":
 		return nil, streams.Retain(ctx, c, r.Name, keelson.Retention{MaxAge: r.Ms.duration()})
+	case "erase":
+		return nil, streams.Erase(ctx, c, r.Name, *r.Offset)
 	case "group":
 		return gather(ctx, r.Count, func(ctx context.Context, found func(any)) error {
 			opts := keelson.GroupOptions{Streams: r.Values, Lease: r.Ms.duration()}

@@ -44,7 +44,7 @@ func search(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return shown(nudge.SendToRuns(ctx, c, r.Name, filter, r.Value))
 	}
 	begin := map[string]func(context.Context, string, keelson.RunFilter, ...keelson.BulkOptions) (keelson.BulkInfo, error){
-		"cancel": c.CancelRuns, "terminate": c.TerminateRuns, "pause": c.PauseRuns, "resume": c.ResumeRuns,
+		"cancel": c.CancelRuns, "terminate": c.TerminateRuns, "pause": c.PauseRuns, "resume": c.ResumeRuns, "delete": c.DeleteRuns,
 	}
 	return shown(begin[r.Action](ctx, r.Name, filter))
 }

@@ -143,6 +143,8 @@ async def perform(client, r):
             return await collect(records, lambda record: f"{record.offset} {record.value}", r["count"])
         case "retain":
             return await streams.retain(client, r["name"], max_age=seconds(r["ms"]))
+        case "erase":
+            return await streams.erase(client, r["name"], r["offset"])
         case "pop":
             return show_job(await jobs.pop(client, **given(lease=seconds(r["ms"]), route=r["route"])))
         case "count":

@@ -81,6 +81,14 @@ export class Bulks {
     return this.#start(id, Action.RESUME, filter, options);
   }
 
+  /**
+   * Begins to delete each run that has ended, replaced ones too, and frees its id. It counts as `refused` a run that is live, that a
+   * parent or a fork still needs, or that owes a compensation, unless the filter asks for those. See docs/guides/deleting.md.
+   */
+  delete(id: string, filter: BulkFilter, options?: BulkOptions): Promise<BulkInfo> {
+    return this.#start(id, Action.DELETE, filter, options);
+  }
+
   /** Begins to send each run a signal, whose payload may have up to 16 KiB. */
   async signal<T>(id: string, filter: BulkFilter, kind: Signal<T>, payload: T, options?: BulkOptions): Promise<BulkInfo> {
     return this.#start(id, Action.SIGNAL, filter, options, { signal: kind.name, payload: encode(kind.codec, payload) });

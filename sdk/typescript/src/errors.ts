@@ -24,6 +24,8 @@ export class KeelsonError extends Error {
   readonly offset: number;
   /** Goes with `offset` after `"truncated"`. */
   readonly epoch: number;
+  /** Says, after `"truncated"`, that all records below `offset` were erased on purpose. */
+  readonly erased: boolean;
   readonly #refusal: Refusal;
 
   /** @internal */
@@ -34,6 +36,7 @@ export class KeelsonError extends Error {
     this.outcomeUnknown = refusal.outcomeUnknown;
     this.offset = Number(refusal.offset);
     this.epoch = Number(refusal.epoch);
+    this.erased = refusal.erased;
     this.#refusal = refusal;
   }
 

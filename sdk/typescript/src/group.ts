@@ -303,7 +303,7 @@ class Member<R extends { offset: number }> {
         if (error.offset < reader.next) {
           // To go back, as after a recovery, skips nothing.
           sentBackFrom = error.offset > missed ? [reader.next, reader.epoch, reader.provenance] : undefined;
-        } else if (!this.#of.skipTruncated) {
+        } else if (!this.#of.skipTruncated && !error.erased) {
           if (!sentBackFrom) throw error;
           // Retention has removed that record since. Only the stream knows whether the group needs it.
           missed = reader.next;
@@ -311,7 +311,7 @@ class Member<R extends { offset: number }> {
           sentBackFrom = undefined;
           continue;
         }
-        fromFirst = error.offset > reader.next;
+        fromFirst = !!this.#of.skipTruncated && error.offset > reader.next;
         [reader.next, reader.epoch, reader.provenance] = [error.offset, error.refusal?.epoch ?? 0n, ""];
       }
     }

@@ -190,6 +190,17 @@ export class Streams<T> {
     await client.write(() => ({ case: "retain", value: { stream: fullName(this.#prefix, stream), ...keep } }), options);
   }
 
+  /**
+   * Deletes the records below an offset, which must not be beyond the stream's end, or it fails as `"conflict"`. Offsets go on.
+   * Consumer groups pass over those records. Any other read of one fails as `"truncated"`, with `erased`.
+   */
+  async erase(client: Client, stream: string, before: number, options: RequestOptions = {}): Promise<void> {
+    checkOptions(options);
+    if (typeof before !== "number") throw invalid("the erasure does not say before which offset: give the stream's end to erase all of it");
+    const value = { stream: fullName(this.#prefix, stream), before: whole("the offset", before) };
+    await client.write(() => ({ case: "erase", value }), options);
+  }
+
   /** Says how much of a stream there is. */
   async describe(client: Client, stream: string, { signal }: RequestOptions = {}): Promise<StreamInfo> {
     const kind = { case: "describeStream", value: { stream: fullName(this.#prefix, stream) } } as const;

@@ -3,6 +3,7 @@ package stream
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"math"
 	"sort"
@@ -40,6 +41,9 @@ func sumOfHead(h, before *viewpb.StreamHead) state.Sum {
 		uint64(h.FirstTimeMs), uint64(h.FirstAgingMs), uint64(h.FirstUncertainUpToMs), uint64(h.MaxAgeMs), uint64(h.ScheduledMs))
 	for _, epoch := range h.Epochs[len(before.Epochs):] {
 		sum = sum.Of(epoch.Epoch, epoch.Offset)
+	}
+	if h.ErasedBelow != 0 {
+		sum = sum.Of(h.ErasedBelow)
 	}
 	return sum
 }
@@ -215,6 +219,9 @@ func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 	first := s.search(tx, bound)
 	err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q no longer keeps offset %d: the first offset kept is %d",
 		s.name, offset, first)
+	if first == s.ErasedBelow {
+		err.Message, err.Erased = fmt.Sprintf("the stream %q has had its records below offset %d erased: go on from there", s.name, first), true
+	}
 	err.Offset, err.Epoch = first, tx.LastLoss()
 	return 0, err
 }

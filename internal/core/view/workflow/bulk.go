@@ -55,7 +55,7 @@ func loadBulk(tx *state.Tx, id string) *bulk {
 	return b
 }
 
-func (b *bulk) completed() bool      { return b.Searched && len(b.Found) == 0 }
+func (b *bulk) completed() bool      { return b.Searched && len(b.Found) == 0 && len(b.PastFrom) == 0 }
 func (b *bulk) over() bool           { return b.completed() || b.Order.Stopped }
 func (b *bulk) overEverywhere() bool { return b.Order.GetOverBelow() == api.Slots }
 
@@ -214,7 +214,7 @@ func bulkDue(tx *state.Tx, id string, at int64) (rows int) {
 // takeTurn treats the runs that the last turn has found, and finds the next. So their rows can be fetched in between.
 func (b *bulk) takeTurn() (rows int) {
 	tx, filter := b.tx, proto.CloneOf(b.Order.Bulk.Filter)
-	filter.Unfinished, filter.Page, filter.Limit = true, b.Page, state.StepRows
+	filter.Unfinished, filter.Page, filter.Limit = !b.deletes(), b.Page, state.StepRows
 	filter.CreatedBeforeMs = min(cmp.Or(filter.CreatedBeforeMs, b.CameAtMs+1), b.CameAtMs+1)
 	s, r := newSearch(tx, state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}, filter), state.Borrow[run](tx)
 	s.alsoPausing = tx.HasFormat(12) && filter.Status == api.RunStatus_RUN_STATUS_PAUSED
@@ -222,15 +222,21 @@ func (b *bulk) takeTurn() (rows int) {
 	if !b.Begun {
 		b.stagger(b.CameAtMs * 1000)
 	}
+	if !b.Begun && b.deletes() {
+		b.PastFrom, _ = b.replacedRange()
+	}
 	b.Begun, b.NextUs = true, max(b.NextUs, b.CameAtMs*1000, (tx.Now-4*bulkPauseMs)*1000) // A late turn makes up for little.
-	for ; len(b.Found) > 0 && b.NextUs/1000 <= tx.Now && !tx.ShouldYield(); b.Found = b.Found[1:] {
+	for ; len(b.Found) > 0 && b.rateAllows() && !tx.ShouldYield(); b.Found = b.Found[1:] {
 		id := b.Found[0]
-		if rows++; tx.Owns(api.NameSlot(tx.Namespace, id)) && s.matches(r.reload(tx, id).listed()) && !r.listed().endDecided() {
+		if rows++; tx.Owns(api.NameSlot(tx.Namespace, id)) && s.matches(r.reload(tx, id).listed()) && (b.deletes() || !r.listed().endDecided()) {
 			b.treatIfNamed(id, r.listed().uid())
 		}
 	}
 	if slot, one := b.onlySlot(); one && !tx.Owns(slot) { // After a split, a search would step over all of its runs at once.
-		b.Searched = true
+		b.Searched, b.PastFrom = true, nil
+	}
+	if b.Searched && len(b.Found) == 0 && len(b.PastFrom) > 0 && !tx.ShouldYield() {
+		rows += b.deleteReplaced(s)
 	}
 	if len(b.Found) > 0 || b.Searched {
 		return rows
@@ -253,10 +259,20 @@ func (b *bulk) takeTurn() (rows int) {
 	return rows
 }
 
-// treatIfNamed spares a run that the action's uids leave out, if it has any.
+func (b *bulk) rateAllows() bool { return b.NextUs/1000 <= b.tx.Now }
+
+// names is false for a run that the action's uids leave out, if it has any.
+func (b *bulk) names(uid string) bool {
+	return len(b.Order.Bulk.Uids) == 0 || slices.Contains(b.Order.Bulk.Uids, uid)
+}
+
 func (b *bulk) treatIfNamed(id, uid string) {
 	what := b.Order.Bulk
-	if len(what.Uids) > 0 && !slices.Contains(what.Uids, uid) {
+	if !b.names(uid) {
+		return
+	}
+	if b.deletes() {
+		b.count(b.deleteLatest(id))
 		return
 	}
 	err := b.tx.Atomically(func() (err *api.Error) {
@@ -271,11 +287,16 @@ func (b *bulk) treatIfNamed(id, uid string) {
 		_, err = Signal(b.tx, &api.Signal{RunId: id, Name: what.Signal, Payload: what.Payload})
 		return err
 	})
-	if err != nil {
-		b.Refused, b.Refusal = b.Refused+1, err.Message
-		if what.Action == api.Bulk_ACTION_SIGNAL && b.tx.HasFormat(12) {
-			undeliveredSignal(b.tx, uid, &api.Signal{RunId: id, Name: what.Signal, Payload: what.Payload}, api.Undelivered_REASON_FAILED, err.Message)
-		}
+	if err != nil && what.Action == api.Bulk_ACTION_SIGNAL && b.tx.HasFormat(12) {
+		undeliveredSignal(b.tx, uid, &api.Signal{RunId: id, Name: what.Signal, Payload: what.Payload}, api.Undelivered_REASON_FAILED, err.Message)
+	}
+	b.count(err)
+}
+
+// count notes what has become of one run.
+func (b *bulk) count(refusal *api.Error) {
+	if refusal != nil {
+		b.Refused, b.Refusal = b.Refused+1, refusal.Message
 	} else {
 		b.Treated++
 	}

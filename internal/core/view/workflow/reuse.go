@@ -262,21 +262,37 @@ func (r *run) retire() {
 
 func (r *run) keepAsPast() {
 	key := r.pastKey(r.uid())
+	if r.tx.HasFormat(13) { // A deletion may have freed the id, and a start that is repeated then gives the uid again.
+		if twin, ok := loadPast(r.tx, key); ok {
+			twin.deletePast(key)
+		}
+	}
 	r.tx.Create(key, &r.Run)
 	r.tx.Archive(key)
 	r.tx.Reschedule(state.Chores, key, 0, r.ExpiresAtMs)
 }
 
-// removePast deletes a replaced run whose retention is over.
-func removePast(tx *state.Tx, row state.Key) (rows int) {
+func loadPast(tx *state.Tx, row state.Key) (r *run, ok bool) {
 	parts := row.Parts()
-	r := borrowRun(tx, parts.Name())
-	tx.Load(row, &r.Run)
+	r = borrowRun(tx, parts.Name())
+	return r, tx.Load(row, &r.Run)
+}
+
+// removePast deletes a replaced run whose retention is over, unless a deletion has done so.
+func removePast(tx *state.Tx, row state.Key) (rows int) {
+	r, ok := loadPast(tx, row)
+	if !ok && tx.HasFormat(13) {
+		return 1
+	}
 	if until := r.keptUntil(); until != 0 {
 		tx.Reschedule(state.Chores, row, 0, until)
 		return 1
 	}
-	tx.Delete(row)
+	return r.erasePast(row)
+}
+
+func (r *run) erasePast(row state.Key) (rows int) {
+	r.tx.Delete(row)
 	return 1 + r.eraseTape(r.Input) + r.eraseHistory()
 }
 

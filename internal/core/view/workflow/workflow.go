@@ -30,7 +30,7 @@
 //     flows.go keeps one workflow's timers, or one step's retries, from delaying others.
 //   - remote.go and visit.go take a step to another partition, and recheck.go finds those that a recovery lost.
 //   - describe.go, list.go and census.go answer operators. search.go finds runs for lists and for bulk.go, with
-//     the help of tags.go, timeline.go and cohort.go.
+//     the help of tags.go, timeline.go and cohort.go. delete.go is the bulk action that ends retention early.
 //
 // journal/design/workflow-journaling.md, steps-across-partitions.md, fencing.md and timers.md say why.
 package workflow

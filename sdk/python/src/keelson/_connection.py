@@ -141,7 +141,7 @@ class Connection:
                 else:
                     error = KeelsonError(code, refusal.message, refusal.outcome_unknown, refusal.offset, refusal.epoch)
                     error.key, error._needs_format = refusal.current.key, bool(refusal.needs_format)
-                    error._key_unbound = refusal.key_unbound
+                    error._key_unbound, error.erased = refusal.key_unbound, refusal.erased
                     raise error
                 await pause.wait()
         except asyncio.CancelledError:

@@ -217,13 +217,14 @@ class _Member:
                     raise
                 if error.offset < reader.at[0]:  # To go back, as after a recovery, skips nothing.
                     left = reader.at if error.offset > missed else None
-                elif not self._group.skip_truncated:
+                elif not self._group.skip_truncated and not error.erased:
                     if not left:
                         raise
                     # Retention has removed that record since. Only the stream knows whether the group needs it.
                     missed, reader.at, left = reader.at[0], left, None
                     continue
-                from_first, reader.at = error.offset > reader.at[0], (error.offset, error.epoch, "")
+                from_first = self._group.skip_truncated and error.offset > reader.at[0]
+                reader.at = error.offset, error.epoch, ""
 
     def _prepare(self, reader: _Reader, page: Message, record: Message) -> object:
         decoded = self._group.decode(reader.stream, page, record)

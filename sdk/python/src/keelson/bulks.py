@@ -22,7 +22,7 @@ class BulkInfo:
     """The progress of a bulk action. `refused` counts the runs that have matched but refused it, and `refusal` says why one did."""
 
     id: str
-    action: Literal["cancel", "terminate", "pause", "resume", "signal"]
+    action: Literal["cancel", "terminate", "pause", "resume", "signal", "delete"]
     status: Literal["running", "completed", "stopped"]
     created_at: datetime
     treated: int
@@ -70,6 +70,14 @@ class Bulks:
     async def resume(self, bulk_id: str, which: RunFilter, *, rate: int | None = None) -> BulkInfo:
         """Begins to do `Runs.resume` to each run."""
         return await self._start("RESUME", bulk_id, which, rate=rate)
+
+    async def delete(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> BulkInfo:
+        """Begins to delete each run that has ended, replaced ones too, and frees its id. See docs/guides/deleting.md.
+
+        It counts as `refused` a run that is live, that a parent or a fork still needs, or that owes a compensation, unless the
+        filter asks for those.
+        """
+        return await self._start("DELETE", bulk_id, which, reason=reason, rate=rate)
 
     async def signal(self, bulk_id: str, which: RunFilter, signal: "Signal[T]", payload: T, *, rate: int | None = None) -> BulkInfo:
         """Begins to send each run a signal, whose payload may have up to 16 KiB."""

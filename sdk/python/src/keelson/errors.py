@@ -26,6 +26,8 @@ class KeelsonError(Exception):
         self.message, self.outcome_unknown, self.offset, self.epoch = message, outcome_unknown, offset, epoch
         self.key = ""
         """The key that a conflict or a bound was about."""
+        self.erased = False
+        """Says, after "truncated", that all records below `offset` were erased on purpose."""
         self._needs_format = self._key_unbound = False
 
     def __str__(self) -> str:

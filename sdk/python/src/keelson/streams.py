@@ -177,3 +177,11 @@ class Streams(Generic[T]):
         age_ms = None if max_age is None else millis("max_age", max_age, zero=True)
         change = {"stream": self._name(stream), "max_age_ms": age_ms, "max_bytes": max_bytes}
         await client._for_write().call(build(Request, retain=change), write=True)
+
+    async def erase(self, client: Client, stream: str, before: int) -> None:
+        """Deletes the records below an offset, which must not be beyond the stream's end, or it fails as "conflict". Offsets go on.
+
+        Consumer groups pass over those records. Any other read of one fails as "truncated", with `erased`.
+        """
+        effect = {"erase": {"stream": self._name(stream), "before": before}}
+        await client._for_write().call(build(Request, command={"effects": [effect]}), write=True)

@@ -78,6 +78,7 @@ function effectRoute({ kind }: Effect): string {
       return routeOf(kind.value.key);
     case "append":
     case "retain":
+    case "erase":
       return routeOf(kind.value.stream);
     case "push":
       return jobRoute(kind.value);
