@@ -67,7 +67,9 @@ func (c *Command) checkSlot() *Error {
 		k.require(c.IdempotencyKey == "", "an idempotency key needs a route, so that its repeats meet in one partition")
 		k.require(c.Slot < Slots, "the slot is out of range")
 		k.require(c.Slot == 0 || len(c.Effects) != 1 || c.Effects[0].GetSetLimit() == nil, "a limit is set at slot 0")
-		k.require(c.Slot == 0 || len(c.Effects) != 1 || c.Effects[0].GetBulk() == nil, "a bulk action begins at slot 0")
+		if len(c.Effects) == 1 && c.Effects[0].GetBulk() != nil {
+			k.require((c.Slot == 0) == (c.Effects[0].GetBulk().BegunAtMs == 0), "a bulk action begins at slot 0, and without begun_at_ms")
+		}
 	} else {
 		k.require(c.Slot == RouteSlot(c.Namespace, route), "the command's slot is not that of its route")
 	}

@@ -19,8 +19,37 @@ func (d *Driver) StartBulk(ctx context.Context, namespace string, bulk *api.Bulk
 	if _, err := d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{{Kind: &api.Effect_Bulk{Bulk: bulk}}}}); err != nil {
 		return nil, err
 	}
+	if bulk.Action == api.Bulk_ACTION_DELETE {
+		if err := d.spreadDeletion(ctx, namespace, bulk); err != nil {
+			return nil, perhapsApplied(err)
+		}
+	}
 	info, err := d.pollBulk(ctx, namespace, bulk.Id, (*api.BulkInfo).GetSlotsBegun)
 	return info, perhapsApplied(err)
+}
+
+// spreadDeletion tells each partition that has yet to hear of a deletion. On full disks, the order that they pass on may wait behind data.
+func (d *Driver) spreadDeletion(ctx context.Context, namespace string, bulk *api.Bulk) error {
+	share := func(ctx context.Context, s span) (*api.BulkInfo, error) {
+		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListBulks{ListBulks: &api.ListBulks{Id: bulk.Id}}})
+		if shares := reply.GetListBulks().GetBulks(); len(shares) > 0 {
+			return shares[0], err
+		}
+		return nil, err
+	}
+	first, err := share(ctx, span{0, 1})
+	if first == nil || first.Status == api.BulkInfo_STATUS_STOPPED {
+		return err
+	}
+	begun := proto.CloneOf(bulk)
+	begun.BegunAtMs = first.CreatedAtMs
+	_, err = eachPart(ctx, d, allSlots, func(ctx context.Context, s span) (*api.Reply, error) {
+		if own, err := share(ctx, s); err != nil || s.slot == 0 || own.GetCreatedAtMs() >= first.CreatedAtMs {
+			return nil, err
+		}
+		return d.Do(ctx, &api.Command{Namespace: namespace, Slot: s.slot, Effects: []*api.Effect{{Kind: &api.Effect_Bulk{Bulk: begun}}}})
+	})
+	return err
 }
 
 // StopBulk returns once the action is over everywhere. It tells each partition that is at work itself, so that one which is down holds up no other.

@@ -1,3 +1,4 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Backoff } from "./async.js";
 import type { Client } from "./client.js";
 import { encode } from "./codec.js";
@@ -5,7 +6,7 @@ import { partOf } from "./driver/driver.js";
 import { SLOTS } from "./driver/limits.js";
 import { compareNames, eachPart, merge } from "./driver/spans.js";
 import { codeOf, giveUp, invalid, refuse } from "./errors.js";
-import { Bulk_Action as Action, BulkInfo_Status as Status, type BulkInfo as Share } from "./gen/api/bulk_pb.js";
+import { Bulk_Action as Action, BulkInfo_Status as Status, type BulkInfo as Share, type BulkSchema } from "./gen/api/bulk_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { checkOptions } from "./options.js";
 import type { RequestOptions } from "./scope.js";
@@ -131,7 +132,17 @@ export class Bulks {
     await this.#client.write(() => ({ case: "bulk", value: { id, action, filter: filterOf(filter), rate, reason, ...message } }), {
       signal,
     });
+    if (action === Action.DELETE) await this.#spread({ id, action, filter: filterOf(filter), rate, reason }, signal).catch(perhapsApplied);
     return this.#poll(id, signal, "slotsBegun").catch(perhapsApplied);
+  }
+
+  /** Tells each partition of a deletion. On full disks, the order that they pass on may wait behind data. */
+  async #spread(bulk: MessageInitShape<typeof BulkSchema> & { id: string }, signal?: AbortSignal): Promise<void> {
+    const { driver } = this.#client;
+    const { value: shares } = await this.#shares(bulk.id, signal).next();
+    if (!shares || shares[0]!.status === Status.STOPPED || sum(shares, "slotsBegun") === SLOTS) return;
+    const value = { ...bulk, begunAtMs: shares[0]!.createdAtMs };
+    await eachPart(driver, ALL_SLOTS, async ({ slot }) => slot > 0 && driver.applyOne({ case: "bulk", value }, { slot }, signal));
   }
 
   async #poll(id: string, signal?: AbortSignal, everywhere?: "slotsBegun" | "slotsOver"): Promise<BulkInfo> {

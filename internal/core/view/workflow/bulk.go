@@ -66,8 +66,15 @@ func (b *bulk) agenda() state.Table {
 	return state.Deadlines
 }
 
-// StartBulk begins a bulk action, unless it is a repeat. It is for the first partition.
+// StartBulk begins a bulk action, unless it is a repeat. It is for the first partition, but for a deletion that has begun there.
 func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
+	if request.BegunAtMs != 0 {
+		order := &pb.BulkOrder{Bulk: proto.CloneOf(request), CreatedAtMs: request.BegunAtMs}
+		if order.Bulk.BegunAtMs = 0; !tx.MayHaveForgottenBulk(order.CreatedAtMs) {
+			takeBulkOrder(tx, order)
+		}
+		return nil
+	}
 	known := loadBulk(tx, request.Id).Order.GetBulk()
 	if known == nil {
 		takeBulkOrder(tx, &pb.BulkOrder{Bulk: request, CreatedAtMs: tx.Now})
