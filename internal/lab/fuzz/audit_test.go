@@ -21,6 +21,10 @@ func (w *trial) drain() {
 	w.checkQuiet()
 	w.checkRooms()
 	w.endRuns()
+	if w.deletions != nil {
+		w.deleteAll()
+		defer w.checkErasedRows()
+	}
 	if w.recovered > 0 { // Operators are told to set their limits again.
 		for _, scope := range generate.Scopes {
 			w.do(w.parts[0], &api.Limit{Scope: scope, Concurrency: 2})

@@ -33,6 +33,8 @@ type trial struct {
 	unset    *unsetFields
 	// checkpoints is nil unless the programs' calls make some.
 	checkpoints *checkpoints
+	// deletions is nil unless an operator deletes runs and erases records.
+	deletions *deletions
 
 	parts       []*partition
 	now, steady int64
@@ -130,6 +132,9 @@ func (w *trial) run() {
 		w.submit(p, w.drawEntry(p)...)
 		if w.checkpoints != nil {
 			w.checkpoint()
+		}
+		if w.deletions != nil {
+			w.deleteSome()
 		}
 		if w.judgesOrder && w.commands.OnlyTame && !w.commands.Programs && w.OneIn(30) {
 			w.provokeOvertaking(p)
