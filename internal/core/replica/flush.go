@@ -38,7 +38,8 @@ const (
 
 func (r *Replica) putsOffFlush() bool {
 	newTable := r.members.GetAt().GetIndex() > r.flusher.flushed
-	return r.rest.amongMany && !r.forks.eager && !newTable && r.ticks < r.flusher.dueTick+smallFlushTicks && r.log.BytesAfter(r.flusher.flushed) < smallReplayBytes
+	return r.rest.amongMany && !r.forks.eager && !newTable && !r.disk.Short &&
+		r.ticks < r.flusher.dueTick+smallFlushTicks && r.log.BytesAfter(r.flusher.flushed) < smallReplayBytes
 }
 
 // flushIsBehind is the back-pressure that bounds the store's memory.

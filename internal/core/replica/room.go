@@ -21,6 +21,7 @@ func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
 	if r.disk = limits; r.raft == nil || r.err != nil {
 		return 0
 	}
+	r.store.SetCramped(limits.Short)
 	r.log.FitInto(limits.KeepLog)
 	if r.log.BytesAfter(r.flusher.flushed)-r.log.BytesAfter(r.applied.index) > max(limits.KeepLog, smallReplayBytes) {
 		r.flusher.dueTick = min(r.flusher.dueTick, r.ticks)

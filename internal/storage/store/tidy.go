@@ -67,7 +67,11 @@ func (t *tidier) setTimer() {
 	if t.timer == nil && !t.disk.repeatable && t.ctx.Err() == nil && (slices.Contains(t.untidy[:], true) || t.disk.segments.needCollecting()) {
 		t.written = [ownTable]bool{}
 		t.busy.Add(1)
-		t.timer = time.AfterFunc(t.after, t.run)
+		after := t.after
+		if t.disk.cramped.Load() {
+			after = min(after, crampedTidyAfter)
+		}
+		t.timer = time.AfterFunc(after, t.run)
 	}
 }
 

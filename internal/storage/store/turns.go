@@ -31,6 +31,8 @@ type Turns struct {
 	// needs has the bytes that each store's next compaction may write, and so many compactions may run at once.
 	needs       map[*scheduler]int64
 	compactions int
+
+	squeezing sync.Mutex // See disk.squeeze.
 }
 
 type waiter struct {
