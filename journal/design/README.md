@@ -184,6 +184,7 @@ In about the order of the work.
 | [What bounds a burst](bursts.md) | A crowd on a busy key renewed itself, and the window sees only a part of the steps under way. |
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
+| [deleting](deleting.md) | Deleting runs, and erasing records |
 | [one-link](one-link.md) | One link and one clock for a node's partitions |
 | [review-of-shedding-and-search](review-of-shedding-and-search.md) | A second reading of shedding, turns, search and bulk actions |
 | [review-of-the-shared-log](review-of-the-shared-log.md) | A review of the node's log |
