@@ -41,7 +41,7 @@ var routeNeeds = map[access.Need]string{
 	access.Write: `Keys/Put Keys/Delete Keys/Add Streams/Append Streams/SyncGroup Transactions/Commit
 		Queues/Push Queues/Pop Queues/Ack Queues/Extend Queues/Release
 		Workflows/Start Workflows/Signal Workflows/Update Workflows/Cancel Workflows/Schedule`,
-	access.Admin:   `Streams/Retain Queues/Redrive Queues/EndLease Limits/Set Limits/Remove Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/StopWaiting Workflows/Fork Bulks/Start Bulks/Stop`,
+	access.Admin:   `Streams/Retain Streams/Erase Queues/Redrive Queues/EndLease Limits/Set Limits/Remove Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/StopWaiting Workflows/Fork Bulks/Start Bulks/Stop`,
 	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations /metrics`,
 	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/VouchAll Cluster/Scrub Cluster/SumRows Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
 		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
@@ -58,7 +58,7 @@ var kindNeeds = map[api.Right]string{
 		list_dead list_leased list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage list_bulks`,
 	api.Right_RIGHT_WRITE:  `put delete add append sync_group push pop ack extend release start signal schedule`,
 	api.Right_RIGHT_WORKER: `claim renew yield finish probation await_step answer_update tag`,
-	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control release_runs fork set_limit bulk stop_bulk`,
+	api.Right_RIGHT_ADMIN:  `retain erase redrive end_lease control release_runs fork set_limit bulk stop_bulk`,
 }
 
 func lookUp[K comparable](t *testing.T, table map[K]string, name string) (need K) {

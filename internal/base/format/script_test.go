@@ -80,6 +80,7 @@ func (s *script) keysAndStreams() {
 	s.do(`append {stream: "{here}/trimmed" records: ["old", "new"] if_end: 0}`)
 	s.do(`retain {stream: "{here}/trimmed" max_bytes: 3}`)
 	s.do(`retain {stream: "{here}/trimmed" keep_max_age: true keep_max_bytes: true}`)
+	s.do(`erase {stream: "{here}/trimmed" before: 1}`)
 	s.do(`sync_group {group: "readers" member: "m" add_streams: "{there}/log"}`)
 	s.do(`sync_group {group: "readers" member: "m" holding {stream: "{there}/log" offset: 1}}`)
 }
