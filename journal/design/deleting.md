@@ -45,10 +45,11 @@ The time runs from the call until a quarter as much as was deleted has been writ
 | 35,000 records of 4 kB in 100 streams | 90 streams | 99 s | 7 s |
 | 33,000 runs of 4 kB | 40%, evenly spread | still full after 130 s | 19 s |
 | the same | 15% | not run | 32 s |
-SMALL
+| 301,000 runs of 100 bytes, on 150 MiB, beside other tests | 50%, evenly spread | not run | 104 s |
 
 The usual collector comes after a minute, and rewrites a file only once most of it is dead. On a nearly full disk it comes every two seconds,
 does not rest, and takes a file of which an eighth is dead (`store/cramped.go`). A node's stores make one such copy at a time, since each needs room.
+In the last case the deletion itself took 75 s at the default rate, and first used 15 MiB more. The disks had room again after about 50 s.
 Less than an eighth of each file frees nothing. This does not mend OY3, which is about values of keys, or DK3, where the replicas no longer open.
 
 ## Cost
