@@ -14,7 +14,7 @@ test test-short test-changed race: export RAPID_SEED ?= 1
 C_COMPILER = gcc:gcc gencat:libc6-dev
 
 build: ## Write the programs to bin/
-	go build -o bin/ ./cmd/... ./internal/lab/cmd/faultynode ./internal/lab/cmd/coldfill
+	go build -o bin/ ./cmd/... ./internal/lab/cmd/faultynode ./internal/lab/cmd/coldfill ./internal/lab/cmd/stress
 
 release: ## Write the packages of the checked-out commit to release/: programs for Linux and macOS, the SDKs, and checksums
 	tools/python >/dev/null
