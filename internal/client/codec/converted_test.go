@@ -136,3 +136,51 @@ func TestABigFloatInAnUnexportedFieldDoesNotRound(t *testing.T) {
 		}
 	}
 }
+
+type shortBigFloat struct{ f *big.Float }
+
+func (s *shortBigFloat) UnmarshalText(text []byte) error {
+	s.f = new(big.Float).SetPrec(24)
+	return s.f.UnmarshalText(text)
+}
+
+func (s shortBigFloat) MarshalText() ([]byte, error) { return s.f.Append(nil, 'f', 2), nil }
+
+func TestABigFloatWithAPrecisionOfItsOwnDoesNotRound(t *testing.T) {
+	type sums map[string]shortBigFloat
+	for number, want := range map[string]string{"12345678.91": "value.a", "1.00000001": "value.a", "16777217": "value.a", "19.9": "", "0.125": "", "0": ""} {
+		stored, written := []byte(`{"a":"`+number+`"}`), []byte(`{"a":"2.00"}`)
+		if _, lost := KeepUnknown[sums](stored, written, FieldSet{}); lost != want {
+			t.Errorf("%s loses %q, want %q", stored, lost, want)
+		}
+		if _, lost := KeepUnknown[sums](stored, written, FieldSet{}.With([]string{"a"})); lost != "" {
+			t.Errorf("%s loses %q, though that may be rounded", stored, lost)
+		}
+	}
+}
+
+type withDefaults struct {
+	N, Limit int
+	Tags     []string
+	Until    time.Time `json:",omitzero"`
+}
+
+func (w *withDefaults) UnmarshalJSON(data []byte) error {
+	type plain withDefaults
+	*w = withDefaults{Limit: 5}
+	err := json.Unmarshal(data, (*plain)(w))
+	w.Tags = append([]string{}, w.Tags...)
+	return err
+}
+
+func TestADefaultDoesNotReplaceAStoredNull(t *testing.T) {
+	const stored = `{"N":1,"Limit":null,"Tags":null,"Until":null}`
+	bump := func(w *withDefaults) { w.N++ }
+	expectKept(t, stored, bump, `{"N":2,"Limit":null,"Tags":[]}`)
+	expectKept(t, stored, bump, `{"N":2,"Limit":5,"Tags":[]}`, "Limit")
+	expectKept(t, stored, func(w *withDefaults) { w.Limit++ }, `{"N":1,"Limit":6,"Tags":[]}`)
+	expectKept(t, `{"N":1}`, bump, `{"N":2,"Limit":5,"Tags":[]}`)
+	bumpFirst := func(w *[]withDefaults) { (*w)[0].N++ }
+	expectKept(t, `[`+stored+`]`, bumpFirst, "value[].Limit")
+	expectKept(t, `[{"N":1,"Limit":3,"Tags":null},`+stored+`]`, bumpFirst, `[{"N":2,"Limit":3,"Tags":[]},{"N":1,"Limit":null,"Tags":[]}]`)
+}

@@ -3,6 +3,7 @@ import enum
 import json
 from dataclasses import dataclass, make_dataclass
 from datetime import UTC, datetime
+from decimal import Decimal
 
 import pydantic
 import pytest
@@ -121,3 +122,40 @@ async def test_so_does_a_next_input(client):
 def test_a_long_fraction_for_an_int_does_not_make_a_value_the_next_type_of_its_union(paid, number):
     with pytest.raises(keelson.DecodeError):
         Values(paid | make_dataclass("Unpaid", [("note", str, "")])).decode(b'{"amount":%s}' % number.encode())
+
+
+@pytest.mark.parametrize("number", ["1234567890.12345678901234567", "1.00000000000000000001", "12345678901234567890123.5", "1e30"])
+def test_nor_of_a_union_within_a_model(number):
+    paid, unpaid = pydantic.create_model("Paid", amount=(int, ...)), pydantic.create_model("Unpaid", note=(str, ""))
+    stored = b'{"bills":[{"amount":%s}],"unknown":1}' % number.encode()
+    with pytest.raises(keelson.DecodeError, match="cannot hold"):
+        Values(pydantic.create_model("Order", bills=(list[paid | unpaid], ...))).decode(stored)
+    assert Values(pydantic.create_model("Order", bills=(list[unpaid], ...))).decode(stored).bills == [unpaid()]
+
+
+def test_a_later_type_of_such_a_union_may_hold_the_fraction():
+    paid, exact = pydantic.create_model("Paid", amount=(int, ...)), pydantic.create_model("Exact", amount=(Decimal, ...))
+    order = Values(pydantic.create_model("Order", bill=(paid | exact, ...))).decode(b'{"bill":{"amount":1234567890.12345678901234567}}')
+    assert order.bill.amount == Decimal("1234567890.12345678901234567")
+
+
+@dataclass
+class Plan:
+    n: int
+    tags: list[str]
+    blob: bytes
+    note: str | None = None
+
+    def __post_init__(self):
+        self.note = self.note or ""
+
+
+def test_a_default_does_not_replace_a_stored_null():
+    stored, written = {"n": 1, "tags": None, "blob": None, "note": None}, {"n": 2, "tags": [], "blob": "", "note": None}
+    assert rewritten(Plan, stored, bump) == written
+    assert rewritten(Plan, stored, bump, ["note"]) == written | {"note": ""}
+    assert rewritten(Plan, stored, lambda plan: setattr(plan, "note", "x")) == written | {"n": 1, "note": "x"}
+    assert rewritten(Plan, {"n": 1}, bump) == written | {"note": ""}
+    assert rewritten(list[Plan], [stored], lambda plans: bump(plans[0])) == "note"
+    assert rewritten(list[Plan], [stored | {"note": "x"}, stored], lambda p: bump(p[0])) == [written | {"note": "x"}, written | {"n": 1}]
+    assert rewritten(list[State], [None, "refunded"], lambda states: states.append(State.PAID)) == [None, "refunded", "paid"]

@@ -84,6 +84,11 @@ def test_only_a_number_that_the_model_takes_is_refused():
         Values(int).decode(b"1.00000000000000000001")
 
 
+def test_a_skipped_field_with_the_same_float_does_not_hide_a_rounding():
+    with pytest.raises(keelson.DecodeError, match="cannot hold"):
+        Values(model(float)).decode(b'{"rate":1.00000000000000000001,"skipped":1}')
+
+
 blobs, precise = keelson.Keys("{r}/", bytes), b'{"rate":0.1000000000000000001}'
 
 

@@ -112,3 +112,23 @@ test("nor does one that sorts rows, changes all that tells them apart, and moves
     /would erase/,
   );
 });
+
+test("a default does not replace a stored null", async (t) => {
+  const plan = ({ n, limit, tags }: any) => ({ n, limit: limit ?? 5, tags: tags ?? [] });
+  const plans = (list: any[]) => list.map(plan);
+  const [stored, bump] = [{ n: 1, limit: null, tags: null }, (value: any) => value.n++];
+  assert.deepEqual(await edited(t, plan, stored, bump), { n: 2, limit: null, tags: [] });
+  assert.deepEqual(await edited(t, plan, stored, bump, ["limit"]), { n: 2, limit: 5, tags: [] });
+  assert.deepEqual(await edited(t, plan, stored, (value) => value.limit++), { n: 1, limit: 6, tags: [] });
+  assert.deepEqual(await edited(t, plan, { n: 1 }, bump), { n: 2, limit: 5, tags: [] });
+  assert.deepEqual(await edited(t, plans, [{ n: 7, limit: 3, tags: null }, stored], (list) => bump(list[0])), [
+    { n: 8, limit: 3, tags: [] },
+    { n: 1, limit: null, tags: [] },
+  ]);
+  await assert.rejects(
+    edited(t, plans, [stored], (list) => bump(list[0])),
+    /would erase its field "\[\].limit".*dropping/,
+  );
+  const counts = (list: any[]) => list.map((each) => each ?? 0);
+  assert.deepEqual(await edited(t, counts, [null, 1], (list) => list.push(2)), [null, 1, 2]);
+});

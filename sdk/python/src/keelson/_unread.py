@@ -176,6 +176,8 @@ def rounded(old: str, kept: str) -> dict[str, str]:
     before = list(_numbers(old))
     if not (long := [(path, text) for path, text in before if isinstance(text, _Digits) and not is_spelling_of_float(text)]):
         return {}
-    was, now = (Counter(Decimal(text) for _, text in numbers) for numbers in (before, _numbers(kept)))
-    lost, gained = was - now, {float(number) for number in now - was}
-    return {path: text for path, text in long if Decimal(text) in lost and float(text) in gained}
+    was, now = (Counter((path, Decimal(text)) for path, text in numbers) for numbers in (before, _numbers(kept)))
+    gained_at = {(path, float(number)) for path, number in now - was}  # A skipped field elsewhere may have had the same number.
+    gone, new = (Counter(number for _, number in numbers.elements()) for numbers in (was - now, now - was))
+    lost, gained = gone - new, {float(number) for number in new - gone}
+    return {path: text for path, text in long if Decimal(text) in lost and (float(text) in gained or (path, float(text)) in gained_at)}
