@@ -97,7 +97,10 @@ type Renew struct {
 	RouseMs int64 `protobuf:"varint,9,opt,name=rouse_ms,json=rouseMs,proto3" json:"rouse_ms,omitempty"`
 	// A random number that the worker keeps for as long as its code stays the same, over all of its leases. A run
 	// that it has yielded as blocked is not offered to it again before the run's back-off is over. Read only when opening.
-	CodeId        uint64 `protobuf:"fixed64,70,opt,name=code_id,json=codeId,proto3" json:"code_id,omitempty"`
+	CodeId uint64 `protobuf:"fixed64,70,opt,name=code_id,json=codeId,proto3" json:"code_id,omitempty"`
+	// The worker is only passing by on its tour. A leader that has CrewSize idle workers of the crew, and has lately let a
+	// visitor in, declines without an entry in its log. The result's lease is then 0. Read only when opening.
+	Visit         bool `protobuf:"varint,10,opt,name=visit,proto3" json:"visit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +203,13 @@ func (x *Renew) GetCodeId() uint64 {
 		return x.CodeId
 	}
 	return 0
+}
+
+func (x *Renew) GetVisit() bool {
+	if x != nil {
+		return x.Visit
+	}
+	return false
 }
 
 type RenewResult struct {
@@ -2344,7 +2354,7 @@ var File_api_workers_proto protoreflect.FileDescriptor
 const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/workers.proto\x12\n" +
-	"keelson.v1\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xfe\x01\n" +
+	"keelson.v1\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\x94\x02\n" +
 	"\x05Renew\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\x12\x17\n" +
@@ -2355,7 +2365,9 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x05spare\x18\a \x01(\bR\x05spare\x12\x17\n" +
 	"\adoze_ms\x18\b \x01(\x03R\x06dozeMs\x12\x19\n" +
 	"\brouse_ms\x18\t \x01(\x03R\arouseMs\x12\x17\n" +
-	"\acode_id\x18F \x01(\x06R\x06codeId\"\x8e\x01\n" +
+	"\acode_id\x18F \x01(\x06R\x06codeId\x12\x14\n" +
+	"\x05visit\x18\n" +
+	" \x01(\bR\x05visit\"\x8e\x01\n" +
 	"\vRenewResult\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +
