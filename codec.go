@@ -9,6 +9,7 @@ import (
 // CustomEncoding is implemented by a type that brings its own stored form in place of JSON, for speed or
 // size. DecodeKeelson must go on reading what older code wrote. To encrypt, use a [PayloadCodec].
 // A key whose value would be written back with a piece cut out is taken to have fields of newer code: see [Keys.Dropping].
+// Outside JSON no conversion is seen, so DecodeKeelson must keep or refuse a value that it does not know.
 //
 // Its methods are looked for on the pointer to the type, and are used if a value is of that type or is
 // a pointer to one. JSON would not call them for a field or an element, so such a value is refused,

@@ -26,7 +26,5 @@ The code is `sdk/typescript/src/converted.ts`, and the tests are `test/converted
 
 ## What remains
 
-- Code that sets a leaf to the very value that it has read, such as the fallback, looks like code that left it alone, and the stored form stays. `dropping` forces the write.
-- A higher version of a workflow writes what it has converted of a lower one's input, as it may drop that input's fields.
-- A stored null is no value, so a default replaces it.
-- Only JSON is compared, so a codec of another encoding writes back what it has converted.
+A default also replaced a stored null, which is [mended](converted-values.md#mended). Four cases are
+[the code's own write](../design/reading-in-part.md#what-is-the-codes-own-write), among them all that a codec does whose encoding is not JSON.

@@ -31,11 +31,11 @@ The others test one flag, and allocate nothing more. Python stops early if the t
 | **Loss.** Python wrote back an enum's `_missing_`, and pydantic's cut time. | `sdk/python/tests/test_converted.py` |
 | **Rounding.** A Go type rounded a long text in a `big.Float` in an unexported field. Only the type itself had been looked for. | `TestABigFloatInAnUnexportedFieldDoesNotRound` |
 | **Wrong answer.** A Python union read a value as its next type if an `int` met a fraction that is too long for a float. A short fraction is still a misfit. | `test_a_long_fraction_for_an_int_does_not_make_a_value_the_next_type_of_its_union` |
+| **Loss.** A default replaced a stored null, in all three SDKs. A null is a leaf like any other. Only an empty list or map, and Python's empty bytes, count as its spelling, since Go writes null for those. To keep that null too would refuse sound edits of Go's rows, and swaps with a key. | `TestADefaultDoesNotReplaceAStoredNull`, and its twins in the other SDKs |
+| **Rounding.** A `big.Float` with a precision of its own was taken to convert a number, so a change lost the last digits. That is not the code's arithmetic, which never saw them. The floats in the decoded value are compared with the stored numbers, and the write is refused whatever the edit, as for a `float64`. | `TestABigFloatWithAPrecisionOfItsOwnDoesNotRound` |
+| **Wrong answer.** A union within a pydantic model took a type that overlooks a long number, if an `int` could not hold that. The model also reads the data with such numbers cut to whole ones. If it then reads a field that it had overlooked, the read is refused. | `test_nor_of_a_union_within_a_model` |
+| **Wrong answer.** A model read 1.00000000000000000001 as 1 if a field that it skips held 1. The numbers had been counted without their paths. | `test_a_skipped_field_with_the_same_float_does_not_hide_a_rounding` |
 
 ## What is left
 
-- Code that sets a leaf to the very value that it was read as has not changed it. The stored form stays, and only other code sees that. `dropping` forces the write.
-- A higher version writes a next input as it has converted it, just as it may drop a lower version's fields.
-- A conversion inside bytes or one text of a type's own making is not seen in a binary `CustomEncoding`, nor in a text that the code has changed.
-- A Go type that rounds a `big.Float` to a precision of its own is taken to convert it. So the digits stay only while the code leaves the number alone.
-- A union within a pydantic model is pydantic's to choose, so a long fraction for an `int` can still pick its next type. Writing that back is refused.
+Four cases are [the code's own write](../design/reading-in-part.md#what-is-the-codes-own-write).

@@ -44,10 +44,6 @@ Python's own tests have one more.
 ## With nothing that shows it
 
 - KN55\*: A node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
-- [Converted values](converted-values.md#what-is-left): To set a field to the fallback that it was read as leaves the stored value, unless `dropping` names it. No fix is possible but to refuse every conversion
-- A converted value is still written back within a binary encoding or a changed text, and into a next input by a higher version. A Go type with a `big.Float` of its own precision rounds a number that the code changes
-- A union within a pydantic model may read a long fraction for an `int` as its next type
-- The limits of converted values [hold in TypeScript too](converted-values-in-typescript.md#what-remains)
 - In [one run](../runs/peak-and-sleepers.md) of `failover.json`, format 13 stalled for up to 755 ms outside any fault, and its p99 was 1.8 times that of `c0b31c01`. The cause is unknown
 - The backlog of `overload.json` ends in a trickle, and its p99 is worse than that of `c0b31c01`. With `--follower-rows never` it also lasted longer, in one run
 - Six hundred waits hold up their HTTP/2 connection, where 250 did
@@ -84,3 +80,6 @@ expected failures in Go were deleted, and are in the history at `c0b31c01`.
 | KN50 KN55 | Limits govern later work, and priorities one partition. |
 | TS8 PT15 | The language runs `finally` and `except`. |
 | KN16 | A missing field reads as zero unless it is required. The old field is never erased. |
+
+Four limits of converted values are [stated rules](../design/reading-in-part.md#what-is-the-codes-own-write), and were not fixed either. One can lose data:
+a user's own encoding that is not JSON writes back what it has converted.

@@ -45,6 +45,26 @@ bytes. Without one, exactly those with an unknown field are refused.
 - A `Rest` is written after the known fields. A swap by value from newer code conflicts if its new field is not the last.
 - A copy to another key, a job, a child or a result is not checked, since nothing says where a value came from.
 
+## What is the code's own write
+
+[A converted value](../bugs/converted-values.md) keeps its stored form. These four cases are rules, which the guide states.
+
+| rule | why |
+|---|---|
+| To set a field to the value that it was read as is no change. | It leaves the same memory as not touching the field. The other answer would write every fallback back. The stored value stays, and `dropping` forces the write. |
+| A text or a number that the code changes is written as the code has it. | The code has chosen the new value, and no rule says where a part of the old text would belong in it. A number with more digits than its float is refused before that. |
+| A higher version writes a next input as it has converted it. | Its author knows the lower version's values, so that is a migration, like the dropping of a field. |
+| A user's encoding that is not JSON writes back what it has converted. | It is the user's type, and what it loses is its own loss. Go still refuses a form with a piece cut out. TypeScript compares nothing there, and Python has no such encodings. |
+
+No sound comparison was found for the last. These were thought through, and not built:
+
+| option | why not |
+|---|---|
+| Refuse a changed value if reading and writing gives other bytes | Gob's maps, protobuf and a nonce give other bytes each time. |
+| The same, but only for an encoder that repeats itself | A decoder must go on reading older forms. `01 07` that comes back as `02 07` is a form's new version or an enum's fallback, and the bytes do not say which. Every old key would be refused after a change of form. |
+| Compare the two decoded values | Both have the fallback. |
+| Keep the stored bytes if the value is unchanged | It guards only writes that change nothing, and undoes the pass that rewrites all keys in a new form. |
+
 ## Speed
 
 Nanoseconds for a value of 86 bytes, as the least and the median of nine runs in turn, on a crowded machine. `BenchmarkAccount` in `internal/client/codec` has the new side.
