@@ -61,6 +61,7 @@ type shipment struct {
 	*Shipper
 	to      *marks.Mark
 	uploads *errgroup.Group
+	pace    *pace
 
 	packing sync.Mutex
 	pack    marks.Pack
@@ -73,7 +74,7 @@ type shipment struct {
 func (s *Shipper) shipLogs(ctx context.Context, from, to *marks.Mark) ([]marks.PackName, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sh := &shipment{Shipper: s, to: to, uploads: new(errgroup.Group)}
+	sh := &shipment{Shipper: s, to: to, uploads: new(errgroup.Group), pace: newPace(from, to, s.MarkEvery, time.Now())}
 	sh.uploads.SetLimit(packsAtOnce)
 	var err error
 	shipped := 0
@@ -133,6 +134,9 @@ func (sh *shipment) shipLog(ctx, uploading context.Context, at marks.Entry) erro
 		sh.add(uploading, at.Partition, read, born)
 		if at.Index == end.Index {
 			end.Sum = sumOf(read.Entries[len(read.Entries)-1])
+		}
+		if err := sleep(ctx, time.Until(sh.pace.after(len(read.Entries), read.SizeVT()))); err != nil {
+			return err
 		}
 	}
 	if at.Term != end.Term || at.Index != end.Index {
