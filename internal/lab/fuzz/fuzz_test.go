@@ -88,6 +88,37 @@ func (f forgetful) Apply(at state.Time, term uint64, data []byte) (*view.Applied
 	return f.StateMachine.Apply(at, term, api.Encode(&entry))
 }
 
+// sleepy is an engine that wakes nobody who waits on a topic.
+type sleepy struct {
+	view.StateMachine
+	waitsFor func(*api.Query) bool
+}
+
+func (s sleepy) Query(q *api.Query) (*api.Reply, state.Topic) {
+	reply, topic := s.StateMachine.Query(q)
+	if topic != 0 && s.waitsFor(q) {
+		topic ^= 2
+	}
+	return reply, topic
+}
+
+func TestAnEngineThatLosesWakeUpsIsFoundOut(t *testing.T) {
+	t.Parallel()
+	for name, waitsFor := range map[string]func(*api.Query) bool{
+		"counts":   func(q *api.Query) bool { return q.GetDescribeQueue() != nil },
+		"reads":    func(q *api.Query) bool { return q.GetRead() != nil },
+		"keys":     func(q *api.Query) bool { return q.GetChanges() != nil && !q.GetChanges().Prefix },
+		"prefixes": func(q *api.Query) bool { return q.GetChanges().GetPrefix() },
+	} {
+		faulty := func(s *store.Store) view.StateMachine { return sleepy{openViews(s), waitsFor} }
+		w := newTrial(1, openViews, faulty)
+		w.writesKeys = name == "keys" || name == "prefixes"
+		if found := play(w); !strings.HasPrefix(found, "wake:") {
+			t.Errorf("%s: %q", name, found)
+		}
+	}
+}
+
 func TestAnEngineThatLosesMessagesIsFoundOut(t *testing.T) {
 	t.Parallel()
 	faulty := func(s *store.Store) view.StateMachine { return forgetful{openViews(s)} }

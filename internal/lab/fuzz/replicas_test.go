@@ -37,6 +37,7 @@ type partition struct {
 	unflushed []logEntry
 	// answers are those that the twin has given since the last entry, with their encodings of that time.
 	answers map[*api.Reply][]byte
+	waiters []*waiter
 
 	// recent commands may be repeated, and those that wait are yet to be logged.
 	recent, wait []*api.Command
@@ -65,7 +66,7 @@ func (p *partition) close() {
 // load gives both replicas new stores with some rows.
 func (w *trial) load(p *partition, all [][2]string) {
 	p.fs, p.Store, p.frozen, p.unflushed = vfs.NewMem(), store.NewMemory(), nil, nil
-	p.answers = map[*api.Reply][]byte{}
+	p.answers, p.waiters = map[*api.Reply][]byte{}, nil
 	p.openDisk()
 	for _, row := range all {
 		p.Store.Put([]byte(row[0]), []byte(row[1]))
@@ -108,6 +109,7 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 		w.fail("replicas", "differ")
 	}
 	w.tally["entries"]++
+	w.serveWaiters(p, e, b.Woken)
 	w.disturbTwin(p)
 	w.noteHolds()
 	if len(e.Commands)+len(e.Relayed)+len(e.Polls) > 0 {

@@ -19,6 +19,7 @@ import (
 type trial struct {
 	generate.Dice
 	evictions      generate.Dice
+	waits          generate.Dice
 	commands       *generate.Generator
 	open, openTwin func(*store.Store) view.StateMachine
 	losesEntries   bool
@@ -28,6 +29,8 @@ type trial struct {
 	raiseAt int
 	// judgesOrder is for a trial in which no compensation may overtake anything.
 	judgesOrder bool
+	// writesKeys adds many writes for watches to see.
+	writesKeys bool
 	// expected has the checks that do not end the trial, and whether each has found something.
 	expected map[string]bool
 	unset    *unsetFields
@@ -51,7 +54,7 @@ func newTrial(seed uint64, open, openTwin func(*store.Store) view.StateMachine) 
 	w := &trial{
 		Dice: generate.NewDice(seed, 1), open: open, openTwin: openTwin, losesEntries: seed%3 == 0,
 		now: startMs, steady: 1000, tally: map[string]int{}, record: newRecord(), evictions: generate.NewDice(seed, 3),
-		family: newFamily(), unset: new(unsetFields),
+		family: newFamily(), unset: new(unsetFields), waits: generate.NewDice(seed, 64),
 	}
 	w.commands = generate.New(generate.NewDice(seed, 2), w)
 	w.commands.LargeBytes = *largeBytes
@@ -132,6 +135,9 @@ func (w *trial) run() {
 		w.submit(p, w.drawEntry(p)...)
 		if w.checkpoints != nil {
 			w.checkpoint()
+		}
+		if w.writesKeys {
+			w.writeKeys()
 		}
 		if w.deletions != nil {
 			w.deleteSome()

@@ -26,6 +26,7 @@ const (
 	bounds       = "limits hold"
 	agreement    = "replicas agree"
 	progress     = "progress"
+	served       = "whatever waits is served"
 	protocol     = "expected answers"
 )
 

@@ -15,7 +15,7 @@
 //   - Clients: client.go and task.go stand in for the driver, and worker.go, activation.go and step.go for a worker.
 //     Its steps are run by the real machine of package steps.
 //   - Workloads, each with its record and its checks: keys.go, streams.go, retention.go, jobs.go, runs.go, carts.go, tenders.go,
-//     limits.go, bulks.go, backups.go and replays.go.
+//     limits.go, waits.go, bulks.go, backups.go and replays.go.
 //   - Trouble: nemesis.go draws from faults.go and faults_disk.go, and from the changes of shape in operator.go.
 //
 // All chance comes from one source. So a change that adds, drops or reorders a draw gives every seed another story.

@@ -35,6 +35,7 @@ type hosted struct {
 	// rowsAt is when it next draws its wish for rows, and counted is what the run's counts have of them.
 	rowsAt  time.Duration
 	counted replica.RowsCounts
+	waits   waitCheck
 }
 
 func newHosted(s *server, partition uint32) *hosted {
@@ -52,6 +53,7 @@ func (h *hosted) tick() {
 	} else {
 		h.touch((*partition.Partition).Tick)
 	}
+	h.checkWaits()
 	if !h.stopped {
 		h.After(replica.TickInterval, h.tick)
 	}

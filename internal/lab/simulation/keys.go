@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -30,7 +31,9 @@ type keyVersion struct {
 }
 
 type watch struct {
-	key      string
+	key string
+	// prefix, unless it is empty, is what it asks for. It then passes over the other keys.
+	prefix   string
 	position uint64
 	versions []uint64 // that it has delivered
 }
@@ -142,9 +145,13 @@ func (c *cluster) newWatch(key string) *watch {
 
 // readWatch takes a watch one page further, and tells whether it has moved. A page may be empty, and yet not be the last.
 func (t *task) readWatch(w *watch, consistency api.Consistency, waitMs uint32) bool {
-	changes := &api.Changes{Key: w.key, After: new(w.position), Limit: 1 + t.c.Rand.Uint32N(100)}
-	page := t.ask(&api.Query{Consistency: consistency, WaitMs: waitMs, Kind: &api.Query_Changes{Changes: changes}}).GetChanges()
+	changes := &api.Changes{Key: cmp.Or(w.prefix, w.key), Prefix: w.prefix != "", After: new(w.position), Limit: 1 + t.c.Rand.Uint32N(100)}
+	slot := api.NameSlot(namespace, w.key)
+	page := t.ask(&api.Query{Slot: slot, SlotEnd: slot + 1, Consistency: consistency, WaitMs: waitMs, Kind: &api.Query_Changes{Changes: changes}}).GetChanges()
 	for _, change := range page.Changes {
+		if w.prefix != "" && change.Key.Key != w.key {
+			continue
+		}
 		w.versions = append(w.versions, change.Key.Version)
 		t.sawKey(w.key, change.Key.Version, string(change.Key.Value))
 	}

@@ -89,6 +89,7 @@ func (c *cluster) startLoad() {
 		user.forEachPartition(func(p *api.Partition) { user.repeat(jobGap, func(t *task) { t.popJobs(p) }) })
 		watch := c.newWatch(pick(c, c.registers()))
 		user.repeat(keyGap, func(t *task) { t.readWatch(watch, t.someConsistency(), 500) })
+		user.startWaiters(keyGap, jobGap)
 		stream, from := streamOf(pick(c, c.routes)), uint64(0)
 		user.repeat(streamGap, func(t *task) { from = t.readStream(stream, from, t.someConsistency(), 500).NextOffset })
 	}

@@ -180,6 +180,24 @@ var bugs = []bug{
 	{"bad-sector-is-no-damage", []edit{
 		{"internal/node/hosting/sectors.go", "if !b.before[name] ||", "if true ||"},
 	}},
+	{"change-wakes-no-watch", []edit{
+		{"internal/core/view/kv/changes.go", "tx.Wake(changesTopic(tx))", ""},
+	}},
+	{"record-wakes-no-reader", []edit{
+		{"internal/core/view/stream/stream.go", "tx.Wake(s.topic(tx))\n\treturn state.Lend", "return state.Lend"},
+	}},
+	{"job-wakes-no-count", []edit{
+		{"internal/core/view/queue/list.go", "wait = Topic(tx.Namespace, q.Queue)", "wait = Topic(tx.Namespace, q.Queue) + 2"},
+	}},
+	{"job-wakes-no-pop", []edit{
+		{"internal/core/partition/leader.go", "l.markPromising(topic)", ""},
+	}},
+	{"split-ends-no-wait", []edit{
+		{"internal/core/partition/split.go", "p.reads.wakeAll()", ""},
+	}},
+	{"stretch-wakes-nobody", []edit{
+		{"internal/core/partition/recap.go", "m.recap.woken = append(m.recap.woken, applied.Woken...)", ""},
+	}},
 	{"held-claim-is-forgotten", []edit{
 		{"internal/core/partition/window.go", "k.held = append(k.held, r.topic)", ""},
 	}},
