@@ -1154,7 +1154,8 @@ func (x *EndLease) GetFencingToken() uint64 {
 	return 0
 }
 
-// DescribeQueue counts one partition's jobs. It can wait until one is ready.
+// DescribeQueue counts one partition's jobs. It can wait until one is ready. Of those that wait, only about as many
+// are answered as there are ready jobs, and more if those do not pop.
 type DescribeQueue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Queue         string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`

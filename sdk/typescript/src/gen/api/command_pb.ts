@@ -925,6 +925,7 @@ export type Reply = Message<"keelson.v1.Reply"> & {
 
   /**
    * The key is busy. For a reader who only looks, or who has waited for a turn in vain.
+   * For a DescribeQueue that has waited: other consumers still wait, and hear of these jobs unless the caller pops soon.
    *
    * @generated from field: bool busy = 21;
    */

@@ -659,7 +659,8 @@ export const EndLeaseSchema: GenMessage<EndLease> = /*@__PURE__*/
   messageDesc(file_api_queues, 13);
 
 /**
- * DescribeQueue counts one partition's jobs. It can wait until one is ready.
+ * DescribeQueue counts one partition's jobs. It can wait until one is ready. Of those that wait, only about as many
+ * are answered as there are ready jobs, and more if those do not pop.
  *
  * @generated from message keelson.v1.DescribeQueue
  */
