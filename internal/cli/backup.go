@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,7 +73,7 @@ Folders share them by hard links, so each is complete, and any of them can be de
 	cmd.Flags().Float64Var(&rate, "rate", 50, "the most MiB a second to read from each node")
 	cmd.Flags().IntVar(&pruning.Keep, "keep", 0, "after a success, prune the store to this many backups (default: delete none)")
 	place.add(cmd)
-	cmd.AddCommand(g.backupVerify(), g.backupList(), g.backupPrune())
+	cmd.AddCommand(g.backupVerify(), g.backupRewrite(), g.backupList(), g.backupPrune())
 	return cmd
 }
 
@@ -92,6 +93,30 @@ func (g *globals) backupVerify() *cobra.Command {
 			return s.printBackup(job, sound, "a sound backup of")
 		})
 	cmd.Long = cmd.Short + "."
+	place.addToRead(cmd)
+	return cmd
+}
+
+func (g *globals) backupRewrite() *cobra.Command {
+	var place placeFlags
+	cmd := g.bareVerb("rewrite FOLDER|STORE NEW-FOLDER", cobra.ExactArgs(2), "Copy a backup without the bytes of deleted data; this needs no cluster",
+		"  keelson backup rewrite /backups/monday /backups/monday-clean",
+		func(s *session, args []string) error {
+			job, err := s.placeJob(&place, args[0])
+			if err != nil {
+				return err
+			}
+			if strings.Contains(args[1], "://") {
+				return fmt.Errorf("a backup is rewritten to a folder, and %s is a store", args[1])
+			}
+			rewritten, err := job.Rewrite(s.ctx, filepath.Clean(args[1]))
+			if err != nil {
+				return adviseOnDamage(job, err)
+			}
+			s.wrote = true
+			return s.printBackup(backup.Job{}, rewritten, "rewrote the backup of")
+		})
+	cmd.Long = cmd.Short + ".\n\nIt needs room beside the new folder for up to twice the backup."
 	place.addToRead(cmd)
 	return cmd
 }

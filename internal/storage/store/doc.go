@@ -26,5 +26,5 @@
 //	Pebble                disk.go, anchor.go, tuning.go, scheduler.go, turns.go, room.go, bulk.go, pace.go
 //	when the disk fails   failure.go, guard.go, fs.go
 //	for operators         counters.go
-//	stores at rest        verify.go checks a checkpoint; survey.go reads one for a person
+//	stores at rest        verify.go checks a checkpoint; survey.go reads one for a person; rewrite.go copies its live rows
 package store
