@@ -66,3 +66,24 @@ func TestABulkActionIsStoppedInBothHalvesOfASplit(t *testing.T) {
 		t.Errorf("%d runs are paused, after %v", paused, info)
 	}
 }
+
+func TestADeletionIsTakenToAPartitionThatHasNotHeardOfIt(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	cluster.Split(1)
+	told := false
+	c := connect(t, &tap{onAnswer: func(r *request, a *api.Answer) bool {
+		if len(r.command.Effects) > 0 && r.command.Effects[0].GetBulk().GetBegunAtMs() != 0 {
+			told = true
+		}
+		if r.query.GetListBulks() != nil && r.query.Slot != 0 && !told { // as if the order waited behind data
+			a.Reply = api.Encode(&api.Reply{Kind: &api.Reply_ListBulks{ListBulks: new(api.ListBulksResult)}})
+		}
+		return true
+	}}, cluster.Addrs...)
+	c.startMany(20, 1)
+	must(c.StartBulk(c.ctx, "", &api.Bulk{Id: "d", Action: api.Bulk_ACTION_DELETE, Filter: &api.ListRuns{Workflow: "w"}}))(t)
+	if info := must(c.AwaitBulk(c.ctx, "", "d"))(t); info.Refused != 20 {
+		t.Errorf("each of 20 live runs must be judged once: %v", info)
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"keelson.dev/keelson/internal/storage/raftlog"
 )
 
-func TestTheFlushOfANewTableIsNotPutOff(t *testing.T) {
+func TestTheFlushOfANewTableOrOnAFullDiskIsNotPutOff(t *testing.T) {
 	log, err := raftlog.Open(vfs.NewMem(), "log", raftlog.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -21,5 +21,8 @@ func TestTheFlushOfANewTableIsNotPutOff(t *testing.T) {
 		if r.flusher.flushed = flushed; r.putsOffFlush() != want {
 			t.Errorf("with a table at 5 and a flush at %d, putting the next off is %t", flushed, !want)
 		}
+	}
+	if r.flusher.flushed, r.disk.Short = 5, true; r.putsOffFlush() {
+		t.Error("a flush is put off on a nearly full disk")
 	}
 }

@@ -179,6 +179,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx.Shelve(workflow.Runs)
 	queue.ClearRetiredAfter(tx, lastFormat)
 	workflow.RecheckAfterRaise(tx, state.Time{Format: lastFormat})
+	workflow.IndexReplacedAfter(tx, state.Time{Format: lastFormat})
 	if tx.LastLoss() != lastLoss && tx.Config().LayoutVersion != 0 {
 		tx.Enter("")
 		workflow.NoteVouch(tx)

@@ -230,7 +230,7 @@ func (b *bulk) takeTurn() (rows int) {
 		b.stagger(b.CameAtMs * 1000)
 	}
 	if !b.Begun && b.deletes() {
-		b.PastFrom, _ = b.replacedRange()
+		b.PastFrom, _ = b.rangeIn(replacedList(tx, stillEnding))
 	}
 	b.Begun, b.NextUs = true, max(b.NextUs, b.CameAtMs*1000, (tx.Now-4*bulkPauseMs)*1000) // A late turn makes up for little.
 	for ; len(b.Found) > 0 && b.rateAllows() && !tx.ShouldYield(); b.Found = b.Found[1:] {

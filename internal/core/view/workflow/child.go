@@ -180,6 +180,10 @@ func takeFollow(tx *state.Tx, notice *pb.Notice) {
 }
 
 func (r *run) addFollower(follower *pb.Follower) {
+	if r.StandInUid != "" && r.tx.HasFormat(13) && r.standIn() == r { // Its own end is not the outcome of its work.
+		refuseFollower(r.tx, r.id, follower, api.Errorf(api.Code_CODE_NOT_FOUND, "the fork %q has stood in for run %q, and is no longer kept", r.Heir, r.id))
+		return
+	}
 	if r.ended() {
 		sendNotice(r.tx, endMessage(r.id, follower, r.Ending, r.aftermath()))
 		return

@@ -8,14 +8,30 @@ import (
 	"keelson.dev/keelson/internal/core/view/state"
 )
 
-// A deletion is a bulk action that ends the retention of runs early. Its search finds the latest run of each id. Replaced runs
-// are in no index, so it then walks PastRuns. In that order, a run that is replaced meanwhile is not missed.
+// A deletion is a bulk action that ends the retention of runs early. Its search finds the latest run of each id. It then walks the
+// replaced runs that are still ending, and last those that have ended. A run moves only in that order, so none is missed.
 
 func (b *bulk) deletes() bool { return b.Order.Bulk.Action == api.Bulk_ACTION_DELETE }
 
-// replacedRange has the rows of all replaced runs that may match.
-func (b *bulk) replacedRange() (from, to state.Key) {
-	return b.tx.Key(PastRuns).Named(b.Order.Bulk.Filter.IdPrefix, "")
+// rangeIn has the rows that may match in a list of replaced runs.
+func (b *bulk) rangeIn(list state.Key) (from, to state.Key) {
+	return list.Named(b.Order.Bulk.Filter.IdPrefix, "")
+}
+
+// listsOfReplaced gives the list that PastFrom is in, and the one that follows, if any.
+func (b *bulk) listsOfReplaced(s *search) (list, next state.Key) {
+	tx := b.tx
+	ending, all := replacedList(tx, stillEnding), tx.Key(PastRuns)
+	switch {
+	case bytes.HasPrefix(b.PastFrom, all):
+		return all, nil
+	case !bytes.HasPrefix(b.PastFrom, ending):
+		return replacedList(tx, s.tags[0]), nil
+	}
+	if _, unindexed := tx.Get(unindexedKey); unindexed || len(s.tags) == 0 {
+		return ending, all
+	}
+	return ending, replacedList(tx, s.tags[0])
 }
 
 // deleteLatest is for the run that has the id's row.
@@ -30,13 +46,16 @@ func (b *bulk) deleteLatest(id string) *api.Error {
 	return nil
 }
 
-// deleteReplaced judges the next rows of PastRuns.
+// deleteReplaced judges the next replaced runs.
 func (b *bulk) deleteReplaced(s *search) (rows int) {
 	tx := b.tx
 	var keys []state.Key
 	from, size := b.PastFrom, 0
-	_, to := b.replacedRange()
-	b.PastFrom = nil
+	list, next := b.listsOfReplaced(s)
+	_, to := b.rangeIn(list)
+	if b.PastFrom = nil; next != nil {
+		b.PastFrom, _ = b.rangeIn(next)
+	}
 	for key, value := range tx.ScanOwn(from, to) {
 		if len(keys) == state.StepRows || size > state.YieldWork/bulkSearchShare {
 			b.PastFrom = bytes.Clone(key)
@@ -49,10 +68,10 @@ func (b *bulk) deleteReplaced(s *search) (rows int) {
 			b.PastFrom = key
 			return i
 		}
-		if r, _ := loadPast(tx, key); s.matches(r) && b.names(r.uid()) {
+		if r, row := loadReplaced(tx, key); s.matches(r) && b.names(r.uid()) {
 			err := r.checkDeletion(b.Order.Bulk.Filter)
 			if err == nil {
-				r.deletePast(key)
+				r.deletePast(row)
 			}
 			b.count(err)
 		}
@@ -70,8 +89,10 @@ func (r *run) deletePast(row state.Key) {
 func (r *run) checkDeletion(filter *api.ListRuns) *api.Error {
 	var why string
 	switch {
-	case !r.ended():
+	case !r.endDecided():
 		why = "has not ended: cancel or terminate it first"
+	case !r.ended():
+		why = "ends once its step in another partition is back: try again then"
 	case r.OwedCompensation != 0 && !filter.OwesCompensation:
 		why = "owes a compensation: settle that, and then delete it with a filter for the runs that owe one"
 	case r.membership() != nil:

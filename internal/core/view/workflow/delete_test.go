@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
@@ -152,4 +154,122 @@ func TestADeletionNeedsNoMessageBetweenPartitions(t *testing.T) {
 	c.wantGone(id, "")
 	c.turns(8)
 	want(t, "once the order has come too", c.bulk("d"), "completed 1+0")
+}
+
+func TestADeletionCountsARunThatIsBeingReplaced(t *testing.T) {
+	for _, filter := range []*api.ListRuns{{Workflow: flow}, {Tags: tags("shipper=acme")}} {
+		c := newCluster(t)
+		c.do(&api.Start{RunId: in(home, "b"), Workflow: flow, Tags: tags("shipper=acme")})
+		h := c.worker(home, longLease).take()
+		uid := c.describe(h.id()).Uid
+		h.step("0", commit("remote", add(in(site, "n"))))
+		c.do(&api.Start{RunId: h.id(), Workflow: "other", IfRunning: replace})
+		c.do(deletion("early", filter))
+		for range 8 {
+			c.advance(10)
+			c.apply(home, new(viewpb.Entry))
+		}
+		c.turns(8)
+		want(t, "while its step is out", c.bulk("early"), "completed 0+1")
+		c.outlastStrayCalls()
+		want(t, "afterwards", c.delete("late", filter), "completed 1+0")
+		c.wantGone(h.id(), uid)
+		want(t, "rows in the index", c.rows(workflow.Replaced, workflow.Replaced+1), 0)
+	}
+}
+
+// replaceMany leaves so many replaced runs with the tags.
+func (c *cluster) replaceMany(n int, id, text string) {
+	c.doMany(n+1, func(int) proto.Message {
+		return &api.Start{RunId: in(home, id), Workflow: flow, Tags: tags(text), IfRunning: replace}
+	})
+}
+
+func TestADeletionByATagReadsNoOtherReplacedRuns(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.replaceMany(12*state.StepRows, "a", "shipper=globex")
+	c.replaceMany(3, "b", "shipper=acme")
+	want(t, "within eight turns", c.delete("d", &api.ListRuns{Tags: tags("shipper=acme")}), "completed 3+1")
+}
+
+func TestADeletionFindsTheRunsThatWereReplacedBeforeTheRaise(t *testing.T) {
+	t.Parallel()
+	const others = 12 * state.StepRows
+	for _, waits := range []bool{false, true} {
+		c := newCluster(t)
+		newest := c.at.Format
+		c.at.Format = 12
+		c.replaceMany(others, "a", "shipper=globex")
+		c.replaceMany(3, "b", "shipper=acme")
+		want(t, "rows in the index of format 12", c.rows(workflow.Replaced, workflow.Replaced+1), 0)
+		if c.at.Format = newest; waits {
+			c.turns(20)
+			want(t, "rows in the index", c.rows(workflow.Replaced, workflow.Replaced+1), others+3)
+		}
+		c.do(deletion("d", &api.ListRuns{Tags: tags("shipper=acme")}))
+		for range 4 { // These are too few entries to index all.
+			c.advance(10)
+			c.apply(home, new(viewpb.Entry))
+		}
+		c.turns(20)
+		want(t, "the action", c.bulk("d"), "completed 3+1")
+		c.pass(retention + 1)
+		want(t, "rows after the retention", c.rows(workflow.Replaced, workflow.Replaced+1), 0)
+	}
+}
+
+func TestALateFollowerIsToldThatTheForkWhichStoodInIsGone(t *testing.T) {
+	family(t, func(c *cluster, _ *worker, parent *held, _ *worker, id string) {
+		fork := c.forkChild(c.startAndTake(parent, "0", id))
+		fork.finish("paid")
+		c.pass(minute)
+		want(c.t, "the action", c.delete("d", &api.ListRuns{Status: completed}), "completed 1+0")
+		c.do(startOf(in(third, "late")))
+		late, cmd := c.takeAt(in(third, "late")), child(id)
+		cmd.Step.Sent[0].GetStart().IfEnded = useExisting
+		late.step("0", cmd)
+		late.step("1", yielding(awaitChild(id)))
+		c.settle()
+		c.wantHistory(late.id(), "0:child 1:await!refused")
+	})
+}
+
+func TestARunThatIsStartedAgainAfterADeletionTakesThePlaceOfItsTwin(t *testing.T) {
+	c, _, parent := story(t)
+	id, recoverHome := in(site, "child"), c.survivor(home)
+	start := child(id)
+	start.Step.Sent[0].GetStart().Tags = tags("shipper=acme")
+	parent.step("0", proto.CloneOf(start))
+	c.settle()
+	uid := c.describe(id).Uid
+	c.do(&api.Start{RunId: id, Workflow: "other", IfRunning: replace})
+	c.control(id, terminate)
+	want(t, "the later run", c.delete("d", &api.ListRuns{Workflow: "other"}), "completed 1+0")
+
+	recoverHome()
+	c.pass(longLease)
+	c.takeAt(parent.id()).step("0", start)
+	c.settle()
+	want(t, "the uid", c.describe(id).Uid, uid)
+	c.do(replacing(id, ""))
+	want(t, "replaced runs", c.rows(workflow.PastRuns, workflow.PastRuns+1), 1)
+	want(t, "rows in the index", c.rows(workflow.Replaced, workflow.Replaced+1), 1)
+}
+
+func TestADeletionSparesARunWhoseForkHasItsPlaceInAScope(t *testing.T) {
+	family(t, func(c *cluster, _ *worker, parent *held, _ *worker, id string) {
+		kid := c.startAndTake(parent, "0", id)
+		kid.step("0", call("reserve", ""))
+		grandchild := c.startAndTake(kid, "1", in(third, "grandchild"))
+		kid.fail()
+		parent.step("1", refund())
+		c.do(&api.Fork{RunId: id, NewRunId: id + "f", FromStep: 1})
+		c.settle()
+		failed := &api.ListRuns{IdPrefix: id, Status: api.RunStatus_RUN_STATUS_FAILED}
+		want(c.t, "while its child lives", c.delete("early", failed), "completed 0+1")
+		grandchild.fail()
+		c.settle()
+		want(c.t, "afterwards", c.delete("late", failed), "completed 1+0")
+	})
 }

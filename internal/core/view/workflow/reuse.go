@@ -193,6 +193,9 @@ func (r *run) takeID(next *pb.PendingStart) {
 		r.unlist()
 		next.CreatedAtMs = r.tx.Now
 	}
+	if r.tx.HasFormat(13) && r.hasRemoteStep() {
+		r.tx.Put(r.replacedKey(stillEnding), nil)
+	}
 	if r.Successor != nil {
 		next.PreviousUid = r.dropSuccessor()
 	}
@@ -237,7 +240,7 @@ func (r *run) beginNext() {
 	}
 }
 
-// retire moves an ended run to PastRuns, and out of every index. What is left is a row without a run,
+// retire moves an ended run to PastRuns, and out of the indexes of searches. What is left is a row without a run,
 // which has only what belongs to the id: the keys of the signals that were read, and those that wait for the next run.
 func (r *run) retire() {
 	tx, uid := r.tx, r.uid()
@@ -248,6 +251,10 @@ func (r *run) retire() {
 	r.moveOnAgenda(&r.was, 0)
 	if r.was.lease != 0 {
 		tx.Wake(stepTopic(tx.Namespace, r.id))
+	}
+
+	if tx.HasFormat(13) && r.Successor.GetCreatedAtMs() != 0 {
+		tx.Delete(r.replacedKey(stillEnding))
 	}
 
 	keys, plain, withStart := r.SignalKeys, r.Signals, r.SignalsWithStart
@@ -269,6 +276,7 @@ func (r *run) keepAsPast() {
 	}
 	r.tx.Create(key, &r.Run)
 	r.tx.Archive(key)
+	r.indexPast(func(row state.Key) { r.tx.Insert(row, nil) })
 	r.tx.Reschedule(state.Chores, key, 0, r.ExpiresAtMs)
 }
 
@@ -293,6 +301,7 @@ func removePast(tx *state.Tx, row state.Key) (rows int) {
 
 func (r *run) erasePast(row state.Key) (rows int) {
 	r.tx.Delete(row)
+	r.indexPast(r.tx.Delete)
 	return 1 + r.eraseTape(r.Input) + r.eraseHistory()
 }
 

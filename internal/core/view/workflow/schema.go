@@ -24,6 +24,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	tagged:    {Name: "tagged", Parts: "nnnun"},
 	Timelines: {Name: "timelines", Parts: "nu"},
 	Bulks:     {Name: "bulks", Parts: "nn", Value: new(pb.Bulk)},
+	Replaced:  {Name: "replaced", Parts: "nnnnn"},
 
 	signalStarts:    {Name: "signal-starts", Parts: "nuu", Value: new(pb.PendingStart)},
 	ClosedMailboxes: {Name: "closed-mailboxes", Parts: "nu", Value: new(pb.ClosedMailbox)},

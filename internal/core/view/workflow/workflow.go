@@ -30,7 +30,8 @@
 //     flows.go keeps one workflow's timers, or one step's retries, from delaying others.
 //   - remote.go and visit.go take a step to another partition, and recheck.go finds those that a recovery lost.
 //   - describe.go, list.go and census.go answer operators. search.go finds runs for lists and for bulk.go, with
-//     the help of tags.go, timeline.go and cohort.go. delete.go is the bulk action that ends retention early.
+//     the help of tags.go, timeline.go and cohort.go. delete.go is the bulk action that ends retention early,
+//     and replaced.go has its index of replaced runs.
 //
 // journal/design/workflow-journaling.md, steps-across-partitions.md, fencing.md and timers.md say why.
 package workflow
@@ -80,6 +81,7 @@ const (
 	tagged    = state.SearchTables + iota // name, value, and then as in Listed
 	Timelines                             // trait and span
 	Bulks                                 // id
+	Replaced                              // a tag's name and value, run id, uid
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
@@ -107,6 +109,8 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return endingDue(tx, row)
 	case PastRuns:
 		return removePast(tx, row)
+	case Replaced:
+		return indexReplacedDue(tx)
 	case OldSignalKeys, BoundKeys:
 		expireOldKey(tx, row)
 		return 1
