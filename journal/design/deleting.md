@@ -10,7 +10,7 @@ A deletion is a bulk action, which already survives crashes and splits. It ends 
 | trap | what is done |
 |---|---|
 | `expireListed` deletes by id without reading, so a deleted run's chore would remove the next run with its id. | The chore goes with the run. |
-| Replaced runs are in no index. | The action walks `PastRuns` after its search, and judges each row by its own tags. An index would cost every replacement, for a rare reader. |
+| Replaced runs are in no index of a search. | They have one of their own, by tag, which the action walks after its search. At first it walked all of `PastRuns`: [what that cost](../bugs/deleting-under-test.md). |
 | A replaced run's chore may have been put off to a time that its row lacks. | It stays, and finds no row. |
 | With the id free and an older run kept, a start that is repeated after a recovery can get that one's uid. | `keepAsPast` removes the older twin. To avoid the uid would cost each new id a read. |
 | A scope's order or a parent's message finds its run through an ended row. | Refused, as retention waits. |
@@ -63,12 +63,12 @@ The same nodes on an ordinary disk, with a rate that does not bind. Milliseconds
 | erase 20,000 records | 1 | 23 | 1 | 22 | 43 |
 | erase 200,000 records | 1 | 3 | 3 | 31 | 24 |
 
-An erasure's rows go afterwards, 128 at a time. One part of a deletion does not go by its work: it reads every replaced run of its namespace, or of its prefix.
+An erasure's rows go afterwards, 128 at a time.
 
 A deletion of 20,000 runs beside a writer, through a split and a kill of each node, counted exactly 20,000. A restore from before it brought them all back, and kept earlier deletions.
 `TestDeletions` has the fuzzer delete and erase amid restarts, splits and recoveries from old copies.
 
 ## Not built
 
-No time bounds how long erased bytes stay in files and logs, and [the guide](../../docs/guides/deleting.md#what-stays) says so. A bound needs a rewrite of every segment that has a deleted row,
+No time bounds how long erased bytes stay in files and logs, and [the guide](../../docs/guides/deleting.md#removing-the-bytes) says so, with the steps that remove them. A bound needs a rewrite of every segment that has a deleted row,
 a compaction of the other tables, and a cut of the log.
