@@ -31,6 +31,14 @@ func setParting(how parting, tables ...Table) []Table {
 // them, and each of their series must lie in one slot. Until the store has purged them, a scan steps over them as over deleted rows.
 func Dropped(tables ...Table) []Table { return setParting(dropped, tables...) }
 
+var firstFormats [endOfViews]uint32
+
+// DroppedSince is Dropped for a table that older formats lack. Even to drop no rows changes the digest.
+func DroppedSince(format uint32, table Table) []Table {
+	firstFormats[table] = format
+	return Dropped(table)
+}
+
 // Expiring declares tables whose chores soon delete every row, foreign or not.
 func Expiring(tables ...Table) []Table { return setParting(expiring, tables...) }
 
@@ -68,7 +76,7 @@ func (tx *Tx) beginSweep() {
 
 func (tx *Tx) shed(how parting, keep Slots) {
 	for table, its := range partings {
-		if its == how {
+		if its == how && tx.HasFormat(firstFormats[table]) {
 			tx.store.Shed(byte(table), keep.inStore())
 		}
 	}

@@ -10,7 +10,8 @@ import (
 // A split sweeps none of the tables that grow with history or with sleeping runs.
 var (
 	_ = state.Recounted(Runs, func() state.Counter { return new(run).count })
-	_ = state.Dropped(chunks, Listed, troubled, tagged, Replaced, PastRuns, OldSignalKeys, Updates)
+	_ = state.Dropped(chunks, Listed, troubled, tagged, PastRuns, OldSignalKeys, Updates)
+	_ = state.DroppedSince(13, Replaced)
 )
 
 // count uses r only as memory.
