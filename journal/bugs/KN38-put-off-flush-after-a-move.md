@@ -5,4 +5,4 @@ On a node with many partitions, `putsOffFlush` delays that flush too, by up to 1
 
 We tried to force the wait. Groups of five shrank to one or three in five ways, lost all power 2 s later, and came back with only their new members. All elected a leader.
 `TestAmongManyAGroupThatHasShrunkLeadsAgainAfterAPowerCut` keeps two of those. We did not find out what saves them.
-That flush is now exempt, which `TestTheFlushOfANewTableIsNotPutOff` shows.
+That flush is now exempt, which `TestTheFlushOfANewTableOrOnAFullDiskIsNotPutOff` shows.

@@ -56,7 +56,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN35 | One entry steps over a split's other half | open | `TestABulkActionDoesNotHoldUpAHalfOfALopsidedSplit`. No fix was tried. |
 | KN36 | A leader with lossy links keeps the lead | open | Fixed for loss: `TestALeaderWithLossyLinksHandsOver`, and after 5 s on real processes at 15%. A starved leader still keeps its lead: `TestAStarvedNodeSeesThatItsLinksAreLossy`. Links that were bad from the start, and clients' links, were not tried. |
 | KN37 | A second `stream consume --limit` hangs | open | It [waits a minute](KN37-a-second-consume-hung.md), and still gets the same lines, as its check shows. |
-| KN38 | A change of members waits for its flush | fixed | `TestTheFlushOfANewTableIsNotPutOff`. |
+| KN38 | A change of members waits for its flush | fixed | `TestTheFlushOfANewTableOrOnAFullDiskIsNotPutOff`. |
 | KN39 | Sound groups wait after a power cut | no fix | [Only the wait is right](KN39-KN73-a-sound-group-waits-for-its-steps-home.md). The item's waits after a vouch were not tried. |
 | KN40 | A very large partition cannot be rebuilt | fixed | `TestASnapshotWithMoreFilesThanFitInAMessageComesInPages`, with a limit of eight files. No terabyte was tried. |
 | KN41 | Workers lose leases or fill up | open | [Two copies of the SDK](KN41-two-copies-of-the-sdk.md) are fixed. In one run, a TypeScript worker that was stopped for 95% of 25 s lost no lease of 300 runs, but finished none meanwhile, where Go finished 200. With less time it loses leases, as its check shows. A job's lease of 2 s was not tried again. |
