@@ -140,7 +140,7 @@ func (d *Driver) FindJobs(ctx context.Context, namespace string, pop *api.Pop, w
 func (d *Driver) checkReach(ctx context.Context, namespace, queue string, parts []span) error {
 	ctx, cancel := context.WithTimeout(ctx, partPatience)
 	defer cancel()
-	_, err := d.countJobs(ctx, namespace, queue, parts[rand.N(len(parts))], 0)
+	_, err := d.countJobs(ctx, namespace, queue, parts[rand.N(len(parts))])
 	return err
 }
 

@@ -16,6 +16,8 @@ const (
 	maxIdleFinders = 64
 	// A count waits as long as the pop that began it, since nothing calls it back from its leader. But it waits at least minCountWait.
 	minCountWait = time.Second
+	// declineAfter is how long jobs for which other consumers wait are kept for a caller who is just coming back.
+	declineAfter = 2 * time.Millisecond
 )
 
 // jobFinder knows where one queue has ready jobs, for all of a Driver's pops.
@@ -46,6 +48,8 @@ type queuePart struct {
 	counting  bool
 	unclaimed uint64
 	popping   int
+	// counts numbers those that have ended.
+	counts uint64
 	// took is how long the last pop from it lasted, unless its caller cut that short.
 	took time.Duration
 }
@@ -94,7 +98,8 @@ func (f *jobFinder) claim(d *Driver, jobs uint64, wait time.Duration) (picked *q
 			picked, f.nextPart = p, at+1
 		case p.unclaimed == 0 && p.popping == 0 && !p.counting:
 			p.counting = true
-			go f.count(d, p, min(max(wait, minCountWait), time.Duration(longWaitMs)*time.Millisecond))
+			// Long counts are scattered, or those of consumers that began together would all end together for ever.
+			go f.count(d, p, min(max(wait, minCountWait), api.MaxWait-rand.N(api.MaxWait/2)))
 		}
 	}
 	return picked
@@ -102,18 +107,46 @@ func (f *jobFinder) claim(d *Driver, jobs uint64, wait time.Duration) (picked *q
 
 // count waits until a part has ready jobs, and offers them to the callers.
 func (f *jobFinder) count(d *Driver, p *queuePart, wait time.Duration) {
-	var info *api.QueueInfo
-	err := contained(func() (err error) {
-		info, err = d.countJobs(f.life, f.namespace, f.queue, p.span, uint32(wait.Milliseconds()))
-		return err
-	})
+	reply, err := f.ask(d, p, wait)
 	if err != nil {
 		_ = (&Backoff{bound: maxBackoff}).Wait(f.life) // callers notice Close for themselves
 	}
 	f.mu.Lock()
-	p.counting, p.unclaimed = false, info.GetReady()
+	p.counting, p.unclaimed, p.counts = false, reply.GetQueue().GetReady(), p.counts+1
+	count, othersWait := p.counts, reply.GetBusy()
+	if othersWait { // They have been told of the rest.
+		p.unclaimed = min(p.unclaimed, 1)
+	}
 	f.mu.Unlock()
 	nudge(f.changed)
+	if othersWait {
+		time.Sleep(declineAfter)
+		f.declineUnclaimed(d, p, count)
+	}
+}
+
+func (f *jobFinder) ask(d *Driver, p *queuePart, wait time.Duration) (reply *api.Reply, err error) {
+	q := &api.Query{WaitMs: uint32(wait.Milliseconds()), Consistency: api.Consistency_CONSISTENCY_HINT} // the pop will tell
+	q.Kind = &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: f.queue}}
+	err = contained(func() (err error) {
+		reply, err = d.askSpan(f.life, f.namespace, p.span, q)
+		return err
+	})
+	return reply, err
+}
+
+// declineUnclaimed has the leader tell another consumer of a job for which no caller has come. Any new count does that.
+func (f *jobFinder) declineUnclaimed(d *Driver, p *queuePart, count uint64) {
+	f.mu.Lock()
+	declines := p.counts == count && p.unclaimed > 0
+	if declines {
+		p.unclaimed = 0
+	}
+	f.mu.Unlock()
+	if declines {
+		nudge(f.changed)
+		_, _ = f.ask(d, p, 0) // The leader does without it after a while.
+	}
 }
 
 // popFrom allows a part twice the time that its last pop took. With a fixed limit, a slow partition's jobs would be

@@ -223,7 +223,7 @@ func (d *Driver) popNow(ctx context.Context, namespace string, all span, pop *ap
 	looking, cancel := context.WithTimeout(ctx, partPatience)
 	defer cancel()
 	counts, failure := eachPart(looking, d, all, func(ctx context.Context, s span) (count, error) {
-		info, err := d.countJobs(ctx, namespace, pop.Queue, s, 0)
+		info, err := d.countJobs(ctx, namespace, pop.Queue, s)
 		if isMoved(err) {
 			return count{span: s}, err // to be asked again in parts
 		}
@@ -253,7 +253,7 @@ func (d *Driver) popIfSplit(ctx context.Context, namespace string, s span, pop *
 	if pop.Route != "" || s.end == s.slot+1 {
 		return nil, nil
 	}
-	if _, err := d.countJobs(ctx, namespace, pop.Queue, s, 0); !isMoved(err) || ctx.Err() != nil {
+	if _, err := d.countJobs(ctx, namespace, pop.Queue, s); !isMoved(err) || ctx.Err() != nil {
 		return nil, err
 	}
 	return d.popNow(ctx, namespace, s, pop)

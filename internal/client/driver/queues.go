@@ -15,7 +15,7 @@ func (d *Driver) DescribeQueue(ctx context.Context, namespace, queue string) (*a
 	parts, err := eachPart(ctx, d, spanOf(namespace, ""), func(ctx context.Context, s span) (*api.QueueInfo, error) {
 		var pause Backoff
 		for {
-			info, err := d.countJobs(ctx, namespace, queue, s, 0)
+			info, err := d.countJobs(ctx, namespace, queue, s)
 			if !info.GetOvercounted() { // as it is for a moment after a split
 				return info, err
 			}
@@ -91,7 +91,7 @@ type deadPart struct {
 
 func (d *Driver) partsWithDead(ctx context.Context, namespace, queue string) ([]deadPart, error) {
 	all, err := eachPart(ctx, d, spanOf(namespace, ""), func(ctx context.Context, s span) (deadPart, error) {
-		info, err := d.countJobs(ctx, namespace, queue, s, 0)
+		info, err := d.countJobs(ctx, namespace, queue, s)
 		if info.GetDead() == 0 {
 			return deadPart{}, err
 		}
@@ -110,11 +110,8 @@ func (d *Driver) redrive(ctx context.Context, namespace string, slot uint32, r *
 	return result, nil
 }
 
-func (d *Driver) countJobs(ctx context.Context, namespace, queue string, s span, waitMs uint32) (*api.QueueInfo, error) {
-	q := &api.Query{WaitMs: waitMs, Kind: &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: queue}}}
-	if waitMs > 0 {
-		q.Consistency = api.Consistency_CONSISTENCY_HINT // the pop will tell
-	}
+func (d *Driver) countJobs(ctx context.Context, namespace, queue string, s span) (*api.QueueInfo, error) {
+	q := &api.Query{Kind: &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: queue}}}
 	reply, err := d.askSpan(ctx, namespace, s, q)
 	return reply.GetQueue(), err
 }

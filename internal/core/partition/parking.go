@@ -185,6 +185,8 @@ type parkedLine struct {
 	// For polls: how many supplies they are after, and when they were last put in order. See crowd.go.
 	supplies  int
 	orderedAt time.Duration
+	// offer is for counts. See offers.go.
+	offer *offer
 }
 
 func (l *parkedLine) first() *Request {

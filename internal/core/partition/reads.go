@@ -8,7 +8,6 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/view"
-	"keelson.dev/keelson/internal/core/view/kv"
 	"keelson.dev/keelson/internal/core/view/state"
 )
 
@@ -28,6 +27,11 @@ type reads struct {
 	parked *parkingLot
 	// fetching ones wait for the disk (attempt.go).
 	fetching fetching
+	// onOffer are the lines of counts that may have ready jobs (offers.go).
+	onOffer []*parkedLine
+	// These are for watches (watches.go). untold is as of the last look at the settings.
+	watches          state.Watches
+	forgetAt, untold time.Duration
 
 	// browsing is that line: a parkingLot with one topic.
 	browsing *parkingLot
@@ -108,7 +112,18 @@ func (p *Partition) confirm(batch []*Request) {
 // admit is for a query for which the state is new enough.
 func (rs *reads) admit(r *Request) {
 	r.deadline, r.watchedFrom = r.since+waitOf(r.query.WaitMs), r.query.GetChanges().GetAfter()
-	rs.woken = append(rs.woken, r)
+	r.waitsUntil, rs.woken = r.deadline, append(rs.woken, r)
+	if r.query.GetDescribeQueue() != nil {
+		rs.noteCount(r)
+	}
+}
+
+func (rs *reads) wake(topic state.Topic) {
+	if line := rs.offerOn(topic); line != nil {
+		rs.reconsider(line)
+	} else {
+		rs.woken = rs.parked.take(rs.woken, topic, every)
+	}
 }
 
 func (rs *reads) wakeAll() { rs.woken = append(rs.woken, rs.parked.takeAny(every)...) }
@@ -133,6 +148,8 @@ func (p *Partition) admitEarly(now time.Duration) {
 func (p *Partition) answerReads() {
 	rs, now := &p.reads, p.host.Mono()
 	p.admitEarly(now)
+	p.tendWatches(now)
+	p.makeOffers(now)
 	rs.woken = rs.fetching.takeFetched(rs.woken)
 	if len(rs.fetching) > 0 && !p.Serving() { // They are sent elsewhere.
 		rs.woken, rs.fetching = append(rs.woken, rs.fetching...), nil
@@ -147,7 +164,8 @@ func (p *Partition) answerReads() {
 		rs.roundBegan = rs.answered
 	}
 	answeredBefore, workBefore := rs.roundBegan, p.views.Work()
-	for i, r := range rs.woken {
+	for i := 0; i < len(rs.woken); i++ { // To park one may wake others.
+		r := rs.woken[i]
 		if p.views.Work()-workBefore > state.PhaseWork {
 			rs.woken = slices.Delete(rs.woken, 0, i)
 			rs.midRound = true
@@ -177,9 +195,9 @@ func (p *Partition) answerQuery(r *Request, now time.Duration) {
 // patience is how long the reads can do without another look.
 func (rs *reads) patience(now time.Duration) time.Duration {
 	if len(rs.early) > 0 {
-		return replica.TickInterval
+		return min(replica.TickInterval, rs.offersPatience(now))
 	}
-	return rs.parked.patience(now)
+	return min(rs.parked.patience(now), rs.offersPatience(now))
 }
 
 // mayAnswer turns a query away if the replica cannot serve, or if too many bytes have been answered
@@ -198,16 +216,20 @@ func (p *Partition) mayAnswer(r *Request, answeredBefore int) bool {
 }
 
 func (p *Partition) answerOrPark(r *Request, o *outcome, now time.Duration) {
-	r.topic = o.topic
-	if r.query.GetChanges().GetAfter() != r.watchedFrom {
-		r.deadline = min(r.deadline, now+time.Duration(kv.UntoldMs(p.views.Config().Settings))*time.Millisecond)
+	if r.topic = o.topic; r.topic == 0 && o.reply.Error == nil {
+		r.topic = p.reads.lineAhead(r)
 	}
-	if o.topic != 0 && now < r.deadline {
+	if r.query.GetChanges() != nil {
+		r.deadline = r.nextLook(now, p.reads.untold)
+	}
+	if r.topic != 0 && now < r.deadline {
+		r.told, r.busy = false, false
 		p.parkWithinLimit(p.reads.parked, r)
+		p.reads.joinOffer(r, o.topic == 0)
 		return
 	}
 	if o.encoded == nil {
-		o.reply.Busy = r.keyIsBusy
+		o.reply.Busy = r.busy
 		o.encoded = api.Encode(o.reply)
 	}
 	p.out.add(r, &api.Answer{Reply: o.encoded, Index: p.ShownIndex()})

@@ -37,10 +37,19 @@ func (m *machine) Skip(term, index uint64, recap []byte) {
 	m.supervisor.progress.End()
 	m.followFormat()
 	m.views = OpenViews(m.viewsFormat, m.store, &m.supervisor)
+	m.views.UseWatches(&m.reads.watches)
 	if len(recap) >= 8 {
 		m.commands += binary.LittleEndian.Uint64(recap)
 	}
-	for at := 8; at+8 <= len(recap) && m.reads.parked.len() > 0; at += 8 {
-		m.reads.woken = m.reads.parked.take(m.reads.woken, state.Topic(binary.LittleEndian.Uint64(recap[at:])), every)
+	if m.reads.parked.len()+m.reads.watches.Len() == 0 {
+		return
 	}
+	woken := map[state.Topic]bool{}
+	for at := 8; at+8 <= len(recap); at += 8 {
+		topic := state.Topic(binary.LittleEndian.Uint64(recap[at:]))
+		m.reads.wake(topic)
+		woken[topic] = true
+	}
+	m.reads.watches.Missed(func(topic state.Topic) bool { return woken[topic] })
+	m.reads.wakeWatches()
 }

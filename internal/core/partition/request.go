@@ -30,8 +30,10 @@ type Request struct {
 	cutOrder *api.CutOrder
 	refusal  *api.Error
 
-	// keyIsBusy is for a read that takes no turn yet, and only asks whether it would need one.
-	keyIsBusy bool
+	// busy is for a read that takes no turn yet, and only asks whether it would need one; and for a count behind which others wait.
+	busy bool
+	// told is set for a count whose turn has come.
+	told bool
 	// writesBusyKey is set once a command is among the writes of a key with turns.
 	writesBusyKey bool
 	// watchedFrom is the position that a watch came with. The views move that in its query.
@@ -51,6 +53,8 @@ type Request struct {
 
 	// since is when a command was queued, or a query arrived. deadline ends its time in a parkingLot.
 	since, deadline time.Duration
+	// waitsUntil is the end of a query's wait. A watch may look again before that.
+	waitsUntil time.Duration
 	// Where it stands in the queue.
 	line   lineName
 	number uint64

@@ -3,6 +3,7 @@ package partition
 import (
 	"keelson.dev/keelson/internal/base/invariant"
 	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/core/view5"
 	"keelson.dev/keelson/internal/storage/store"
@@ -29,6 +30,8 @@ func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
 
 func (frozenViews) Foresee([]byte) [][]byte { return nil }
 
+func (frozenViews) UseWatches(*state.Watches) {}
+
 func (frozenViews) ForeseeNext([][]byte) {}
 
 func (frozenViews) Scout() (func() error, []byte) { return nil, nil }
@@ -37,6 +40,8 @@ func (frozenViews) Recount() (func() error, *viewpb.Deductions) { return nil, ni
 
 func (m *machine) openViews(format uint32) {
 	m.views, m.viewsFormat = OpenViews(format, m.store, &m.supervisor), format
+	m.reads.watches = state.Watches{}
+	m.views.UseWatches(&m.reads.watches)
 	m.reads.wakeAll()
 }
 

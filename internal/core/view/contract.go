@@ -19,6 +19,7 @@ type StateMachine interface {
 	ForeseeNext(takers [][]byte)
 
 	// Reads for clients.
+	UseWatches(*state.Watches)
 	Query(*api.Query) (reply *api.Reply, wait state.Topic)
 	Browse(q *api.Query, earlier Draft, late func() bool) (*api.Reply, state.Topic, Draft)
 	CompleteReply(cmd *api.Command, reply []byte) []byte

@@ -18,6 +18,14 @@ func (m *Machine) Query(q *api.Query) (reply *api.Reply, wait state.Topic) {
 	return m.query(q)
 }
 
+// UseWatches has watches wait on topics of their own, which ws gives out in place of Applied.Woken.
+func (m *Machine) UseWatches(ws *state.Watches) { m.tx.Watches = ws }
+
+// CountTopic is the topic of a DescribeQueue.
+func CountTopic(q *api.Query) state.Topic {
+	return queue.Topic(q.Namespace, q.GetDescribeQueue().GetQueue())
+}
+
 // Work is the work that entries and queries have done so far. Only the difference between two calls means anything.
 func (m *Machine) Work() int { return m.tx.Work() }
 

@@ -38,6 +38,8 @@ type partition struct {
 	// answers are those that the twin has given since the last entry, with their encodings of that time.
 	answers map[*api.Reply][]byte
 	waiters []*waiter
+	// watches are the twin's.
+	watches *state.Watches
 
 	// recent commands may be repeated, and those that wait are yet to be logged.
 	recent, wait []*api.Command
@@ -72,8 +74,14 @@ func (w *trial) load(p *partition, all [][2]string) {
 		p.Store.Put([]byte(row[0]), []byte(row[1]))
 		p.disk.Put([]byte(row[0]), []byte(row[1]))
 	}
-	p.machine, p.twin = w.open(p.Store), w.openTwin(p.disk)
+	p.machine = w.open(p.Store)
+	w.beginTwin(p)
 	p.flush()
+}
+
+func (w *trial) beginTwin(p *partition) {
+	p.twin, p.frozen, p.watches = w.openTwin(p.disk), nil, new(state.Watches)
+	p.twin.UseWatches(p.watches)
 }
 
 func (p *partition) flush() {
@@ -153,7 +161,7 @@ func (w *trial) disturbTwin(p *partition) {
 		w.tally["restarts"]++
 		rows.Must(p.disk.Close())
 		p.openDisk()
-		p.twin, p.frozen = w.openTwin(p.disk), nil
+		w.beginTwin(p)
 		for _, old := range p.unflushed {
 			_, err := p.twin.Apply(old.at, old.term, bytes.Clone(old.data))
 			rows.Must(err)

@@ -53,6 +53,12 @@ type waiter struct {
 
 // serveWaiters demands that an entry has woken each query for which it has made an answer, and that a watch then gets what it has missed.
 func (w *trial) serveWaiters(p *partition, e *viewpb.Entry, woken []state.Topic) {
+	woken = slices.Concat(woken, p.watches.TakeWoken())
+	if w.waits.OneIn(30) {
+		p.watches.KeepOnly(func(topic state.Topic) bool {
+			return slices.ContainsFunc(p.waiters, func(x *waiter) bool { return x.topic == topic })
+		})
+	}
 	p.waiters = slices.DeleteFunc(p.waiters, func(x *waiter) bool {
 		if x.topic == 0 && !w.waits.OneIn(3) {
 			return false

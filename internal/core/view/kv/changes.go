@@ -11,8 +11,8 @@ import (
 // Each namespace has one change log, in the order of versions, so that it is written and trimmed
 // sequentially whatever the keys are. A watch is only a position in it, which the client holds.
 //
-// Every write wakes every waiting watch of its namespace, and each then moves its position past
-// what is not for it. That is what keeps a watch on a quiet key inside the window.
+// At each look, a watch moves its position past what is not for it. That is what keeps one on a quiet key inside the window.
+// state.Watches spares it the looks, and the reading, for other keys' changes.
 
 // After a split, the other half's changes are trimmed with this one's, among which they lie.
 var _, _ = state.Dropped(Values), state.Expiring(changes)
@@ -38,6 +38,7 @@ func logChange(tx *state.Tx, e *entry, write *viewpb.KeyWrite) []byte {
 	logged := api.Encode(write)
 	tx.Append(changeKey(tx, write.Version).Name(e.name).In(e.object.Key().Slot()), namesOfLog, logged)
 	tx.Wake(changesTopic(tx))
+	tx.Watches.Note(tx.Namespace, e.name, write.Version)
 
 	head := loadLog(tx)
 	log := &head.Value
@@ -103,22 +104,27 @@ func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Co
 		return nil, 0, err
 	}
 	result := &api.ChangesResult{Position: max(*q.After, tx.Last())}
-	if !surelyUnchanged(tx, q) {
+	topic, first, last := changesTopic(tx), *q.After+1, tx.Last()
+	if watched := tx.Watch(changes, q.Key, q.Prefix); watched != nil {
+		topic = watched.Topic
+		first, last = watched.Unseen(*q.After)
+	}
+	if first <= last && !surelyUnchanged(tx, q) {
 		log := &loadLog(tx).Value
-		if *q.After < log.Trimmed {
+		if first <= log.Trimmed {
 			err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes after position %d have left the watch window of %d ms, "+
 				"which begins at position %d: read the keys again, and watch from there",
 				*q.After, tx.Settings().WatchWindowMs, log.Trimmed)
 			err.Offset = log.Trimmed
 			return nil, 0, err
 		}
-		collect(tx, slots, q, result)
+		collect(tx, slots, q, first, last, result)
 	}
 	if len(result.Changes) > 0 || result.Position < tx.Last() {
 		return result, 0, nil
 	}
 	*q.After = result.Position
-	return result, changesTopic(tx), nil
+	return result, topic, nil
 }
 
 // surelyUnchanged tells whether it is clear without the log that the watch has missed nothing.
@@ -134,14 +140,14 @@ func surelyUnchanged(tx *state.Tx, q *api.Changes) bool {
 	return e.row.Version != 0 && e.row.Version <= *q.After
 }
 
-// collect fills a page, and lowers the result's position if that was not the end of the log.
-func collect(tx *state.Tx, slots state.Slots, q *api.Changes, result *api.ChangesResult) {
+// collect fills a page from some versions, and lowers the result's position if that was not the end of them.
+func collect(tx *state.Tx, slots state.Slots, q *api.Changes, first, last uint64, result *api.ChangesResult) {
 	match := state.Key(q.Key)
 	if !q.Prefix {
 		match = append(match, 0)
 	}
-	page, position := tx.Page(q.Limit), *q.After
-	for key, value := range tx.Browse(changeKey(tx, *q.After+1), changeKey(tx, tx.Last()+1)) {
+	page, position := tx.Page(q.Limit), first-1
+	for key, value := range tx.Browse(changeKey(tx, first), changeKey(tx, last+1)) {
 		parts := key.Parts()
 		version := parts.Uint()
 		wanted := slots.Has(key.Slot()) && bytes.HasPrefix(parts, match)

@@ -181,7 +181,19 @@ var bugs = []bug{
 		{"internal/node/hosting/sectors.go", "if !b.before[name] ||", "if true ||"},
 	}},
 	{"change-wakes-no-watch", []edit{
-		{"internal/core/view/kv/changes.go", "tx.Wake(changesTopic(tx))", ""},
+		{"internal/core/view/kv/changes.go", "tx.Watches.Note(tx.Namespace, e.name, write.Version)", ""},
+	}},
+	{"new-watch-has-missed-nothing", []edit{
+		{"internal/core/view/state/watches.go", ", from: tx.Last()}", "}"},
+	}},
+	{"stretch-wakes-no-watch", []edit{
+		{"internal/core/partition/recap.go", "return woken[topic]", "return false"},
+	}},
+	{"parked-watch-is-forgotten", []edit{
+		{"internal/core/view/state/watches.go", "return !awaited(w.Topic)", "return true"},
+	}},
+	{"late-consumer-is-not-replaced", []edit{
+		{"internal/core/partition/offers.go", "case now >= n.at+o.patience():", "case false:"},
 	}},
 	{"record-wakes-no-reader", []edit{
 		{"internal/core/view/stream/stream.go", "tx.Wake(s.topic(tx))\n\treturn state.Lend", "return state.Lend"},

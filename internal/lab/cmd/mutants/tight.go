@@ -19,6 +19,8 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/core/partition/limits.go", "browseSlice", "0"},
 	{"internal/core/view/state/page.go", "minRowsPerSlice", "1"},
 	{"internal/core/view/state/page.go", "unseenRows", "2"},
+	{"internal/core/partition/watches.go", "spareWatched", "0"},
+	{"internal/core/view/state/watches.go", "recentChanges", "1"},
 	{"internal/core/partition/limits.go", "turnsInLine", "2"},
 	{"internal/core/partition/limits.go", "channelMessages", "4"},
 	{"internal/core/partition/limits.go", "outboxScan", "3"},

@@ -1,0 +1,52 @@
+package partition
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/kv"
+)
+
+// A watch is woken only by the changes that it is for: see state.Watches.
+
+const (
+	// What no parked watch is for is forgotten every forgetUnwatched, and once there is spareWatched more of it than of reads that wait.
+	forgetUnwatched = api.MaxWait
+	spareWatched    = 1024
+)
+
+// tendWatches keeps what is known of watched keys within the bounds of the requests that wait.
+func (p *Partition) tendWatches(now time.Duration) {
+	rs := &p.reads
+	if now >= rs.forgetAt || rs.watches.Len() > 2*(rs.parked.len()+rs.browsing.len()+len(rs.woken))+spareWatched {
+		rs.watches.KeepOnly(rs.parked.has)
+		rs.forgetAt = now + forgetUnwatched
+	}
+	if untold := p.untold(); untold != rs.untold {
+		rs.untold = untold
+		rs.woken = append(rs.woken, rs.parked.takeAny(func(r *Request) bool { return r.query.GetChanges() != nil })...)
+	}
+}
+
+func (p *Partition) untold() time.Duration {
+	return time.Duration(kv.UntoldMs(p.views.Config().GetSettings())) * time.Millisecond
+}
+
+// wakeWatches follows an entry, or a stretch of them.
+func (rs *reads) wakeWatches() {
+	for _, topic := range rs.watches.TakeWoken() {
+		rs.wake(topic)
+	}
+}
+
+// nextLook is when a watch that has found nothing looks again. Its client would resume from the position that it came with, so once
+// that is not the present one, it must be told within kv.UntoldMs of the last look at which it still was.
+// The times are scattered, or watches that began together would all come back together for ever.
+func (r *Request) nextLook(now, untold time.Duration) time.Duration {
+	if r.query.GetChanges().GetAfter() != r.watchedFrom {
+		r.waitsUntil = min(r.waitsUntil, r.deadline)
+	}
+	scatter := rand.NewPCG(r.tag, uint64(r.topic)).Uint64() % uint64(untold/2+1)
+	return min(r.waitsUntil, now+untold-time.Duration(scatter))
+}

@@ -1,0 +1,84 @@
+package partition_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+func (d *desk) put(key string) (version uint64) {
+	return d.do(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key}}}).GetPut().Version
+}
+
+// putMany writes keys that nobody watches, and gives the views' work for that.
+func (d *desk) putMany(n int) (work int) {
+	before := d.p.ViewsWork()
+	for i := range n / 100 {
+		cmd := new(api.Command)
+		for j := range 100 {
+			cmd.Effects = append(cmd.Effects, &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprintf("{r}other/%d/%02d", i, j)}}})
+		}
+		d.send(cmd)
+		d.commit()
+	}
+	return d.p.ViewsWork() - before
+}
+
+func (d *desk) watch(prefix string, after uint64) (tag uint64) {
+	changes := &api.Query_Changes{Changes: &api.Changes{Key: prefix, Prefix: true, After: &after}}
+	tag = d.ask(&api.Query{Namespace: "test", SlotEnd: api.Slots, WaitMs: uint32(api.MaxWait.Milliseconds()), Kind: changes})
+	d.commit()
+	return tag
+}
+
+func TestAPutCostsNothingForTheWatchesOfOtherKeys(t *testing.T) {
+	alone, d := newDesk(t), newDesk(t)
+	alone.put("first")
+	from := d.put("first")
+	var watches []uint64
+	for i := range 100 {
+		watches = append(watches, d.watch(fmt.Sprint("user", i), from))
+	}
+	want(t, "work", d.putMany(1000)/1000, alone.putMany(1000)/1000)
+
+	before := d.p.ViewsWork()
+	version := d.put("user42/name")
+	want(t, "it has read the others' changes", d.p.ViewsWork()-before > 20_000, false)
+	for i, tag := range watches {
+		if page := d.reply(tag).GetChanges(); i == 4 || i == 42 {
+			want(t, "the change", page.Changes[0].Key.Version, version)
+		} else {
+			want(t, "another watch is answered", page != nil, false)
+		}
+	}
+}
+
+func TestAWatchThatComesBackReadsOnlyItsOwnChanges(t *testing.T) {
+	d := newDesk(t)
+	tag := d.watch("a", d.put("first"))
+	d.put("a1")
+	position := d.reply(tag).GetChanges().Position
+	d.putMany(1000)
+	version := d.put("a2")
+	d.putMany(1000)
+	before := d.p.ViewsWork()
+	page := d.reply(d.watch("a", position)).GetChanges()
+	want(t, "changes", len(page.Changes), 1)
+	want(t, "the change", page.Changes[0].Key.Version, version)
+	want(t, "it has read its gap", d.p.ViewsWork()-before > 20_000, false)
+}
+
+// Its client would otherwise resume at another leader from a position that has left the window.
+func TestAQuietWatchIsToldItsPositionWellWithinTheWindow(t *testing.T) {
+	d, settings := newDesk(t), api.DefaultSettings()
+	tag := d.watch("a", d.put("first"))
+	settings.WatchWindowMs = 8000
+	d.p.SetLayout(&api.Layout{Version: 2, Configured: 2, Settings: settings, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}}})
+	d.pass(5 * time.Second)
+	want(t, "it is answered while nothing changes", d.reply(tag) != nil, false)
+	version := d.put("other")
+	d.pass(time.Second + 40*time.Millisecond)
+	want(t, "its position", d.reply(tag).GetChanges().GetPosition(), version)
+}
