@@ -15,8 +15,8 @@ type StateMachine interface {
 	Apply(at state.Time, term uint64, data []byte) (*Applied, error)
 	Leap(by uint64, restoredMs, nowMs int64)
 
-	Foresee(data []byte) (takers [][]byte)
-	ForeseeNext(takers [][]byte)
+	Foresee(data []byte) (parts [][]byte)
+	ForeseeNext(parts [][]byte)
 
 	// Reads for clients.
 	UseWatches(*state.Watches)

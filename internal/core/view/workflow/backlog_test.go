@@ -199,6 +199,28 @@ func TestTheLoopReadsNothingForTimersAndTheRunsThatTheyHaveWoken(t *testing.T) {
 	}
 }
 
+// Views that have just been opened have no lookout yet, as after a split or a stretch of the leader's rows.
+func TestTheLoopReadsNoRunForTimersThatComeUnannounced(t *testing.T) {
+	t.Parallel()
+	b := newBacklog(t)
+	const sleepMs, bookings = 20 * second, 50 * bookingsInEntry
+	for first := 0; first < bookings; first += bookingsInEntry {
+		b.each(bookingsInEntry, func(i int) *api.Command { return pushBooking(bookingID(first + i)) })
+		b.wait(b.claim(), func() *api.Command { return yielding(sleep(sleepMs)) })
+	}
+	b.at.Now, b.at.Steady = b.at.Now+sleepMs-1500, b.at.Steady+sleepMs-1500
+	before := b.costs()["runs"]
+	for i := range 150 {
+		if i%10 == 0 {
+			b.forget()
+		}
+		b.each(0, nil)
+	}
+	if runs := b.costs()["runs"]; runs.loopGets > before.loopGets || runs.fetched-before.fetched < 1.0*bookings/backlogBookings {
+		t.Errorf("runs cost %+.3v, and %+.3v before their timers", runs, before)
+	}
+}
+
 // No lookout has seen what these claims take: they come after a lull, several in one entry, and go through three priorities.
 func TestTheLoopReadsNothingForLargeClaimsThatComeUnannounced(t *testing.T) {
 	t.Parallel()
