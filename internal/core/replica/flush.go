@@ -25,7 +25,7 @@ type flusher struct {
 func (r *Replica) scheduleFlush() {
 	r.flusher.dueTick = r.ticks + flushTicks + r.rand.Int64N(flushTicks)
 	if r.forks.eager {
-		r.flusher.dueTick = r.ticks + eagerFlushTicks
+		r.flusher.dueTick = r.ticks + max((r.forks.expectedTick-r.ticks)/2, eagerFlushTicks)
 	}
 	r.flusher.dueBytes = r.cfg.FlushBytes*3/4 + r.rand.IntN(r.cfg.FlushBytes/2+1)
 }

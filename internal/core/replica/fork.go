@@ -21,8 +21,12 @@ import (
 //     and be caught up.
 //   - The new member's disk counts as proven only if the witnesses show that it has promised nothing (claimBirthright).
 
-// eagerFlushTicks separates the flushes of a replica that expects a fork.
-const eagerFlushTicks = second / 5
+// A replica that expects a fork flushes at once, and then after half of what is left of forkNoticeTicks, but no sooner than
+// eagerFlushTicks. Each flush makes all reads of both halves dearer until it has been compacted, so there are few.
+const (
+	forkNoticeTicks = second * 5 / 2 // about how long the directory lets a partition get ready
+	eagerFlushTicks = second * 3 / 10
+)
 
 // forks is what a replica keeps about its group's children, and about its own birth.
 type forks struct {
@@ -33,8 +37,9 @@ type forks struct {
 	unsettled bool
 	// delivering is true while a child's folder is being made. There is one at a time.
 	delivering bool
-	// eager is set by ExpectFork.
-	eager bool
+	// eager is set by ExpectFork. The fork should then come at about expectedTick.
+	eager        bool
+	expectedTick int64
 	// newAbove is set on leaving doubt, to an index above which this member has applied nothing in any earlier life.
 	newAbove uint64
 	// born is where the group began, while this member is blank. No log that ends before it may lead.
@@ -55,7 +60,7 @@ func (r *Replica) ProposeFork(child uint32, data []byte) (index uint64, err erro
 // ExpectFork keeps little state unflushed, since a child must write all of that before it can begin.
 func (r *Replica) ExpectFork(expect bool) {
 	if expect && !r.forks.eager {
-		r.flusher.dueTick = r.ticks
+		r.flusher.dueTick, r.forks.expectedTick = r.ticks, r.ticks+forkNoticeTicks
 	}
 	r.forks.eager = expect
 }
