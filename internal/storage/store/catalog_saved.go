@@ -66,7 +66,7 @@ func (d *disk) openCatalog() error {
 }
 
 // saveCatalog adds changes to their batch. It needs segments.committing.
-func (d *disk) saveCatalog(b *pebble.Batch, changes *catalogChanges) error {
+func (d *disk) saveCatalog(b *pebble.Batch, changes *catalogChanges, mayFold bool) error {
 	id, s := d.catalog.id.Load(), &d.catalog.saved
 	if id == nil || changes == nil {
 		return nil
@@ -86,7 +86,7 @@ func (d *disk) saveCatalog(b *pebble.Batch, changes *catalogChanges) error {
 		return nil
 	}
 	price := func() int { return max(s.imageBytes, d.segments.minBytes) }
-	for n := 0; n < maxFoldsPerCommit && s.credit >= price(); n++ {
+	for n := 0; mayFold && n < maxFoldsPerCommit && s.credit >= price(); n++ {
 		s.credit -= price()
 		if err := d.fold(b, s.nextFold); err != nil {
 			return err

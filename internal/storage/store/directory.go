@@ -25,13 +25,29 @@ type directory struct {
 	path string
 	// file is nil unless the FileCache has room for it. Otherwise each read opens it.
 	file vfs.File
-	// Block i lies from offsets[i] to offsets[i+1], and has no position above bounds[i]. Both are nil unless it is in memory.
-	bounds  []uint64
-	offsets []uint32
+	// fileIndex is empty unless it is in memory.
+	fileIndex
 	// settled is true once it has been loaded, or never will be.
 	settled bool
 	// blocks is known once its index has been read.
 	blocks int
+}
+
+// fileIndex never changes. Block i lies from offsets[i] to offsets[i+1], and has no position above bounds[i].
+type fileIndex struct {
+	bounds  []uint64
+	offsets []uint32
+}
+
+// as stands in for readIndex.
+func (x fileIndex) as(vfs.File) (bounds []uint64, offsets []uint32, _ error) {
+	return x.bounds, x.offsets, nil
+}
+
+func (y *directory) lend() (path string, _ fileIndex) {
+	y.mu.RLock()
+	defer y.mu.RUnlock()
+	return y.path, y.fileIndex
 }
 
 func directoryBytes(blocks int) int { return (8 + 4) * blocks }
@@ -47,8 +63,12 @@ func positionOf(stored []byte) uint64 {
 	return binary.BigEndian.Uint64(whole[high:])
 }
 
-// loadDirectories begins with the newest files.
 func (d *disk) loadDirectories(ctx context.Context) {
+	d.eachMissingDirectory(ctx, func(y *directory, name string) { y.load(d, name, readIndex) })
+}
+
+// eachMissingDirectory visits those for which there is room, with their files' names. It begins with the newest.
+func (d *disk) eachMissingDirectory(ctx context.Context, visit func(y *directory, name string)) {
 	var missing []*segmentFile
 	for _, file := range slices.Backward(d.segments.filesOf(shelfTable)) {
 		if file.directory.wouldFit(file, d.catalog.budget) {
@@ -68,7 +88,7 @@ func (d *disk) loadDirectories(ctx context.Context) {
 	for _, file := range missing {
 		table, listed := tables[file.first]
 		if listed && table.Size == file.bytes && ctx.Err() == nil && file.directory.wouldFit(file, d.catalog.budget) {
-			file.directory.load(d, d.fs.PathJoin(d.dir, table.BackingSSTNum.String()+tableSuffix))
+			visit(file.directory, table.BackingSSTNum.String()+tableSuffix)
 		}
 	}
 }
@@ -79,12 +99,13 @@ func (y *directory) wouldFit(of *segmentFile, budget *CatalogBudget) bool {
 	return !y.settled && of.bytes <= math.MaxUint32 && budget.Used()+int64(directoryBytes(max(y.blocks, 1))) <= budget.limit
 }
 
-func (y *directory) load(d *disk, path string) {
+func (y *directory) load(d *disk, name string, index func(vfs.File) (bounds []uint64, offsets []uint32, _ error)) {
+	path := d.fs.PathJoin(d.dir, name)
 	file, err := d.fs.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return
 	}
-	bounds, offsets, err := readIndex(file)
+	bounds, offsets, err := index(file)
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	if y.blocks = len(bounds); err == nil && !y.settled && d.catalog.budget.take(directoryBytes(len(bounds)), d.catalog.budget.limit) {

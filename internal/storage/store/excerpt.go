@@ -202,7 +202,7 @@ func (s *Store) followFlush() {
 				return true
 			}
 			if e.wanted = false; !t.frozen.empty() {
-				e.page = t.withFrozen(e, 2*min(s.excerptBudget()/excerptsInBudget, maxExcerptBytes))
+				e.page = t.withLayer(t.frozen, e.from, &e.page, s.maxFollowedExcerpt())
 				s.settleExcerpt(e)
 			}
 			return false
@@ -210,11 +210,16 @@ func (s *Store) followFlush() {
 	}
 }
 
-func (t *table) withFrozen(e *excerpt, maxBytes int) page {
-	p := page{data: make([]byte, 0, len(e.page.data)), end: e.end, maxBytes: maxBytes, sparse: e.page.sparse}
-	m := t.merge(t.frozen, e.from, e.end)
-	if e.page.scan(e.from, e.end, func(key, value []byte) bool { return t.frozen.deletes(key) || m.through(key, value, p.add) }) {
-		m.until(e.end, p.add)
+func (s *Store) maxFollowedExcerpt() int {
+	return 2 * min(s.excerptBudget()/excerptsInBudget, maxExcerptBytes)
+}
+
+// withLayer gives a page that begins at a key as it is once a layer has been flushed.
+func (t *table) withLayer(l *layer, from []byte, old *page, maxBytes int) page {
+	p := page{data: make([]byte, 0, len(old.data)), end: old.end, maxBytes: maxBytes, sparse: old.sparse}
+	m := t.merge(l, from, old.end)
+	if old.scan(from, old.end, func(key, value []byte) bool { return l.deletes(key) || m.through(key, value, p.add) }) {
+		m.until(old.end, p.add)
 	}
 	return p
 }

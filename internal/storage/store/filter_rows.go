@@ -59,13 +59,17 @@ func (d *disk) findFilters(opts Options, digest uint64) error {
 	all := &d.filters
 	all.budget, all.pieceKeys = cmp.Or(opts.Filters, NewFilterBudget(defaultFilterBytes)), max(cmp.Or(opts.FilterPieceKeys, defaultPieceKeys), 2)
 	all.strict = opts.Strict && opts.FilterPieceKeys > 0
-	return d.eachRow(filtersKey, append(slices.Clip(filtersKey), 0), func(_, value []byte) error {
-		list, isCurrent := bytes.CutPrefix(value, d.listHead(digest))
-		for ; isCurrent && len(list) >= 2 && list[0] != ownTable; list = list[2:] {
-			d.newFilter(list[0]).isSaved.Store(list[1] == 1)
-		}
+	value, closer, err := d.db.Get(filtersKey) // Unlike a scan, this stops at the newest file.
+	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
-	})
+	} else if err != nil {
+		return err
+	}
+	list, isCurrent := bytes.CutPrefix(value, d.listHead(digest))
+	for ; isCurrent && len(list) >= 2 && list[0] != ownTable; list = list[2:] {
+		d.newFilter(list[0]).isSaved.Store(list[1] == 1)
+	}
+	return closer.Close()
 }
 
 func (d *disk) newFilter(table byte) *filter {
@@ -79,10 +83,15 @@ func (d *disk) loadFilters() {
 	if d.repeatable {
 		return
 	}
+	needed := false
 	for table := range d.filters.of {
 		if f := d.filters.of[table].Load(); f != nil {
+			needed = needed || f.borrowed.Load() == nil
 			d.filters.loading.Go(f.load)
 		}
+	}
+	if !needed {
+		return
 	}
 	loaded := make(chan struct{})
 	go func() {

@@ -143,6 +143,12 @@ func (h *historyModel) Clone(t *rapid.T) {
 	copied, err := clone.Open(h.m.fs, "scratch/clone", Options{Repeatable: true})
 	must(err)
 	got := contents(copied)
+	for key, want := range h.m.rows {
+		if value, ok := copied.Get([]byte(key)); !ok || string(value) != want {
+			t.Fatalf("the clone gets %q for %q, want %q", value, key, want)
+		}
+	}
+	must(checkCatalog(copied))
 	must(copied.Close())
 	must(h.m.fs.RemoveAll("scratch"))
 	if !maps.Equal(got, h.m.rows) {

@@ -261,7 +261,7 @@ func TestRowCacheIsNeverWrong(t *testing.T) {
 				want[string(key)] = fmt.Sprintf("%*d", r>>40%300, i)
 				flushed := new(spares).newRow(replaced, key, []byte(want[string(key)]))
 				flushed.keep = r>>24%2 == 0
-				c.follow(hash, flushed)
+				c.follow(hash, flushed, flushed.keep)
 				continue
 			}
 			value, exists := want[string(key)]
@@ -504,7 +504,7 @@ func TestRowCacheKeepsLongSleepersWhileOthersComeAndGo(t *testing.T) {
 	flush := func(k kind, n int) {
 		r := new(spares).newRow(k, numbered(n), fmt.Appendf(nil, "%*d", rowBytes, n))
 		r.keep = k != deleted
-		c.follow(xxhash.Sum64(r.key()), r)
+		c.follow(xxhash.Sum64(r.key()), r, r.keep)
 	}
 	wake := func(n int) {
 		value, _, known := c.get(xxhash.Sum64(numbered(n)), numbered(n))
