@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,6 +90,32 @@ func TestShedRowsAreGoneAtOnceAndTheirRoomComesBack(t *testing.T) {
 		succeed(t, s.Close())
 		expectOneOf(t, fs, dir, []state{{want, digest}})
 	})
+}
+
+func TestAPurgeWaitsForANodeThatIsShortButNotForLong(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"stays short", "has time again", "needs the room"} {
+		synctest.Test(t, func(t *testing.T) {
+			var hasTime atomic.Bool
+			keep := Slots{2, 3}
+			s, err := Open(vfs.NewMem(), dir, Options{Short: func() bool { return !hasTime.Load() }})
+			succeed(t, err)
+			defer s.Close()
+			writeSlots(s, Slots{0, testSlots}, 0)
+			shed(s, keep)
+			mustFlush(t, s)
+			if time.Sleep(firstPurgeRest / 2); unpurged(s, keep) == 0 {
+				t.Error("it did not wait")
+			}
+			hasTime.Store(then == "has time again")
+			if s.SetCramped(then == "needs the room"); then == "stays short" {
+				time.Sleep(firstPurgeRest / 2)
+			}
+			if time.Sleep(2 * time.Second); unpurged(s, keep) > 0 {
+				t.Errorf("rows are left on a node that %s", then)
+			}
+		})
+	}
 }
 
 func TestATourSeesEachRowOnceWhileFlushesMoveThem(t *testing.T) {
