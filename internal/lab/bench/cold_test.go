@@ -36,7 +36,7 @@ func TestClonesPassTheAuditThroughASplitAndARebuild(t *testing.T) {
 		t.Errorf("%d runs were filled, %d were in flight, and %d steps went unobserved", result.Fill.Runs, result.InFlightMax, result.UnobservedSteps)
 	}
 	// The nodes begin with empty caches.
-	if disk := result.Phases[0].Disk; disk.ReadsPerWakeUp == 0 || disk.ScatteredReadsPerS == 0 {
+	if disk := result.Phases[0].Disk; disk.ReadsPerWakeUp == 0 || disk.ScatteredReadsPerS == 0 || disk.LoopBusyShareMax == 0 {
 		t.Errorf("waking the sleepers took %+v", disk)
 	}
 }

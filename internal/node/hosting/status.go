@@ -29,6 +29,8 @@ type Vitals struct {
 	replica.Status
 	partition.Work
 	StateBytes uint64
+	// Busy is how long its loop has been in turns.
+	Busy time.Duration
 	// ScrubAge counts from the start of the last scrub that passed, or else from the first opening. Damaged says that one has failed since.
 	ScrubAge time.Duration
 	Damaged  bool
@@ -109,6 +111,7 @@ func (h *Hosted) Vitals(ctx context.Context) Vitals {
 	err := h.call(ctx, func(l *loop) {
 		p := l.partition
 		v.Status, v.Work, v.StateBytes, v.Backlog = p.Status(), p.Work(), p.Load().Bytes, p.Backlog()
+		v.Busy = l.stopwatch.turning
 		v.ScrubAge, v.Damaged = l.scrubs.measure(l.began)
 		if l.paused != "" {
 			v.Waiting, v.Serving, v.Backlog = l.paused, false, nil

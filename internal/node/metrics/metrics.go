@@ -160,9 +160,11 @@ func (s series) flag(name string, set bool, help string) {
 	s.gauge(name, value, help)
 }
 
-func (s series) counter(name string, value uint64, help string) {
+func (s series) counter(name string, value uint64, help string) { s.total(name, float64(value), help) }
+
+func (s series) total(name string, value float64, help string) {
 	f := s.family(name, help, dto.MetricType_COUNTER)
-	f.add(prometheus.MustNewConstMetric(f.desc, prometheus.CounterValue, float64(value), s.values...))
+	f.add(prometheus.MustNewConstMetric(f.desc, prometheus.CounterValue, value, s.values...))
 }
 
 func (s series) histogram(name string, h *latency.Histogram, help string) {

@@ -72,6 +72,7 @@ func (s series) replica(v *hosting.Vitals) {
 	s.gauge("state_bytes", float64(v.StateBytes), "The size of its state on disk.")
 	s.gauge("log_bytes", float64(v.LogBytes), "The size of the log that it keeps.")
 	s.counter("loop_disk_reads_total", v.LoopReads, "Reads from disk for which its loop has waited.")
+	s.total("loop_busy_seconds_total", v.Busy.Seconds(), "Time in which its loop has been at work. Near one a second, it can do no more.")
 	s.rows(&v.Rows)
 	s.histogram("fsync_seconds", &v.Syncs, "How long a write and sync of its log takes.")
 

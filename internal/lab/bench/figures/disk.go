@@ -21,17 +21,22 @@ type StoreSeries struct {
 	// Name lacks what all of theirs have in common.
 	Name                           string
 	Table, Place, Outcome, Pattern string
-	// Loop is a node and a data partition, and is set only for that loop's reads.
+	// Loop is a node and a data partition, and is set only for that loop's reads and its time at work.
 	Loop string
 }
 
 // turnsRunOut is none of those, but is read with them.
 var turnsRunOut = StoreSeries{Name: "keelson_turns_run_out_total"}
 
+const loopBusy = "keelson_loop_busy_seconds_total"
+
 // StoreSeriesOf is false for any other metric.
 func StoreSeriesOf(metric, node string, labels map[string]string) (StoreSeries, bool) {
 	if metric == "keelson_loop_disk_reads_total" {
 		return StoreSeries{Loop: node + "/" + labels["partition"]}, labels["partition"] != "0"
+	}
+	if metric == loopBusy {
+		return StoreSeries{Name: loopBusy, Loop: node + "/" + labels["partition"]}, labels["partition"] != "0"
 	}
 	if metric == turnsRunOut.Name {
 		return turnsRunOut, true
@@ -64,6 +69,7 @@ type Disk struct {
 	VainFetchesPerBooking float64 `json:"vain_fetches_per_new_booking"`
 	LoopReadsPerS         float64 `json:"loop_reads_per_s"`
 	LoopReadsPerSMax      float64 `json:"loop_reads_per_s_max"`
+	LoopBusyShareMax      float64 `json:"loop_busy_share_max"`
 	ReadsPerS             float64 `json:"reads_per_s"`
 	ScatteredReadsPerS    float64 `json:"scattered_file_reads_per_s"`
 	// Tables has each series for a second, by its table, and then by its name with its place and outcome.
@@ -86,6 +92,8 @@ func (w *window) disk() *Disk {
 			of = &newBookings
 		}
 		switch {
+		case s.Name == loopBusy:
+			d.LoopBusyShareMax = max(d.LoopBusyShareMax, ratio(count, seconds))
 		case s.Loop != "":
 			loops, onLoops, d.LoopReadsPerSMax = loops+1, onLoops+count, max(d.LoopReadsPerSMax, ratio(count, seconds))
 		case s.Name == "disk_reads":
@@ -136,12 +144,12 @@ func (r *Result) printDisk(w io.Writer) {
 		return
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "from, s\treads/wake-up\tkB\treads/new booking\tkB\tits other reads\tits vain fetches\treads/s on a loop\tthe worst\treads/s\tof files\t")
+	fmt.Fprintln(table, "from, s\treads/wake-up\tkB\treads/new booking\tkB\tits other reads\tits vain fetches\treads/s on a loop\tthe worst\treads/s\tof files\tbusiest loop\t")
 	for _, p := range r.Phases {
 		if d := p.Disk; d != nil {
-			fmt.Fprintf(table, "%v\t%.2f\t%.1f\t%.3f\t%.1f\t%.2f\t%.2f\t%.0f\t%.0f\t%.0f\t%.0f\t\n", p.Start, d.ReadsPerWakeUp, d.BytesPerWakeUp/1000,
+			fmt.Fprintf(table, "%v\t%.2f\t%.1f\t%.3f\t%.1f\t%.2f\t%.2f\t%.0f\t%.0f\t%.0f\t%.0f\t%.2f\t\n", p.Start, d.ReadsPerWakeUp, d.BytesPerWakeUp/1000,
 				d.ReadsPerNewBooking, d.BytesPerNewBooking/1000, d.OtherReadsPerBooking, d.VainFetchesPerBooking,
-				d.LoopReadsPerS, d.LoopReadsPerSMax, d.ReadsPerS, d.ScatteredReadsPerS)
+				d.LoopReadsPerS, d.LoopReadsPerSMax, d.ReadsPerS, d.ScatteredReadsPerS, d.LoopBusyShareMax)
 		}
 	}
 	if r.Disk != nil {
