@@ -131,6 +131,24 @@ func TestACloneAsksItsFilesNothingThatItsSourceHadInMemory(t *testing.T) {
 	}
 }
 
+func TestNoShortcutOfACloneHidesItsUnflushedRows(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	s := openRepeatable(t, fs)
+	s.Put(runKey(100), []byte("old"))
+	mustFlush(t, s)
+	s.Put(runKey(101), []byte("frozen"))
+	s.Put(runKey(102), []byte("frozen"))
+	s.Freeze()
+	for range s.Scan(runKey(0), runKey(50)) { // This finds a gap.
+	}
+	s.Put(runKey(20), []byte("in the gap"))
+	s.Put(runKey(101), []byte("active"))
+	s.Delete(runKey(102))
+	child := openClone(t, s.Clone(), fs, Options{Repeatable: true})
+	expectGets(t, child, rows{string(runKey(20)): "in the gap", string(runKey(101)): "active", string(runKey(102)): ""})
+}
+
 func TestABorrowedFilterHasTheKeysOfTheFilesAndTheUnflushedOnes(t *testing.T) {
 	forBothKindsOfID(t, func(t *testing.T, id func(int) []byte) {
 		const flushed, frozen, all = 3000, 3200, 3400
