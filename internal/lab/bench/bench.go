@@ -103,6 +103,8 @@ type run struct {
 	slow       figures.SlowEntries
 	drained    time.Time
 
+	machineEvents []figures.Event
+
 	mu     sync.Mutex // for Progress, faults and late
 	faults []figures.Fault
 	late   error // of a fault that met no load
@@ -258,7 +260,8 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 		home := func(truck int) uint32 { return r.homes[truck] }
 		result = figures.Compute(figures.Run{
 			Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Faults: r.faults, Workers: r.crew.workerNames(),
-			Costs: r.costs, Stored: r.stored, Stores: r.stores, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
+			Events: append(r.events(), r.machineEvents...),
+			Costs:  r.costs, Stored: r.stored, Stores: r.stores, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
 		})
 	}
 	result.Partitions, result.Logs, result.Slow = len(r.source.Driver.Layout().DataPartitions()), r.logs, r.slow

@@ -41,6 +41,7 @@ func (r *run) play(ctx context.Context) error {
 		func() error { return r.watchCosts(ctx) },
 		func() error { return r.watchFootprint(ctx) },
 		func() error { return r.watchLogs(ctx) },
+		func() error { return r.watchMachine(ctx) },
 		func() error { return r.watchStored(ctx) },
 		func() error { return r.watchStores(ctx) },
 		func() error { return r.injectFaults(ctx) },

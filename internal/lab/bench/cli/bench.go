@@ -71,6 +71,7 @@ func benchCommand() *cobra.Command {
 			}
 			if result.Figures != nil {
 				result.PrintPhases(opts.Progress)
+				result.PrintStalls(opts.Progress)
 				result.PrintHeadlines(opts.Progress)
 				result.Slow.Print(opts.Progress)
 			}

@@ -31,6 +31,7 @@ type Run struct {
 	// Faults have their times, and nothing yet of what came of them.
 	Faults     []Fault
 	Footprints []Footprint
+	Events     []Event
 	// Replicas is how many each partition has.
 	Replicas int
 }
@@ -53,6 +54,7 @@ type tally struct {
 	flow     []int32 // for each grain, bookings taken less bookings ended
 	links    map[link]activity
 	longGaps []gap
+	stalls   []Stall
 	waves    map[waveName]waveTally
 	burst    *burstTally // nil without one
 }
@@ -136,6 +138,7 @@ func (t *tally) addBooking(i int) {
 	})
 	t.sample(generatorLag, b.Arrival, seen.Sent)
 	t.sample(timeToReserve, b.Arrival, seen.Acked[timeline.Reserve])
+	t.addToStall(b.Arrival, home, seen)
 	t.acknowledge(link{home, shippers}, b.Arrival, seen.Pushed)
 	t.acknowledge(link{home, carriers}, b.SignalAt, seen.Signaled)
 	end := t.addSteps(&b, seen, receipt, inGateway, home)
@@ -233,7 +236,7 @@ func growTo[T any](grains []T, when time.Duration) []T {
 }
 
 func (t *tally) result() *Result {
-	r := &Result{Audit: "ok", Faults: t.faults(), Waves: t.largeWaves(), Footprints: t.Footprints}
+	r := &Result{Audit: "ok", Faults: t.faults(), Stalls: t.worstStalls(), Waves: t.largeWaves(), Footprints: t.Footprints}
 	for i, p := range t.Schedule.Phases {
 		windows := []*window{&t.phases[i]}
 		if p.Measure {

@@ -69,6 +69,7 @@ func TestAStallShowsWhereItsWorkWasDue(t *testing.T) {
 			return tidewell.Receipt{Status: tidewell.Paid, Reserved: 1}, 100 * ms
 		},
 		Faults: []Fault{{At: 2.5, Undone: 3.2}, {At: 0.5, Undone: 1}},
+		Events: []Event{{time.Second, "too early"}, {3100 * ms, "leading"}, {9 * time.Second, "too late"}},
 		Costs:  []Cost{{}, {Workers: time.Hour}, {Nodes: process.Usage{CPU: 6 * time.Second, PeakRSSBytes: 1 << 30}, Workers: time.Hour + 3*time.Second}},
 	})
 
@@ -91,6 +92,10 @@ func TestAStallShowsWhereItsWorkWasDue(t *testing.T) {
 	}
 	if harmless := r.Faults[0]; harmless.Return.Gap+harmless.Return.HealthyAfter+r.Faults[1].Return.Gap != 0 {
 		t.Errorf("the stall was put down to the wrong event: %+v, %+v", harmless.Return, r.Faults[1].Return)
+	}
+	var stalls strings.Builder
+	if r.PrintStalls(&stalls); stalls.String() != "stall 2.5+0.6s bookings=589 worst=703 partitions[1:589] waits[take:588,reserve:1] logged[leading:1]\n" {
+		t.Errorf("the stalls are %q", &stalls)
 	}
 	if calm.LongestGap > 2.1 || !calm.Healthy || r.Healthy {
 		t.Errorf("the calm phase has a gap of %v ms and health %t, and the measured one has health %t", calm.LongestGap, calm.Healthy, r.Healthy)

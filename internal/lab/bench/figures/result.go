@@ -22,6 +22,7 @@ type Result struct {
 	Seconds    []Second    `json:"seconds,omitempty"`
 	Footprints []Footprint `json:"footprints,omitempty"`
 	Faults     []Fault     `json:"faults,omitempty"`
+	Stalls     []Stall     `json:"stalls,omitempty"`
 	Waves      []Wave      `json:"waves,omitempty"`
 }
 
