@@ -28,7 +28,6 @@ sentence of its line.
 - KN30: A crowd of swapping steps on one key takes minutes
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
 - KN36\*: A leader with lossy links keeps the lead while its machine is starved
-- RW1: Followers' rows [fill a link](rows-under-test.md) that has room for the log, but not for both
 - KN45: A stolen operator's certificate is an admin for two years. A fix would be a new kind of revocation
 - KN46: Tokens that a stolen admin token has made survive its revocation. A fix would be a new kind of revocation
 - KN47: A payload codec accepts values that were never encoded. A strict mode would be a feature

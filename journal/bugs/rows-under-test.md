@@ -22,7 +22,7 @@ The price is that a damaged follower which executes, beside one that copies, is 
 **A stale description left out that the clocks disagree.** Views that had applied no entry did not know the last entry's ceiling, and a follower opens
 its views anew after each stretch. This was found by reading. `TestARunThatWaitsToBeToldTheTimeSaysSo` has it.
 
-## Open
+## Mended later: RW1
 
 **Rows fill a link that has room for the log, but not for both.** All traffic of 1,000 puts of 1 kB a second went through one queue, with the cores full.
 
@@ -34,7 +34,19 @@ its views anew after each stretch. This was found by reading. `TestARunThatWaits
 | | `always` | 228 | 136 |
 
 The rate was kept. A follower pauses only after three vain waits in a row, and each stretch that comes in time ends that count. The leader's own test needs megabytes in a queue.
-To forget vain waits only after 30 good stretches should mend it, but might switch rows off in an overload. That needs a quiet machine to tell, and was not tried.
+To forget vain waits only after 30 good stretches should mend it, but might switch rows off in an overload. 
+
+The harm is a queue in the network, so the leader asks the kernel for the round trip of the rows' connection (`hosting/narrow.go`). On starved cores and loopback that stayed
+under 1.3 ms, so it does not confuse a busy process with a narrow link. After six stretches that find it 10 ms over its best, or two that find it 30 ms over, or as many with
+lost packets, the lane rests for 10 s, and then for twice as long each time. A follower also pauses when it has lost two stretches within 10 s, which needs no kernel's help.
+
+| option | why not |
+|---|---|
+| Forget vain waits only after 30 good stretches | It sees no queue under 300 ms, and an overloaded leader's rows are late too. |
+| Time a stretch from its first byte to its last | A reader that is short of cores, as all that ask for rows are, sees it come at once. |
+| The bytes that the socket still holds after 100 ms | A slow reader looks the same, and a queue of 50 ms passes. |
+
+RESULTS
 
 ## What the design had left unmeasured
 

@@ -23,6 +23,7 @@ type lane struct {
 	conn             *transport.Conn
 	dialing          bool
 	usedAt, restsTil time.Duration
+	narrowness       narrowness
 }
 
 func (l *loop) sendStretch(node uint32, m *replicapb.Message) {
@@ -35,6 +36,12 @@ func (l *loop) sendStretch(node uint32, m *replicapb.Message) {
 	case way.conn.Queued() >= maxLaneBytes || l.cfg.Mesh.Shares(node) && l.cfg.Mesh.IsCongested(node):
 		way.restsTil = now + narrowTime
 	default:
+		if rest := way.narrowness.restFor(now, way.conn.Path()); rest > 0 {
+			l.logger.Info("rows would delay the log on the way to a follower, which executes it instead", "peer", node, "for", rest)
+			go way.conn.Close() // On an idle one, pings spoil the kernel's figures.
+			way.conn, way.restsTil = nil, now+rest
+			return
+		}
 		_ = way.conn.Send(m) // The reader finds a dead connection.
 	}
 }
@@ -86,6 +93,16 @@ func (l *loop) readLane(node uint32, conn *transport.Conn) {
 			return
 		}
 	}
+}
+
+// allLanesRest tells that rows would reach nobody, and so are not worth noting.
+func (l *loop) allLanesRest(now time.Duration) bool {
+	for _, p := range l.peers {
+		if now >= p.lane.narrowness.restEnds {
+			return false
+		}
+	}
+	return len(l.peers) > 0
 }
 
 // laneBytes is what the lanes have yet to write.

@@ -6,7 +6,10 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // bareSocket makes its system calls without telling the Go scheduler. None of them blocks, but one
@@ -112,4 +115,13 @@ func (s *bareSocket) tryWrite(buf []byte) int {
 	_ = s.raw.Write(s.write.try)
 	s.write.buf = nil
 	return s.write.n
+}
+
+func (s *bareSocket) path() (p Path) {
+	_ = s.raw.Control(func(fd uintptr) { // A closed socket has no path.
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			p = Path{time.Duration(info.Rtt) * time.Microsecond, time.Duration(info.Min_rtt) * time.Microsecond, info.Total_retrans}
+		}
+	})
+	return p
 }
