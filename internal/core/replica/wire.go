@@ -47,7 +47,11 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 			}
 		}
 	}
-	r.step(fromWire(w))
+	if raftpb.MessageType(w.Type) == raftpb.MsgPreVote {
+		r.stepPreVote(fromWire(w))
+	} else {
+		r.step(fromWire(w))
+	}
 }
 
 // ignores is true of a message that is better lost. Its sender will try again.
