@@ -115,6 +115,7 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return // Accept has answered.
 	}
+	conn.Share(&m.Gateway.Spares)
 	guest := n.lobby.Enter(func() { go conn.Close() })
 	if r.TLS != nil {
 		guest.Hold(lobby.TLSBytes)

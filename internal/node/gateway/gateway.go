@@ -53,6 +53,8 @@ type Gateway struct {
 	Now func() time.Time
 	// Clock is the beat of the node's busy leaders, by which their clients are read.
 	Clock beat.Clock
+	// Spares are shared by the connections on which the node answers calls.
+	Spares transport.Spares
 	// logTimeMs is the latest that NoteLogTime was told.
 	logTimeMs atomic.Int64
 

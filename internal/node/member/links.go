@@ -208,6 +208,7 @@ func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
 			if err != nil {
 				return nil, err
 			}
+			conn.Share(&m.Gateway.Spares)
 			return gateway.Accepted(conn), nil
 		})
 	}

@@ -31,7 +31,7 @@ func (c *Conn) ping() {
 	c.mu.Lock()
 	idle := c.err == nil && c.rest == awake && (!c.sent || c.pace.slow || c.pace.quick.on) && !c.writing && c.queued == 0
 	if idle {
-		if !c.pace.quick.on {
+		if !c.pace.quick.on || c.pace.quick.spared {
 			c.dropBuffers()
 		}
 		c.writing = true

@@ -27,28 +27,43 @@ type quickening struct {
 	on      bool
 	since   time.Time
 	sends   int // since then
+	// spares may be nil. spared is set while the promise rests on one of them, and askedAt is when one was last asked for.
+	spares  *Spares
+	spared  bool
+	askedAt time.Time
 }
 
 // countSend reports whether the promise begins.
 func (q *quickening) countSend(messages int) (begins bool) {
-	if q.sends += messages; q.on || !q.allowed || q.sends <= manySends {
+	q.spares.earn(messages)
+	if q.sends += messages; q.on || !q.allowed {
 		return false
 	}
-	q.on = time.Since(q.since) < slowBeat
-	q.since, q.sends = time.Now(), 0
+	if q.sends > manySends {
+		q.on = time.Since(q.since) < slowBeat
+		q.since, q.sends = time.Now(), 0
+	}
+	return q.on || q.takeSpare()
+}
+
+// takeSpare is for a side that makes no promise of its own.
+func (q *quickening) takeSpare() bool {
+	if q.spares != nil && q.allowed && time.Since(q.askedAt) >= slowBeat {
+		q.askedAt = time.Now()
+		if q.spared = q.spares.take(); q.spared {
+			q.on, q.since, q.sends = true, q.askedAt, 0
+		}
+	}
 	return q.on
 }
 
 // goesOn is for a ping that will be sent. It ends the promise once there is less to say.
 func (q *quickening) goesOn() bool {
-	if !q.on {
-		return false
-	}
-	if age := time.Since(q.since); age >= slowBeat {
-		q.on = q.sends >= int(age/quickBeat)
+	if age := time.Since(q.since); q.on && age >= slowBeat {
+		q.on, q.spared = q.sends >= int(age/quickBeat), false
 		q.since, q.sends = time.Now(), 0
 	}
-	return q.on
+	return q.on || q.takeSpare()
 }
 
 // OnQuiet is for a connection between equals. Each side then promises quick pings while it is busy, and f is called when the
