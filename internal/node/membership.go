@@ -67,7 +67,8 @@ func (n *Node) become(identity *nodepb.Identity, founded bool) error {
 	n.revokeKeys(identity.Layout)
 	m, err := member.New(n.ctx, member.Config{
 		Machine: replicas.Machine{
-			Folder: n.folder, WitnessDir: n.cfg.WitnessDir, Now: n.cfg.Now, Tune: n.cfg.Tune, ScrubEvery: n.cfg.ScrubEvery, Rows: n.cfg.Rows, Logger: n.logger,
+			Folder: n.folder, WitnessDir: n.cfg.WitnessDir, WasKilled: n.cfg.WasKilled,
+			Now: n.cfg.Now, Tune: n.cfg.Tune, ScrubEvery: n.cfg.ScrubEvery, Rows: n.cfg.Rows, Logger: n.logger,
 			Memory: n.cfg.Memory, CachesSharedBy: n.cfg.CachesSharedBy, KeepLog: n.cfg.KeepLog,
 		},
 		Addr: n.Addr(), Zone: n.cfg.Zone, Seeds: n.cfg.Join, Founded: founded, Peers: n.peers, Refusals: &n.refusals, Describe: n.describe,

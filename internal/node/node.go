@@ -58,6 +58,8 @@ type Config struct {
 	// WitnessDir is a folder in memory, outside Dir: see package witness. Without one, a restarted
 	// replica must hear from all of its peers.
 	WitnessDir string
+	// WasKilled says that the last process on Dir is known not to have crashed by itself. A quarantine is then tried sooner.
+	WasKilled bool
 	// Certs secure the node: it then speaks only TLS, and asks clients for tokens.
 	//
 	// They keep out strangers, for 3 to 8% more CPU. They are off because somebody must make them first, and without them a

@@ -16,3 +16,7 @@ Two kills still begin a quarantine, as `TestTwoKillsWithinASoundEntryBeginNoQuar
 **Later.** A group's only replica, which no peer can release, is reopened after 5 s, and five more times after waits that double. An entry that does kill then
 ends its node 14 times within about five minutes, and not 4. The same for larger groups was rejected: a sound entry is released by a peer within seconds
 unless all replicas were killed in it, and each try of a deadly one takes down all of the group's nodes at once, with their other partitions.
+
+**Later still.** The runtime copies a crash's last words to a file in the node's folder, so a node knows a crash from a kill. After a kill, a group of several has one early try,
+after 5 s. An entry that crashes its nodes costs what it did, and one that has the kernel kill them for memory ends each twice more. An entry that hangs is ended with `SIGQUIT`,
+which counts as a crash. `TestAGroupIsTriedEarlyOnlyOnceAndOnlyAfterAKill` and `TestANodeKnowsWhetherItsLastProcessCrashed` have it.

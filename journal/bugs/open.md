@@ -22,7 +22,7 @@ sentence of its line.
 
 - EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
-- KN27\*: Two quick kills quarantine a sound replica for up to five minutes, or five seconds if it is the only one. A quarantined directory, or four kills in one entry, need an operator
+- KN27\*: Two quick kills quarantine a sound replica for five seconds. A quarantined directory, or four kills in one entry, need an operator
 - KN28\*: Parallel signals of over 9 MiB in all block their run. In a full history, so does any step of a branch but a child's start or its wait
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes

@@ -34,7 +34,7 @@ const (
 	// reopenAfter is when a quarantine ends unasked, once for each entry. By then a series of kills from outside is likely to be over.
 	reopenAfter = 5 * time.Minute
 	// A group's only replica has no peer to show that the entry is sound. It is tried so many times, each after twice the wait.
-	loneReopenings, firstLoneReopening = 6, 5 * time.Second
+	loneReopenings, firstReopening = 6, 5 * time.Second
 	// quarantineFile is in the replica's folder. It carries the quarantine across a reboot, which erases witness.Progress.
 	quarantineFile = "quarantine.json"
 )
@@ -107,7 +107,7 @@ func (h *Hosted) awaitRelease(ctx context.Context, q *api.Quarantine) bool {
 
 // reopenIfDue goes through the directory as an operator does, so that no refusal of the entry can cross it.
 func (h *Hosted) reopenIfDue(ctx context.Context, q *api.Quarantine) {
-	wait, again := waitToReopen(len(h.layout.Load().Partition(h.cfg.Replica.Group).Hosts()), h.timesReopened(q))
+	wait, again := waitToReopen(len(h.layout.Load().Partition(h.cfg.Replica.Group).Hosts()), h.timesReopened(q), h.beganWithAKill(q))
 	if !again || h.cfg.Reopen == nil {
 		return
 	}
@@ -117,11 +117,18 @@ func (h *Hosted) reopenIfDue(ctx context.Context, q *api.Quarantine) {
 }
 
 // waitToReopen is patient with a group of several, since an entry that does kill would take all of their nodes down each time.
-func waitToReopen(hosts, timesReopened int) (wait time.Duration, again bool) {
-	if hosts == 1 && timesReopened < loneReopenings {
-		return firstLoneReopening << timesReopened, true
+// It has one early try, unless the process has crashed. No more, since the kernel also kills from outside when an entry takes all memory.
+func waitToReopen(hosts, timesReopened int, wasKilled bool) (wait time.Duration, again bool) {
+	early := 0
+	if hosts == 1 {
+		early = loneReopenings
+	} else if wasKilled {
+		early = 1
 	}
-	return reopenAfter, timesReopened == 0
+	if timesReopened < early {
+		return firstReopening << timesReopened, true
+	}
+	return reopenAfter, timesReopened == 0 || hosts > 1 && timesReopened == early
 }
 
 // timesReopened is kept in a file that the first time makes, and that each later one makes a byte longer.
@@ -133,6 +140,16 @@ func (h *Hosted) timesReopened(q *api.Quarantine) int {
 		return 0
 	}
 	return loneReopenings
+}
+
+// beganWithAKill is kept in a file, since how later processes end says nothing of the entry.
+func (h *Hosted) beganWithAKill(q *api.Quarantine) bool {
+	_, err := h.cfg.Replica.FS.Stat(h.killedPath(q))
+	return err == nil
+}
+
+func (h *Hosted) killedPath(q *api.Quarantine) string {
+	return fmt.Sprint(h.quarantinePath(), ".killed-", q.Item.Index)
 }
 
 func (h *Hosted) reopenedPath(q *api.Quarantine) string {
@@ -164,6 +181,9 @@ func (h *Hosted) findQuarantine() (*api.Quarantine, error) {
 		Description: strings.ToValidUTF8(description, ""), Reopenings: h.reopenings(), Applied: appliedBounds(progress),
 	}
 	progress.Acquit()
+	if h.cfg.WasKilled {
+		_ = durable.WriteFile(h.cfg.Replica.FS, h.killedPath(q), nil) // Failing that, the wait is the long one.
+	}
 	text, _ := protojson.Marshal(q) // only a string that is not UTF-8 could fail
 	if err := durable.WriteFile(h.cfg.Replica.FS, h.quarantinePath(), text); err != nil {
 		h.logger.Warn("cannot save the quarantine, which will end when the node restarts", "error", err)

@@ -1,7 +1,9 @@
 package hosting
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,6 +42,38 @@ func TestAnEntryThatIsReplayedAfterARebootTakesMoreDeathsToQuarantine(t *testing
 			if q, err := h.findQuarantine(); err != nil || (q != nil) != (deaths == deathsOnAppliedEntry) {
 				t.Errorf("%s: after %d deaths, the quarantine is %v, with the error %v", name, deaths, q, err)
 			}
+		}
+	}
+}
+
+func TestAGroupIsTriedEarlyOnlyOnceAndOnlyAfterAKill(t *testing.T) {
+	for wasKilled, want := range map[bool][]time.Duration{true: {5 * time.Second, 5 * time.Minute}, false: {5 * time.Minute}} {
+		var waits []time.Duration
+		for times := range 10 {
+			if wait, again := waitToReopen(3, times, wasKilled); again {
+				waits = append(waits, wait)
+			}
+		}
+		if !slices.Equal(waits, want) {
+			t.Errorf("killed: %t; it waits %v", wasKilled, waits)
+		}
+	}
+}
+
+func TestAQuarantineGoesByTheDeathThatBeganIt(t *testing.T) {
+	for _, wasKilled := range []bool{true, false} {
+		h, progress := new(Hosted), new(witness.Progress)
+		h.cfg.Progress, h.cfg.Replica.FS, h.cfg.WasKilled = progress, vfs.NewMem(), wasKilled
+		h.layout.Store(new(api.Layout))
+		progress.NoteBoot(0)
+		for range deathsBeforeQuarantine {
+			progress.Begin(1, 7)
+			_, _ = h.findQuarantine()
+		}
+		progress.Abandon()
+		h.cfg.WasKilled = !wasKilled
+		if q, err := h.findQuarantine(); q == nil || h.beganWithAKill(q) != wasKilled {
+			t.Errorf("killed: %t; the quarantine is %v, with the error %v", wasKilled, q, err)
 		}
 	}
 }
