@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,6 +105,7 @@ func (n *Node) serveLive(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(api.HaltedHeader, "true")
 		}
 	}
+	w.Header().Set(api.ClockHeader, strconv.FormatInt(n.cfg.Now().UnixMicro(), 10))
 	_, _ = io.WriteString(w, "ok\n") // fails only if the caller has gone
 }
 

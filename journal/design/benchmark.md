@@ -149,3 +149,24 @@ at a load of 140 to 260, with 177,000 bookings unfinished; that run cannot tell 
 At `--rate 1000`, `failover.json` passed. `storm.json` first failed, with 18,500 leased jobs not yet consumed at the limit.
 The harness's consumer took 2,048 jobs at a time, and acked each twice: once to learn when, and once more inside `Consume`.
 With `ErrAcked` to spare the second, and 8,192 at a time, it passed. The machine's load also differed between the two runs.
+
+## Clocks of other machines
+
+On [six machines](../runs/six-machines.md), the audit found timers 0.1 to 0.5 ms early while the clocks were up to 12 ms apart, so no run with faults had figures.
+The benchmark now asks every node and part that it has not started for the time, ten times a second. Each answer gives a range for that clock's offset, and the tightest of
+each 16 count. The skew is the spread of all those ranges, plus the most that one clock was proved to gain: a leader's log runs on its own clock, and never gives back what it has caught up.
+
+If no answer proves any clock different, the skew is exactly 0. That always holds on one machine, where a range must contain 0. Six comparisons allow for it: a timer, a signal and a leased job
+that come early, a step that starts after its result, a job that is popped after its ack, and the bounds on a full truck. Those with 100 ms of slack are unchanged, and the skew may be half of that.
+
+| option, none built | why not |
+|---|---|
+| A flag with the tolerance | It is a claim, and the run cannot show that it was true. |
+| Correct each observation by its machine's offset | The log's time belongs to no one machine, and an offset is known only to a round trip. |
+| Measure each log's time against the benchmark's | A log that runs ahead by a bug would excuse itself. |
+| Always allow for the ranges' width | One machine would be judged less strictly than before. |
+
+What is left: several leaders in turn could each add a gain, which would be a false alarm and not a false pass. A fault smaller than the skew goes unseen on such machines.
+
+Clones for other machines are written by each node into its own stores. We first had a backup make the replicas flush their patterns, and waited for ever: a backup spares the leader.
+A comparison of rows flushes all.

@@ -21,6 +21,7 @@ import (
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/lab/bench/audit"
+	"keelson.dev/keelson/internal/lab/bench/clocks"
 	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/bench/fill"
 	"keelson.dev/keelson/internal/lab/bench/workload"
@@ -87,6 +88,8 @@ type run struct {
 	shipper     *cluster.Shipper // nil without an archive
 	crew        *crew
 	audit       *audit.Audit
+	// clocks are those of the processes that it has not started.
+	clocks clocks.Set
 
 	// allCores are those that this process had. Each list is empty unless some have been set apart.
 	allCores, generatorCores, nodeCores []int
@@ -142,6 +145,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err := r.reachCluster(ctx); err != nil {
 		return err
 	}
+	if err := r.checkFilled(ctx); err != nil {
+		return err
+	}
 	r.say("Setting up %d trucks, a gateway and %d workers for %d bookings.", r.Workload.Trucks, r.Workload.Workers, r.schedule.Len())
 	layout := r.source.Driver.Layout()
 	for truck := range r.Workload.Trucks {
@@ -155,10 +161,14 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if r.crew, err = r.startCrew(ctx); err != nil {
 		return err
 	}
+	r.askClocks(ctx)
 	if err := r.crew.awaitSleepers(ctx); err != nil {
 		return err
 	}
 	addr, err := r.crew.awaitReady(ctx)
+	if err == nil {
+		err = r.awaitClocks(ctx)
+	}
 	if r.source.Gateway = gateway.NewClient(addr); err == nil && r.Archive.Address != "" {
 		r.say("Shipping to %s, and waiting for a base.", r.Archive.Address)
 		r.shipper, err = r.cluster.Ship(ctx, r.Archive)
@@ -170,7 +180,9 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 	addr, src := r.Addr, &r.source
 	src.Namespace = api.DefaultNamespace
 	if addr != "" {
-		src.Namespace = "tidewell-" + strconv.FormatInt(time.Now().UnixMilli(), 36)
+		if !r.Workload.Filled() {
+			src.Namespace = "tidewell-" + strconv.FormatInt(time.Now().UnixMilli(), 36)
+		}
 		r.say("Using the namespace %s of the cluster at %s.", src.Namespace, addr)
 	} else {
 		if err := r.startCluster(ctx); err != nil {
@@ -233,6 +245,7 @@ func (r *run) admin() apiconnect.ClusterClient {
 func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
+	skew := r.noteElsewhere() // while the parts still answer
 	observed, err := r.crew.finish(ctx)
 	if err != nil {
 		return nil, err
@@ -265,7 +278,7 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 		})
 	}
 	result.Partitions, result.Logs, result.Slow = len(r.source.Driver.Layout().DataPartitions()), r.logs, r.slow
-	result.Fill = r.filled
+	result.Fill, result.Skew = r.filled, skew.Seconds()*1000
 	return result, nil
 }
 

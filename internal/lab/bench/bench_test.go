@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -55,8 +56,9 @@ func pass(t *testing.T, opts Options) *figures.Result {
 	if !result.Passed() {
 		t.Fatal(result.Audit)
 	}
-	if len(result.Faults) != len(opts.Workload.Faults) {
-		t.Errorf("%d of %d faults were injected", len(result.Faults), len(opts.Workload.Faults))
+	injected := slices.DeleteFunc(slices.Clone(result.Faults), func(f figures.Fault) bool { return f.Do == silence })
+	if len(injected) != len(opts.Workload.Faults) {
+		t.Errorf("%d of %d faults were injected", len(injected), len(opts.Workload.Faults))
 	}
 	return result
 }
@@ -199,6 +201,8 @@ func TestARunningClusterAndPartsStartedByHand(t *testing.T) {
 	}()
 	if result := pass(t, opts); result.CPU.Nodes != nil {
 		t.Errorf("the cost of somebody else's nodes is given as %v", *result.CPU.Nodes)
+	} else if result.Skew != 0 {
+		t.Errorf("on one machine, the audit has allowed for a skew of %v ms", result.Skew)
 	}
 	if err := <-ended; err != nil {
 		t.Error(err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -19,8 +20,33 @@ const (
 )
 
 func (r *run) checkCold() error {
-	if w := r.Workload; r.Addr != "" && (w.NodeMemoryMB > 0 || w.CachesSharedBy > 0 || w.Filled()) {
-		return errors.New("node_memory_mb, caches_shared_by, ended and sleeping.cloned need nodes that the benchmark starts itself: leave out --addr, or those fields")
+	if w := r.Workload; r.Addr != "" && (w.NodeMemoryMB > 0 || w.CachesSharedBy > 0) {
+		return errors.New("node_memory_mb and caches_shared_by need nodes that the benchmark starts itself: leave out --addr, or those fields")
+	}
+	return nil
+}
+
+// checkFilled is for somebody else's cluster, which must hold the workload's clones and nothing else.
+func (r *run) checkFilled(ctx context.Context) error {
+	if r.Addr == "" || !r.Workload.Filled() {
+		return nil
+	}
+	runs, err := r.source.Client.CountRuns(ctx)
+	if want := r.schedule.Clones() + r.schedule.Ended; err == nil && runs != want {
+		return fmt.Errorf("the namespace %s has %d runs, and the workload begins with %d: give a new cluster those with `tidewell fill`", r.source.Namespace, runs, want)
+	}
+	return err
+}
+
+// KeepEvicting keeps the files of a node's folder out of the page cache until ctx ends.
+func KeepEvicting(ctx context.Context, dir string) error {
+	if _, err := os.Stat(dir); err != nil {
+		return err
+	}
+	for n := (&cluster.Node{Dir: dir}); ctx.Err() == nil; wait.For(ctx, evictEvery) {
+		if err := n.EvictFiles(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -43,6 +43,7 @@ type seat struct {
 	role   part.Role
 	number int // among the workers
 	orders part.Encoder
+	conn   net.Conn
 	lives  int
 	stage  part.Stage
 	cpu    time.Duration

@@ -28,6 +28,9 @@ func (r *run) play(ctx context.Context) error {
 	lastDue := r.lastDue()
 	r.source.Start = time.Now().Add(leadTime).Truncate(time.Millisecond)
 	r.crew.start(r.source.Start)
+	if r.Addr != "" {
+		r.say("The first phase starts at %.3f, in Unix time.", float64(r.source.Start.UnixMilli())/1000)
+	}
 
 	watching, stopWatching := context.WithCancelCause(ctx)
 	var watchers sync.WaitGroup

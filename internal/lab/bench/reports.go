@@ -58,6 +58,10 @@ func (c *crew) serve(ctx context.Context, conn net.Conn) error {
 			c.noteDeath(s, time.UnixMicro(heardUpTo))
 			return nil
 		}
+		if reading := report.Clock; reading.Asked != 0 {
+			reading.Answered = time.Now().UnixMicro()
+			c.run.clocks.Add(hello.Name, reading)
+		}
 		for _, o := range report.Observations {
 			heardUpTo = max(heardUpTo, o.Micros)
 		}
@@ -119,7 +123,13 @@ func (c *crew) assign(ctx context.Context, conn net.Conn, orders part.Encoder, h
 			assignment.Addrs = append(assignment.Addrs, c.addrsFor(w.Workers+i))
 		}
 	}
-	s.orders, s.stage = orders, part.Preparing
+	if l == nil {
+		c.run.clocks.Expect(hello.Name)
+		if s.conn != nil { // A machine that loses its power closes nothing, and the audit must hear of that death.
+			_ = s.conn.SetReadDeadline(time.Now())
+		}
+	}
+	s.conn, s.orders, s.stage = conn, orders, part.Preparing
 	s.lives++
 	// A part that cannot be written to is noticed by its reader.
 	_ = s.orders.Encode(assignment)

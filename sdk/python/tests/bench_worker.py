@@ -109,8 +109,10 @@ async def main():
         reports.write(json.dumps(line).encode() + b"\n")
 
     async def obey():
-        while not json.loads(await orders.readline() or os._exit(0))["Finish"]:
-            continue
+        while not (order := json.loads(await orders.readline() or os._exit(0)))["Finish"]:
+            if order["Clock"]:
+                now = time.time_ns() // 1000
+                report(Stage=READY * ready.is_set(), CPU=time.process_time_ns(), Clock={"Asked": order["Clock"], "Heard": now, "Sent": now})
         working.cancel()
 
     report(Role="worker", Name=args.name, PID=os.getpid())

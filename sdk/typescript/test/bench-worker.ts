@@ -65,8 +65,10 @@ socket.write(JSON.stringify({ Role: "worker", Name: name, PID: process.pid }) + 
 
 const orders = createInterface({ input: socket });
 const finish = new AbortController();
+let asked: { Asked: number; Heard: number } | undefined;
 orders.on("line", (line) => {
-  const order = JSON.parse(line) as { Finish: boolean; Profile: number };
+  const order = JSON.parse(line) as { Finish: boolean; Profile: number; Clock: number };
+  if (order.Clock) asked = { Asked: order.Clock, Heard: (Date.now() + 1) * 1000 }; // rounded up, as Sent is down
   if (order.Finish) finish.abort();
   if (order.Profile) void profile(order.Profile / 1e6);
 });
@@ -78,7 +80,9 @@ let stage = PREPARING;
 const observations: string[] = [];
 function report(profile?: string): void {
   const { user, system } = process.cpuUsage();
-  const head = JSON.stringify({ Stage: stage, CPU: (user + system) * 1000, Profile: profile });
+  const clock = asked && { ...asked, Sent: Date.now() * 1000 };
+  asked = undefined;
+  const head = JSON.stringify({ Stage: stage, CPU: (user + system) * 1000, Profile: profile, Clock: clock });
   socket.write(`${head.slice(0, -1)},"Observations":[${observations.splice(0).join()}]}\n`);
 }
 const reporting = setInterval(report, REPORT_EVERY_MS);

@@ -36,6 +36,7 @@ const (
 	endedStay     promise = "the cluster has as many runs as there are bookings and ended runs"
 	namesStay     promise = "each clone that was tried still has its id and its idempotency key"
 	memoryKept    promise = "no node took more than node_memory_mb"
+	clocksAgree   promise = "the machines' clocks were measured throughout, and were close"
 )
 
 var promises = []promise{
@@ -58,6 +59,8 @@ type Audit struct {
 	free     []int64 // by truck
 	// settledMs is a time such that every run created until then has been seen to end.
 	settledMs int64
+	// skew is how far two times may be out of order if they come from different clocks.
+	skew time.Duration
 
 	mu       sync.Mutex
 	breaches map[promise]*breaches
@@ -81,6 +84,15 @@ func New(s *workload.Schedule) *Audit {
 		a.streams[i].Shipper = i
 	}
 	return a
+}
+
+// NoteSkew takes in how far the clocks were measured to be apart, or why that is not known. Without it, they count as one.
+func (a *Audit) NoteSkew(skew time.Duration, err error) {
+	if a.promises = append(slices.Clip(a.promises), clocksAgree); err != nil {
+		a.breach(clocksAgree, "%v", err)
+	} else {
+		a.skew = skew
+	}
 }
 
 func (a *Audit) breach(p promise, format string, args ...any) { a.breachBy(0, p, format, args...) }

@@ -69,7 +69,7 @@ func (a *Audit) judgeFull(t *timeline.Timeline) {
 			end = 3 * workload.MaxLength // unobserved, so it may have been at any time
 		}
 		h := trucks[truck]
-		if least := a.schedule.TruckPallets - h.taken.before(end) + h.returned.before(b.Arrival); least >= b.Pallets {
+		if least := a.schedule.TruckPallets - h.taken.before(end+a.skew) + h.returned.before(b.Arrival-a.skew); least >= b.Pallets {
 			a.breach(fullWasFull, "booking %d wanted %d pallets, and truck %d had at least %d free", i, b.Pallets, truck, least)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // clockSlack is how far the cluster's time may be from the observers' before a signal that lost to
-// its timer counts against it.
+// its timer counts against it. It is more than any measured skew that is accepted.
 const clockSlack = 100 * time.Millisecond
 
 // Observed is what the benchmark's parts have reported.
@@ -88,7 +88,7 @@ func (a *Audit) judgeSteps(booking int, b *workload.Booking, path []timeline.Ste
 			a.breach(stepsOnce, "booking %d took the step %s, which it had taken before it was cloned", booking, name)
 		case seen.Commits[step] > 1:
 			a.breach(stepsOnce, "booking %d committed %s %d times", booking, name, seen.Commits[step])
-		case acked != 0 && started > acked:
+		case acked != 0 && started.Duration() > acked.Duration()+a.skew:
 			a.breach(stepsOnce, "booking %d started %s at %s, and it was acknowledged at %s", booking, name, started.Duration(), acked.Duration())
 		}
 	}
@@ -127,11 +127,11 @@ func (a *Audit) judgeEffects(booking int, b *workload.Booking, e *evidence) {
 func (a *Audit) judgeWait(booking int, b *workload.Booking, carried bool, seen *timeline.Booking) {
 	woke := seen.Acked[timeline.Wait].Duration()
 	switch {
-	case carried && (!b.Signaled || woke != 0 && woke < b.SignalAt):
+	case carried && (!b.Signaled || woke != 0 && woke+a.skew < b.SignalAt):
 		a.breach(timersKeep, "booking %d got a signal that had not been sent", booking)
 	case carried && b.SignalAt > b.Deadline+clockSlack && seen.Waiting != 0 && seen.Waiting.Duration() < b.Deadline:
 		a.breachBy(b.SignalAt-b.Deadline, timersKeep, "booking %d waited until %s, and yet took a signal that was sent at %s", booking, b.Deadline, b.SignalAt)
-	case !carried && woke != 0 && woke < b.Deadline:
+	case !carried && woke != 0 && woke+a.skew < b.Deadline:
 		a.breachBy(b.Deadline-woke, timersKeep, "the timer of booking %d was due at %s, and fired by %s", booking, b.Deadline, woke)
 	case !carried && seen.Signaled != 0 && seen.Signaled.Duration()+clockSlack < b.Deadline:
 		a.breachBy(b.Deadline-seen.Signaled.Duration(), timersKeep, "the signal of booking %d was acknowledged at %s, and yet its timer won at %s",
@@ -153,7 +153,7 @@ func (a *Audit) judgeClients(o Observed) {
 	}
 	expiry := a.schedule.LeasedJobs.ExpireAt.Duration()
 	for i, job := range o.Timeline.Jobs {
-		if job.Acks != 1 || job.FirstPopped.Duration() < expiry || job.LastPopped > job.Acked {
+		if job.Acks != 1 || job.FirstPopped.Duration()+a.skew < expiry || job.LastPopped.Duration() > job.Acked.Duration()+a.skew {
 			a.breach(leasesKeep, "job %d was held until %s, popped first at %s and last at %s, and acked %d times, first at %s",
 				i, expiry, job.FirstPopped.Duration(), job.LastPopped.Duration(), job.Acks, job.Acked.Duration())
 		}

@@ -37,7 +37,7 @@ func benchCommand() *cobra.Command {
   tidewell bench workloads/sprint.json --rate 24000 --json result.json --profiles profiles/
   tidewell bench workloads/lone.json --network '{"zone_round_trip_ms": 20}' --generator-zone away
 
-  # With a running cluster, and with the parts on other machines, whose clocks must agree:
+  # With a running cluster, and with the parts on other machines, whose clocks must agree within 50 ms:
   tidewell bench workloads/peak.json --addr db1:7420 --listen 0.0.0.0:7500
   tidewell gateway --bench host:7500 --ledger ledger.txt
   tidewell generator --bench host:7500

@@ -17,7 +17,7 @@ func Main() int {
 	defer stop()
 	root := &cobra.Command{Use: "tidewell", Short: "Run Tidewell's freight bookings on Keelson, and audit every answer", SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(benchCommand(), capacityCommand(), compareCommand(), plotCommand(), demoCommand(), disasterCommand(), scaleCommand(),
-		workerCommand(), generatorCommand(), gatewayCommand())
+		workerCommand(), generatorCommand(), gatewayCommand(), fillCommand(), evictCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "tidewell:", err)
 		return 1

@@ -10,6 +10,8 @@ const lateShare, lateMs = 0.2, 2
 // Result is the JSON file. A run that fails its audit has no Figures, Phases or Seconds.
 type Result struct {
 	Audit string `json:"audit"`
+	// Skew is the milliseconds between the machines' clocks that the audit has allowed for.
+	Skew float64 `json:"skew_ms,omitempty"`
 	// Figures are over the measured phases.
 	*Figures
 	// Slowest is as a Phase's, but its ten seconds may span measured phases that follow each other.

@@ -64,17 +64,21 @@ func Cluster(ctx context.Context, c *cluster.Cluster, s *workload.Schedule, say 
 func prepare(ctx context.Context, c *cluster.Cluster, s *workload.Schedule) error {
 	ctx, cancel := context.WithTimeout(ctx, stageTimeout)
 	defer cancel()
-	client, err := keelson.Connect(ctx, c.Credentials.Options(strings.Join(c.Addrs(), ","), api.DefaultNamespace))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(runPatterns(ctx, client, s), client.Close()); err != nil {
+	if err := runPatternsAt(ctx, c.Credentials, strings.Join(c.Addrs(), ","), s); err != nil {
 		return err
 	}
 	if err := flush(ctx, c); err != nil {
 		return fmt.Errorf("have the nodes flush: %w", err)
 	}
 	return parallel.Each(c.Nodes, (*cluster.Node).Kill)
+}
+
+func runPatternsAt(ctx context.Context, credentials cluster.Credentials, addrs string, s *workload.Schedule) error {
+	client, err := keelson.Connect(ctx, credentials.Options(addrs, api.DefaultNamespace))
+	if err != nil {
+		return err
+	}
+	return errors.Join(runPatterns(ctx, client, s), client.Close())
 }
 
 // flush begins a backup, since a replica's copy for that is made by a flush.

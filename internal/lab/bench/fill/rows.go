@@ -114,8 +114,10 @@ func readPatterns(s *store.Store, p *api.Partition, kinds ...*kind) error {
 	for key, value := range s.Scan([]byte{byte(state.Meta)}, []byte{math.MaxUint8}) {
 		name := string(bytes.TrimSuffix(clonedName.Find(key), []byte{0}))
 		for _, k := range kinds {
-			if number := k.patternNamed(name); number >= 0 {
+			if number := k.numberOf(name); number >= 0 && number < len(k.patterns) {
 				k.patterns[number].rows = append(k.patterns[number].rows, row{body: slices.Concat(key, value), keyBytes: len(key)})
+			} else if number >= 0 {
+				return fmt.Errorf("it holds the clone %s already", name)
 			}
 		}
 	}
@@ -133,12 +135,12 @@ func readPatterns(s *store.Store, p *api.Partition, kinds ...*kind) error {
 	return nil
 }
 
-// patternNamed is -1 if it has none of that name.
-func (k *kind) patternNamed(name string) int {
+// numberOf is -1 if it has no run of that name.
+func (k *kind) numberOf(name string) int {
 	if name == "" {
 		return -1
 	}
-	if number, err := strconv.Atoi(name[1:]); err == nil && number < len(k.patterns) && k.name(number) == name {
+	if number, err := strconv.Atoi(name[1:]); err == nil && number < k.runs && k.name(number) == name {
 		return number
 	}
 	return -1

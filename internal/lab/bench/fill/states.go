@@ -27,12 +27,10 @@ type replicaStates struct {
 func findStates(c *cluster.Cluster, partition uint32) (states replicaStates, _ error) {
 	var applied uint64
 	for _, n := range c.Hosts(partition) {
-		home := folder.Folder{FS: vfs.Default, Dir: n.Dir}.ReplicaDir(partition)
-		dirs, err := filepath.Glob(filepath.Join(home, "member-*", "state-*"))
-		if err != nil || len(dirs) == 0 {
-			return states, errors.Join(fmt.Errorf("%s holds no state", home), err)
+		dir, err := stateIn(n.Dir, partition)
+		if err != nil {
+			return states, err
 		}
-		dir := slices.Max(dirs)
 		index, err := appliedIn(dir)
 		if err != nil {
 			return states, err
@@ -43,6 +41,16 @@ func findStates(c *cluster.Cluster, partition uint32) (states replicaStates, _ e
 	}
 	states.others = slices.DeleteFunc(states.others, func(dir string) bool { return dir == states.newest })
 	return states, nil
+}
+
+// stateIn finds a partition's store in a node's data folder.
+func stateIn(data string, partition uint32) (string, error) {
+	home := folder.Folder{FS: vfs.Default, Dir: data}.ReplicaDir(partition)
+	dirs, err := filepath.Glob(filepath.Join(home, "member-*", "state-*"))
+	if err != nil || len(dirs) == 0 {
+		return "", errors.Join(fmt.Errorf("%s holds no state", home), err)
+	}
+	return slices.Max(dirs), nil
 }
 
 func appliedIn(dir string) (uint64, error) {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/lab/bench/clocks"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
 )
 
@@ -105,6 +106,9 @@ func (l *link) obey(in *gob.Decoder) {
 			return
 		case order.Finish:
 			close(l.finished)
+		case order.Clock != 0:
+			heard := time.Now().UnixMicro()
+			l.amendReport(func(r *Report) { r.Clock = clocks.Reading{Asked: order.Clock, Heard: heard} })
 		case order.Profile > 0:
 			go l.profile(order.Profile)
 		default:
@@ -123,6 +127,9 @@ func (l *link) sendReports(out *gob.Encoder) error {
 		l.next = Report{Stage: r.Stage, Observations: spare[:0]}
 		l.mu.Unlock()
 		r.CPU, spare = OwnCPU(), r.Observations
+		if r.Clock.Asked != 0 {
+			r.Clock.Sent = time.Now().UnixMicro()
+		}
 		if err := out.Encode(&r); err != nil || r.Stage == Finished {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"time"
 
+	"keelson.dev/keelson/internal/lab/bench/clocks"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
 	"keelson.dev/keelson/internal/lab/bench/workload"
 )
@@ -51,6 +52,8 @@ type Order struct {
 	Start   time.Time // of the first phase
 	Profile time.Duration
 	Finish  bool
+	// Clock asks for a Report's Clock, and is its Asked.
+	Clock int64
 }
 
 // Stage is how far a part has come.
@@ -73,6 +76,8 @@ type Report struct {
 	Findings []string
 	Readings []timeline.Reading
 	Profile  []byte
+	// Clock answers the last Order that asked for it. The benchmark fills in its Answered.
+	Clock clocks.Reading
 	// Error is why the part cannot go on.
 	Error string
 }
