@@ -20,6 +20,7 @@ var scalars = map[protoreflect.Kind]reading{
 	protoreflect.Uint64Kind:  {protowire.VarintType, "uint64", "v"},
 	protoreflect.Int32Kind:   {protowire.VarintType, "int32", "int32(v)"},
 	protoreflect.Int64Kind:   {protowire.VarintType, "int64", "int64(v)"},
+	protoreflect.Sint32Kind:  {protowire.VarintType, "int32", "int32(uint32(v)>>1) ^ -int32(v&1)"},
 	protoreflect.Fixed32Kind: {protowire.Fixed32Type, "uint32", "uint32(v)"},
 	protoreflect.Fixed64Kind: {protowire.Fixed64Type, "uint64", "v"},
 	protoreflect.DoubleKind:  {protowire.Fixed64Type, "float64", "double(v)"},
