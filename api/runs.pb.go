@@ -1690,14 +1690,18 @@ func (x *Fork) GetFromStep() uint32 {
 	return 0
 }
 
-// Schedule starts a run at each time that a cron expression names, in UTC. It replaces any
+// Schedule starts a run at each time that a cron expression names. It replaces any
 // schedule of the same name, and an empty expression removes it.
 type Schedule struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Cron          string                 `protobuf:"bytes,2,opt,name=cron,proto3" json:"cron,omitempty"`
-	Workflow      string                 `protobuf:"bytes,3,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Input         []byte                 `protobuf:"bytes,4,opt,name=input,proto3" json:"input,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cron     string                 `protobuf:"bytes,2,opt,name=cron,proto3" json:"cron,omitempty"`
+	Workflow string                 `protobuf:"bytes,3,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Input    []byte                 `protobuf:"bytes,4,opt,name=input,proto3" json:"input,omitempty"`
+	// The time zone whose clocks the expression goes by, such as America/Chicago. Empty means UTC.
+	Zone string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Of several times that it has missed, only the latest gets a run.
+	OnlyLatest    bool `protobuf:"varint,6,opt,name=only_latest,json=onlyLatest,proto3" json:"only_latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1758,6 +1762,20 @@ func (x *Schedule) GetInput() []byte {
 		return x.Input
 	}
 	return nil
+}
+
+func (x *Schedule) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Schedule) GetOnlyLatest() bool {
+	if x != nil {
+		return x.OnlyLatest
+	}
+	return false
 }
 
 type ListSchedules struct {
@@ -3056,12 +3074,15 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1c\n" +
 	"\n" +
 	"new_run_id\x18\x02 \x01(\tR\bnewRunId\x12\x1b\n" +
-	"\tfrom_step\x18\x03 \x01(\rR\bfromStep\"d\n" +
+	"\tfrom_step\x18\x03 \x01(\rR\bfromStep\"\x99\x01\n" +
 	"\bSchedule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cron\x18\x02 \x01(\tR\x04cron\x12\x1a\n" +
 	"\bworkflow\x18\x03 \x01(\tR\bworkflow\x12\x14\n" +
-	"\x05input\x18\x04 \x01(\fR\x05input\";\n" +
+	"\x05input\x18\x04 \x01(\fR\x05input\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vonly_latest\x18\x06 \x01(\bR\n" +
+	"onlyLatest\";\n" +
 	"\rListSchedules\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xdd\x01\n" +

@@ -392,7 +392,10 @@ type Erase struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	// It must be set. One beyond the stream's end is a CONFLICT, so that a repeat never erases a later record.
-	Before        *uint64 `protobuf:"varint,2,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	Before *uint64 `protobuf:"varint,2,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	// That of the answer which the offset comes from. If a recovery has since given offsets below it out again, it is a CONFLICT,
+	// with the offset at which the later records begin and the stream's epoch.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +440,13 @@ func (x *Erase) GetStream() string {
 func (x *Erase) GetBefore() uint64 {
 	if x != nil && x.Before != nil {
 		return *x.Before
+	}
+	return 0
+}
+
+func (x *Erase) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1487,10 +1497,11 @@ const file_api_streams_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x03 \x01(\x04H\x01R\bmaxBytes\x88\x01\x01B\r\n" +
 	"\v_max_age_msB\f\n" +
 	"\n" +
-	"_max_bytes\"G\n" +
+	"_max_bytes\"]\n" +
 	"\x05Erase\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1b\n" +
-	"\x06before\x18\x02 \x01(\x04H\x00R\x06before\x88\x01\x01B\t\n" +
+	"\x06before\x18\x02 \x01(\x04H\x00R\x06before\x88\x01\x01\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epochB\t\n" +
 	"\a_before\"\xb6\x01\n" +
 	"\x04Read\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x18\n" +

@@ -98,8 +98,8 @@ type Renew struct {
 	// A random number that the worker keeps for as long as its code stays the same, over all of its leases. A run
 	// that it has yielded as blocked is not offered to it again before the run's back-off is over. Read only when opening.
 	CodeId uint64 `protobuf:"fixed64,70,opt,name=code_id,json=codeId,proto3" json:"code_id,omitempty"`
-	// The worker is only passing by on its tour. A leader that has CrewSize idle workers of the crew, and has lately let a
-	// visitor in, declines without an entry in its log. The result's lease is then 0. Read only when opening.
+	// The worker is only passing by on its tour. A leader at which a crowd of the crew has claims waiting, and that has lately
+	// let another in, declines without an entry in its log. The result's lease is then 0. Read only when opening.
 	Visit         bool `protobuf:"varint,10,opt,name=visit,proto3" json:"visit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -70,7 +70,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -108,7 +108,9 @@ type Entry struct {
 	// Likewise: the key up to which the entry may sweep, since the leader has found few rows before it, deleted ones included.
 	SweepTo []byte `protobuf:"bytes,61,opt,name=sweep_to,json=sweepTo,proto3" json:"sweep_to,omitempty"`
 	// The disks of the group are nearly full, so schedules start no runs.
-	ShortOfRoom   bool `protobuf:"varint,62,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	ShortOfRoom bool `protobuf:"varint,62,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	// The time zones that its commands' schedules name, unless the leader's data lacks them.
+	TimeZones     []*TimeZone `protobuf:"bytes,64,rep,name=time_zones,json=timeZones,proto3" json:"time_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,156 @@ func (x *Entry) GetShortOfRoom() bool {
 	return false
 }
 
+func (x *Entry) GetTimeZones() []*TimeZone {
+	if x != nil {
+		return x.TimeZones
+	}
+	return nil
+}
+
+// TimeZone is a zone's offsets from UTC for a hundred years. After the last change, its offset stays.
+type TimeZone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Where the offsets begin, in Unix time, and the offset then.
+	FromS   int64 `protobuf:"varint,2,opt,name=from_s,json=fromS,proto3" json:"from_s,omitempty"`
+	OffsetS int32 `protobuf:"zigzag32,3,opt,name=offset_s,json=offsetS,proto3" json:"offset_s,omitempty"`
+	// In the order of their first times.
+	Changes       []*ClockChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeZone) Reset() {
+	*x = TimeZone{}
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeZone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeZone) ProtoMessage() {}
+
+func (x *TimeZone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeZone.ProtoReflect.Descriptor instead.
+func (*TimeZone) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TimeZone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TimeZone) GetFromS() int64 {
+	if x != nil {
+		return x.FromS
+	}
+	return 0
+}
+
+func (x *TimeZone) GetOffsetS() int32 {
+	if x != nil {
+		return x.OffsetS
+	}
+	return 0
+}
+
+func (x *TimeZone) GetChanges() []*ClockChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// ClockChange sets a zone's clocks to an offset, once or in several years in a row.
+type ClockChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first time, in Unix time.
+	AtS     int64 `protobuf:"varint,1,opt,name=at_s,json=atS,proto3" json:"at_s,omitempty"`
+	OffsetS int32 `protobuf:"zigzag32,2,opt,name=offset_s,json=offsetS,proto3" json:"offset_s,omitempty"`
+	// In so many further years, it comes on the same day of the week and at the same time of day, in UTC.
+	Repeats uint32 `protobuf:"varint,3,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// It then lies in the seven days which begin on the date that is so many days before the first time.
+	DaysEarlier   uint32 `protobuf:"varint,4,opt,name=days_earlier,json=daysEarlier,proto3" json:"days_earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockChange) Reset() {
+	*x = ClockChange{}
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockChange) ProtoMessage() {}
+
+func (x *ClockChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockChange.ProtoReflect.Descriptor instead.
+func (*ClockChange) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockChange) GetAtS() int64 {
+	if x != nil {
+		return x.AtS
+	}
+	return 0
+}
+
+func (x *ClockChange) GetOffsetS() int32 {
+	if x != nil {
+		return x.OffsetS
+	}
+	return 0
+}
+
+func (x *ClockChange) GetRepeats() uint32 {
+	if x != nil {
+		return x.Repeats
+	}
+	return 0
+}
+
+func (x *ClockChange) GetDaysEarlier() uint32 {
+	if x != nil {
+		return x.DaysEarlier
+	}
+	return 0
+}
+
 // Split gives a partition's upper slots to a new one.
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -267,7 +419,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[1]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +431,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[1]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +444,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Split) GetPartition() uint32 {
@@ -329,7 +481,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[2]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +493,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[2]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +506,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recount) GetSlot() uint32 {
@@ -391,7 +543,7 @@ type Deductions struct {
 
 func (x *Deductions) Reset() {
 	*x = Deductions{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +555,7 @@ func (x *Deductions) String() string {
 func (*Deductions) ProtoMessage() {}
 
 func (x *Deductions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +568,7 @@ func (x *Deductions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deductions.ProtoReflect.Descriptor instead.
 func (*Deductions) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Deductions) GetOf() *Recount {
@@ -451,7 +603,7 @@ type Deduction struct {
 
 func (x *Deduction) Reset() {
 	*x = Deduction{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +615,7 @@ func (x *Deduction) String() string {
 func (*Deduction) ProtoMessage() {}
 
 func (x *Deduction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +628,7 @@ func (x *Deduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deduction.ProtoReflect.Descriptor instead.
 func (*Deduction) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Deduction) GetKey() []byte {
@@ -521,7 +673,7 @@ type Config struct {
 
 func (x *Config) Reset() {
 	*x = Config{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +685,7 @@ func (x *Config) String() string {
 func (*Config) ProtoMessage() {}
 
 func (x *Config) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +698,7 @@ func (x *Config) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Config.ProtoReflect.Descriptor instead.
 func (*Config) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Config) GetLayoutVersion() uint64 {
@@ -647,7 +799,7 @@ type SplitPoint struct {
 
 func (x *SplitPoint) Reset() {
 	*x = SplitPoint{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +811,7 @@ func (x *SplitPoint) String() string {
 func (*SplitPoint) ProtoMessage() {}
 
 func (x *SplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +824,7 @@ func (x *SplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
 func (*SplitPoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SplitPoint) GetPartition() uint32 {
@@ -781,7 +933,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +945,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +958,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Head) GetCounter() uint64 {
@@ -1115,7 +1267,7 @@ type FormerRetention struct {
 
 func (x *FormerRetention) Reset() {
 	*x = FormerRetention{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1279,7 @@ func (x *FormerRetention) String() string {
 func (*FormerRetention) ProtoMessage() {}
 
 func (x *FormerRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1292,7 @@ func (x *FormerRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerRetention.ProtoReflect.Descriptor instead.
 func (*FormerRetention) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FormerRetention) GetLoweredAtMs() int64 {
@@ -1171,7 +1323,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1335,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1348,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tail) GetEpoch() uint64 {
@@ -1232,7 +1384,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1396,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1409,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Vouch) GetSlot() uint32 {
@@ -1295,7 +1447,7 @@ type LateFlow struct {
 
 func (x *LateFlow) Reset() {
 	*x = LateFlow{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1459,7 @@ func (x *LateFlow) String() string {
 func (*LateFlow) ProtoMessage() {}
 
 func (x *LateFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1472,7 @@ func (x *LateFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateFlow.ProtoReflect.Descriptor instead.
 func (*LateFlow) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LateFlow) GetFlow() uint64 {
@@ -1360,7 +1512,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1524,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1537,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -1427,7 +1579,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1591,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1604,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Agreement) GetSteadyMs() int64 {
@@ -1481,7 +1633,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1645,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1658,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -1553,7 +1705,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1717,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1730,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -1634,7 +1786,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1798,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1811,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -1731,7 +1883,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1895,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1908,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -1819,7 +1971,7 @@ var File_internal_core_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xcc\x04\n" +
+	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\x83\x05\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1839,7 +1991,19 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"deductions\x18< \x01(\v2\x18.keelson.view.DeductionsR\n" +
 	"deductions\x12\x19\n" +
 	"\bsweep_to\x18= \x01(\fR\asweepTo\x12\"\n" +
-	"\rshort_of_room\x18> \x01(\bR\vshortOfRoom\"T\n" +
+	"\rshort_of_room\x18> \x01(\bR\vshortOfRoom\x125\n" +
+	"\n" +
+	"time_zones\x18@ \x03(\v2\x16.keelson.view.TimeZoneR\ttimeZones\"\x85\x01\n" +
+	"\bTimeZone\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
+	"\x06from_s\x18\x02 \x01(\x03R\x05fromS\x12\x19\n" +
+	"\boffset_s\x18\x03 \x01(\x11R\aoffsetS\x123\n" +
+	"\achanges\x18\x04 \x03(\v2\x19.keelson.view.ClockChangeR\achanges\"x\n" +
+	"\vClockChange\x12\x11\n" +
+	"\x04at_s\x18\x01 \x01(\x03R\x03atS\x12\x19\n" +
+	"\boffset_s\x18\x02 \x01(\x11R\aoffsetS\x12\x18\n" +
+	"\arepeats\x18\x03 \x01(\rR\arepeats\x12!\n" +
+	"\fdays_earlier\x18\x04 \x01(\rR\vdaysEarlier\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2013,53 +2177,57 @@ func file_internal_core_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_core_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
-	(*Split)(nil),             // 2: keelson.view.Split
-	(*Recount)(nil),           // 3: keelson.view.Recount
-	(*Deductions)(nil),        // 4: keelson.view.Deductions
-	(*Deduction)(nil),         // 5: keelson.view.Deduction
-	(*Config)(nil),            // 6: keelson.view.Config
-	(*SplitPoint)(nil),        // 7: keelson.view.SplitPoint
-	(*Head)(nil),              // 8: keelson.view.Head
-	(*FormerRetention)(nil),   // 9: keelson.view.FormerRetention
-	(*Tail)(nil),              // 10: keelson.view.Tail
-	(*Vouch)(nil),             // 11: keelson.view.Vouch
-	(*LateFlow)(nil),          // 12: keelson.view.LateFlow
-	(*Doubt)(nil),             // 13: keelson.view.Doubt
-	(*Agreement)(nil),         // 14: keelson.view.Agreement
-	(*Session)(nil),           // 15: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 16: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 17: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 18: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 19: keelson.v1.Settings
+	(*TimeZone)(nil),          // 2: keelson.view.TimeZone
+	(*ClockChange)(nil),       // 3: keelson.view.ClockChange
+	(*Split)(nil),             // 4: keelson.view.Split
+	(*Recount)(nil),           // 5: keelson.view.Recount
+	(*Deductions)(nil),        // 6: keelson.view.Deductions
+	(*Deduction)(nil),         // 7: keelson.view.Deduction
+	(*Config)(nil),            // 8: keelson.view.Config
+	(*SplitPoint)(nil),        // 9: keelson.view.SplitPoint
+	(*Head)(nil),              // 10: keelson.view.Head
+	(*FormerRetention)(nil),   // 11: keelson.view.FormerRetention
+	(*Tail)(nil),              // 12: keelson.view.Tail
+	(*Vouch)(nil),             // 13: keelson.view.Vouch
+	(*LateFlow)(nil),          // 14: keelson.view.LateFlow
+	(*Doubt)(nil),             // 15: keelson.view.Doubt
+	(*Agreement)(nil),         // 16: keelson.view.Agreement
+	(*Session)(nil),           // 17: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 18: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 19: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 20: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 21: keelson.v1.Settings
 }
 var file_internal_core_view_viewpb_entry_proto_depIdxs = []int32{
-	6,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
-	2,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
-	4,  // 2: keelson.view.Entry.deductions:type_name -> keelson.view.Deductions
-	3,  // 3: keelson.view.Deductions.of:type_name -> keelson.view.Recount
-	5,  // 4: keelson.view.Deductions.counts:type_name -> keelson.view.Deduction
-	19, // 5: keelson.view.Config.settings:type_name -> keelson.v1.Settings
-	2,  // 6: keelson.view.Config.ceded:type_name -> keelson.view.Split
-	7,  // 7: keelson.view.Config.splits:type_name -> keelson.view.SplitPoint
-	14, // 8: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
-	3,  // 9: keelson.view.Head.recount:type_name -> keelson.view.Recount
-	12, // 10: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
-	11, // 11: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
-	10, // 12: keelson.view.Head.tails:type_name -> keelson.view.Tail
-	9,  // 13: keelson.view.Head.former_key_retentions:type_name -> keelson.view.FormerRetention
-	9,  // 14: keelson.view.Head.former_run_retentions:type_name -> keelson.view.FormerRetention
-	0,  // 15: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	17, // 16: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	7,  // 17: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
+	4,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
+	6,  // 2: keelson.view.Entry.deductions:type_name -> keelson.view.Deductions
+	2,  // 3: keelson.view.Entry.time_zones:type_name -> keelson.view.TimeZone
+	3,  // 4: keelson.view.TimeZone.changes:type_name -> keelson.view.ClockChange
+	5,  // 5: keelson.view.Deductions.of:type_name -> keelson.view.Recount
+	7,  // 6: keelson.view.Deductions.counts:type_name -> keelson.view.Deduction
+	21, // 7: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	4,  // 8: keelson.view.Config.ceded:type_name -> keelson.view.Split
+	9,  // 9: keelson.view.Config.splits:type_name -> keelson.view.SplitPoint
+	16, // 10: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
+	5,  // 11: keelson.view.Head.recount:type_name -> keelson.view.Recount
+	14, // 12: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	13, // 13: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
+	12, // 14: keelson.view.Head.tails:type_name -> keelson.view.Tail
+	11, // 15: keelson.view.Head.former_key_retentions:type_name -> keelson.view.FormerRetention
+	11, // 16: keelson.view.Head.former_run_retentions:type_name -> keelson.view.FormerRetention
+	0,  // 17: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	19, // 18: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	9,  // 19: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_viewpb_entry_proto_init() }
@@ -2067,14 +2235,14 @@ func file_internal_core_view_viewpb_entry_proto_init() {
 	if File_internal_core_view_viewpb_entry_proto != nil {
 		return
 	}
-	file_internal_core_view_viewpb_entry_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_core_view_viewpb_entry_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_viewpb_entry_proto_rawDesc), len(file_internal_core_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

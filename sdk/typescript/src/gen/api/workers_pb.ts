@@ -96,8 +96,8 @@ export type Renew = Message<"keelson.v1.Renew"> & {
   codeId: bigint;
 
   /**
-   * The worker is only passing by on its tour. A leader that has CrewSize idle workers of the crew, and has lately let a
-   * visitor in, declines without an entry in its log. The result's lease is then 0. Read only when opening.
+   * The worker is only passing by on its tour. A leader at which a crowd of the crew has claims waiting, and that has lately
+   * let another in, declines without an entry in its log. The result's lease is then 0. Read only when opening.
    *
    * @generated from field: bool visit = 10;
    */
