@@ -33,7 +33,7 @@ func TestBookingPassesOverErasedRecords(t *testing.T) {
 	if _, err := payments.Append(ctx, client, "{ada}", []int{1, 20, 300}); err != nil {
 		t.Fatal(err)
 	}
-	if err := payments.Erase(ctx, client, "{ada}", 1); err != nil {
+	if err := payments.Erase(ctx, client, "{ada}", 1, 0); err != nil {
 		t.Fatal(err)
 	}
 	if err := book(ctx, client, keelson.Record[int]{Stream: "{ada}", Offset: 2, Value: 300}, 0); err != nil {

@@ -148,13 +148,14 @@ func (g *globals) streamRetain() *cobra.Command {
 }
 
 func (g *globals) streamErase() *cobra.Command {
-	var before uint64
+	var before, epoch uint64
 	cmd := g.verb("erase STREAM", cobra.ExactArgs(1), "Delete a stream's records below an offset for good; consumer groups pass over them",
 		"  keelson stream erase events --before 1000",
 		func(s *session, args []string) error {
-			return s.perform(&api.Effect{Kind: &api.Effect_Erase{Erase: &api.Erase{Stream: args[0], Before: &before}}})
+			return s.perform(&api.Effect{Kind: &api.Effect_Erase{Erase: &api.Erase{Stream: args[0], Before: &before, Epoch: epoch}}})
 		})
 	cmd.Flags().Uint64Var(&before, "before", 0, "the first offset to keep; the stream's end erases all of it")
+	cmd.Flags().Uint64Var(&epoch, "epoch", 0, "the epoch that --before is from, which it needs after a recovery, a restore or a vouch")
 	cmd.MarkFlagsOneRequired("before")
 	return cmd
 }

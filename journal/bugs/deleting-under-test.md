@@ -7,7 +7,7 @@ An independent test of deletions read the views for sequences, and forced them o
 | A run that was being replaced was neither taken nor counted. | Two of five nodes were frozen, so steps stayed out in one partition. 60 runs were replaced and deleted by their tag. The action completed with 15 refused, and 31 were left. | Such a run has a row in `Replaced` until it ends. The action then gave 31 and 31. |
 | A deletion's cost went by the replaced runs of others. | 200 runs took 136, 865 and 5,916 ms beside 2,000, 20,000 and 200,000 others. | `Replaced` indexes them by tag: 312, 120 and 91 ms. One run each, on shared cores. |
 | With a fork deleted that had stood in for a child, a later follower got the child's "terminated". | The work had completed, and the follower was told of a failure. | It gets `not_found`. |
-| The guide said to repeat erasures after a restore, and that a repeat never erases a later record. | Offsets are given out again. The repeat erased two of three records that were confirmed after the restore. | The guide finds the offset by a read with the old epoch. The request itself has no epoch: see below. |
+| The guide said to repeat erasures after a restore, and that a repeat never erases a later record. | Offsets are given out again. The repeat erased two of three records that were confirmed after the restore. | An erasure names its epoch, which the SDKs require, and is refused if it would reach a later one. To cut it short silently would leave records behind for a caller who forgot the epoch. |
 | The guide said that a wait for a deleted run gets `not_found`, and that its signals' keys are forgotten. | A wait by the id alone waits for the next run. That run's update got the deleted run's answer, and a key that had got `run_ended` got it again. | Each is the rule for any id, so the guide is corrected. |
 | No steps removed deleted bytes. | The guide advised a codec with a key for each customer, but a codec is told nothing of whose payload it has. A later backup had all 120 deleted values, and a restore of it kept 117. | `keelson backup rewrite` copies the live rows to new files. That backup and the cluster from it had none. |
 
@@ -31,7 +31,6 @@ delivery and the flush on a nearly full disk have tests that fail without them.
 
 ## Leads
 
-- `Erase` names no epoch, so nothing refuses an offset from a lost history. That also goes for an SDK's own repeat across a recovery.
 - A deletion with several tags walks the replaced runs of the first, however common that is.
 - The direct delivery of the TypeScript SDK has no test of its own.
 - The payloads of signals that wait for a run which has not started can be deleted only once they are dead letters.

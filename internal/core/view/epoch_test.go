@@ -91,3 +91,30 @@ func TestAnOffsetFromAnAbandonedHistorySkipsNoRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestAnErasureThatIsRepeatedAfterARecoveryErasesNoLaterRecord(t *testing.T) {
+	p := newPartition(t)
+	erase := func(before, epoch uint64) *api.Error {
+		return p.do(effect(&api.Erase{Stream: "s", Before: &before, Epoch: epoch})).Error
+	}
+	kept := func() int {
+		reply, _ := p.ask(query(&api.Read{Stream: "s"}))
+		return len(reply.GetRead().GetRecords())
+	}
+	p.do(effect(&api.Append{Stream: "s", Records: make([][]byte, 2)}))
+	p.Leap(1000, 0, 0)
+	p.do(effect(&api.Append{Stream: "s", Records: make([][]byte, 8)}))
+	refusal := erase(7, 0)
+	if refusal.GetCode() != api.Code_CODE_CONFLICT || refusal.Offset != 2 || kept() != 10 {
+		t.Fatalf("an offset of the lost history gets %v, and leaves %d of 10 records", refusal, kept())
+	}
+	if err := erase(1, refusal.Epoch+1); err.GetCode() != api.Code_CODE_CONFLICT || kept() != 10 {
+		t.Errorf("an epoch that the stream never had gets %v, and leaves %d of 10 records", err, kept())
+	}
+	if err := erase(refusal.Offset, 0); err != nil || kept() != 8 {
+		t.Errorf("the offset of the refusal gets %v, and leaves %d of the 8 later records", err, kept())
+	}
+	if err := erase(7, refusal.Epoch); err != nil || kept() != 3 {
+		t.Errorf("the epoch of the refusal gets %v, and leaves %d records, not 3", err, kept())
+	}
+}

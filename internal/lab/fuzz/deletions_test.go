@@ -50,15 +50,16 @@ func (w *trial) appendAndErase(stream string) {
 	d, p := w.deletions, w.owner(api.NameSlot(rows.Namespace, stream))
 	end := w.do(p, &api.Append{Stream: stream, Records: make([][]byte, 1+d.IntN(200))}).Results[0].GetAppend().End
 	before := d.Uint64N(end + 2)
-	if refusal := w.do(p, &api.Erase{Stream: stream, Before: &before}).Error; (refusal != nil) != (before > end) {
+	q := &api.Query{Namespace: rows.Namespace, Kind: &api.Query_Read{Read: &api.Read{Stream: stream, Limit: 1}}}
+	q.Address()
+	reply, _ := p.machine.Query(q)
+	if refusal := w.do(p, &api.Erase{Stream: stream, Before: &before, Epoch: reply.GetRead().GetEpoch()}).Error; (refusal != nil) != (before > end) {
 		w.fail("erase", "up to %d of %d: %v", before, end, refusal)
 	} else if refusal != nil {
 		return
 	}
 	d.erasedBelow[stream] = max(d.erasedBelow[stream], before)
-	q := &api.Query{Namespace: rows.Namespace, Kind: &api.Query_Read{Read: &api.Read{Stream: stream, Limit: 1}}}
-	q.Address()
-	reply, _ := p.machine.Query(q)
+	reply, _ = p.machine.Query(q)
 	first := reply.GetRead().NextOffset - uint64(len(reply.GetRead().Records))
 	if first < before || w.recovered == 0 && first != d.erasedBelow[stream] {
 		w.fail("erase", "%s begins at %d, after an erasure up to %d", stream, first, d.erasedBelow[stream])

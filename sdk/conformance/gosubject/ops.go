@@ -44,7 +44,7 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	case "retain":
 		return nil, streams.Retain(ctx, c, r.Name, keelson.Retention{MaxAge: r.Ms.duration()})
 	case "erase":
-		return nil, streams.Erase(ctx, c, r.Name, *r.Offset)
+		return nil, streams.Erase(ctx, c, r.Name, *r.Offset, *r.Epoch)
 	case "group":
 		return gather(ctx, r.Count, func(ctx context.Context, found func(any)) error {
 			opts := keelson.GroupOptions{Streams: r.Values, Lease: r.Ms.duration()}

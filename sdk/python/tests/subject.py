@@ -144,7 +144,7 @@ async def perform(client, r):
         case "retain":
             return await streams.retain(client, r["name"], max_age=seconds(r["ms"]))
         case "erase":
-            return await streams.erase(client, r["name"], r["offset"])
+            return await streams.erase(client, r["name"], r["offset"], r["epoch"])
         case "pop":
             return show_job(await jobs.pop(client, **given(lease=seconds(r["ms"]), route=r["route"])))
         case "count":

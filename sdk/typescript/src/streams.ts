@@ -192,12 +192,14 @@ export class Streams<T> {
 
   /**
    * Deletes the records below an offset, which must not be beyond the stream's end, or it fails as `"conflict"`. Offsets go on.
+   * The epoch is that of the record or description which the offset comes from. With it, no record of a later epoch is erased.
    * Consumer groups pass over those records. Any other read of one fails as `"truncated"`, with `erased`.
    */
-  async erase(client: Client, stream: string, before: number, options: RequestOptions = {}): Promise<void> {
+  async erase(client: Client, stream: string, before: number, epoch: number, options: RequestOptions = {}): Promise<void> {
     checkOptions(options);
     if (typeof before !== "number") throw invalid("the erasure does not say before which offset: give the stream's end to erase all of it");
-    const value = { stream: fullName(this.#prefix, stream), before: whole("the offset", before) };
+    if (typeof epoch !== "number") throw invalid("the erasure has no epoch: give the one that came with the offset");
+    const value = { stream: fullName(this.#prefix, stream), before: whole("the offset", before), epoch: whole("the epoch", epoch) };
     await client.write(() => ({ case: "erase", value }), options);
   }
 

@@ -98,7 +98,7 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
     case "retain":
       return records.retain(client, r.name, { maxAgeMs: r.ms });
     case "erase":
-      return records.erase(client, r.name, r.offset);
+      return records.erase(client, r.name, r.offset, r.epoch);
     case "group":
       return gather(r.count, (found, signal) =>
         records.consume(client, r.name, ({ stream, value }) => (r.fails && failAt(value), found(`${stream} ${value}`)), {

@@ -178,10 +178,11 @@ class Streams(Generic[T]):
         change = {"stream": self._name(stream), "max_age_ms": age_ms, "max_bytes": max_bytes}
         await client._for_write().call(build(Request, retain=change), write=True)
 
-    async def erase(self, client: Client, stream: str, before: int) -> None:
+    async def erase(self, client: Client, stream: str, before: int, epoch: int) -> None:
         """Deletes the records below an offset, which must not be beyond the stream's end, or it fails as "conflict". Offsets go on.
 
+        The epoch is that of the record or description which the offset comes from. With it, no record of a later epoch is erased.
         Consumer groups pass over those records. Any other read of one fails as "truncated", with `erased`.
         """
-        effect = {"erase": {"stream": self._name(stream), "before": before}}
+        effect = {"erase": {"stream": self._name(stream), "before": before, "epoch": epoch}}
         await client._for_write().call(build(Request, command={"effects": [effect]}), write=True)
