@@ -95,7 +95,7 @@ func TestAnOffsetFromAnAbandonedHistorySkipsNoRecord(t *testing.T) {
 func TestAnErasureThatIsRepeatedAfterARecoveryErasesNoLaterRecord(t *testing.T) {
 	p := newPartition(t)
 	erase := func(before, epoch uint64) *api.Error {
-		return p.do(effect(&api.Erase{Stream: "s", Before: &before, Epoch: epoch})).Error
+		return p.send(&api.Command{Effects: []*api.Effect{effect(&api.Erase{Stream: "s", Before: &before, Epoch: epoch})}}).Error
 	}
 	kept := func() int {
 		reply, _ := p.ask(query(&api.Read{Stream: "s"}))
