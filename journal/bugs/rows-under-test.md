@@ -46,7 +46,19 @@ lost packets, the lane rests for 10 s, and then for twice as long each time. A f
 | Time a stretch from its first byte to its last | A reader that is short of cores, as all that ask for rows are, sees it come at once. |
 | The bytes that the socket still holds after 100 ms | A slow reader looks the same, and a queue of 50 ms passes. |
 
-RESULTS
+The same load, with `auto` and full cores, on a crowded machine. Each is one run.
+
+| the link | for | | p99, ms | p99.9 | MiB sent |
+|---|---|---|---|---|---|
+| 52 Mbit/s | 70 s | before | 477 | 561 | 454 |
+| | | after | 27 | 136 | 365 |
+| | 20 s | `never` | 8 | 32 | 111 |
+| | | before | 348 | 380 | 132 |
+| | | after | 414 | 477 | 120 |
+| no limit | 20 s | after, with 97% of the stretches taken | 11 | 18 | 201 |
+
+**Each try still costs**, as the short run shows: about three stretches go out before the queue is seen, and a link with a fifth to spare needs up to a second for them.
+The tries end up 320 s apart. Only Linux tells the round trip, and behind a proxy it is that to the proxy.
 
 ## What the design had left unmeasured
 

@@ -58,8 +58,31 @@ A probe in the transport saw every busy connection to the silent node give up af
 - Readers of `c0b31c01`, in Go and in TypeScript, take any unknown spelling of zero for a plain ping. Its nodes never promise, and so are waited for as long as ever.
 - Python's node finds the new leader for it. If its own node freezes, it still waits 2 s.
 
+## Quiet clients
+
+[An independent test](../bugs/overload-under-test.md) traced the long gaps to clients that a busy node seldom answers. So the node's answers now pay for quick pings to those too:
+60 answers in 1.2 s for one connection, up to 64 connections (`transport/spare.go`). In virtual time, such a client leaves after 370 ms. No SDK has changed.
+
+| option | why not |
+|---|---|
+| The node acknowledges each message within 40 ms | A worker whose claim is parked sends nothing, and every SDK would have to change. |
+| The other nodes tell their clients who is silent | A quiet client may have only the one link. |
+| No bound on the connections | A ping costs a system call, where an answer shares one with dozens. |
+
+## The election's turns
+
+Followers hear of the loss a moment apart. If the first in turn was also the first to hear, the other ignored it, and stood itself 60 ms later. So it did if the first had the shorter log.
+A follower now keeps that question until it hears too, and stands at once if it has to refuse. These are ms from the second follower's hearing until a leader serves, in virtual time:
+
+| | before | after |
+|---|---|---|
+| the first in turn hears first | 64 | under 40 |
+| it has the shorter log | 45 to 115 | under 40 |
+
+Our first version had a follower both answer the kept question and stand itself, which could split the vote. That was found by reading.
+
 ## What is left
 
-A leader with little to say, and a client that it seldom answers, take as long as before. [An independent test](../bugs/overload-under-test.md) traced the long gaps.
+A node with little to say takes as long as before, and so do its quiet clients beyond the 64.
 
 Our mistake: a ping by itself made a reader drop its buffer, as a sign of an idle peer. With quick pings that cost a worker about 1.5 KB a booking, which the test of allocations showed.
