@@ -83,6 +83,15 @@ func (l *leader) checkSettings() {
 	})
 }
 
+// retentionLagMs is how far the retentions' clock is kept behind, which is the time between two questions. It then glides.
+// If it followed each answer, a second's chores would all come due at once, and hold up the writes behind them.
+func (l *leader) retentionLagMs() int64 {
+	if l.fetchLayout == nil {
+		return 0
+	}
+	return layoutPatience.Milliseconds()
+}
+
 // settingsKnownUntil is for an entry that has just been gathered.
 func (l *leader) settingsKnownUntil(entry *viewpb.Entry) int64 {
 	switch {
@@ -91,5 +100,5 @@ func (l *leader) settingsKnownUntil(entry *viewpb.Entry) int64 {
 	case entry.Config == nil && l.newConfig() != nil: // A split or a cut carries no config.
 		return 1
 	}
-	return max(l.confirmedUntil(), 1)
+	return max(min(l.confirmedUntil(), l.Now().Time/1000-l.retentionLagMs()), 1)
 }

@@ -248,3 +248,20 @@ func TestAfterARestoreThereIsTimeToRaiseARetention(t *testing.T) {
 		want(t, "it is kept in the end", d.hasRecord(), lifted)
 	}
 }
+
+// The directory is asked once a second. If retention moved only with its answers, a second's records would be trimmed in one go.
+func TestRetentionGlidesBetweenTheDirectorysAnswers(t *testing.T) {
+	d := newRetainingDesk(t)
+	d.retain(2 * time.Second)
+	var first, longestStep uint64
+	for range 60 {
+		d.do(&api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: [][]byte{{1}}}}})
+		tag := d.ask(&api.Query{Namespace: "test", Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: "s"}}})
+		d.serve(100 * time.Millisecond)
+		now := d.reply(tag).GetStream().FirstOffset
+		first, longestStep = now, max(longestStep, now-first)
+	}
+	if first < 25 || longestStep > 3 {
+		t.Fatalf("%d records have gone, and up to %d at once", first, longestStep)
+	}
+}

@@ -241,6 +241,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	out.Woken, out.Tally, out.Contended = tx.End(), tx.Tally, tx.Contended
 	out.Work, out.ItemWork = tx.EntryWork()
 	out.checkWork()
+	tx.Rehearse(m.rehearse)
 	tx.Enter("")
 	if tx.Release(len(data)) {
 		m.entries.Release()

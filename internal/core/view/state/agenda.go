@@ -196,10 +196,11 @@ func (tx *Tx) collectDue(agenda Table, limit int) (due []Place, next int64) {
 
 // agendaMemory is what a Tx keeps for its agendas. No result depends on it.
 type agendaMemory struct {
-	due       dueList
-	namespace string
-	flowNames flowNames
-	lookouts  map[Flow]flowLookout
+	due        dueList
+	namespace  string
+	flowNames  flowNames
+	lookouts   map[Flow]flowLookout
+	rehearsals []rehearsal
 }
 
 // dueList has copies of the places that were last collected, since those must outlive several items.

@@ -39,6 +39,8 @@ type Sequence struct {
 	// brevity rises when a fresh row is deleted, and falls when one grows old. Below 0, rows are expected to last.
 	brevity int
 	lookout lookout
+	// rehearsedTo is for an agenda of chores.
+	rehearsedTo Place
 
 	hash     uint64
 	sameHash *Sequence

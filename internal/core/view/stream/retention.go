@@ -120,6 +120,26 @@ func Trim(tx *state.Tx, key state.Key, at int64) (rows int) {
 	return rows
 }
 
+var _ = state.Rehearsed(Heads)
+
+// RehearseTrim reads what Trim will in some time: see state.Tx.Rehearse.
+func RehearseTrim(tx *state.Tx, key state.Key, inMs int64) {
+	parts := key.Parts()
+	s := load(tx, parts.Name())
+	if s.Stored != s.First {
+		return
+	}
+	// Most searches end at one of these, and one fetch brings both.
+	for offset := s.First + 1; offset < min(s.First+3, s.End); offset++ {
+		tx.Lacks(s.recordKey(tx, offset))
+	}
+	bound := s.retention(tx)
+	if s.maxAge(tx) > 0 {
+		bound.agingMs += inMs
+	}
+	s.markAt(tx, s.search(tx, bound))
+}
+
 var defaultsKey = state.Key{byte(Defaults)}.Name("").In(state.WholePartition)
 
 // DefaultChanged follows a change of the cluster's default retention from an earlier one. The change was made at some time

@@ -260,3 +260,43 @@ func TestAPayloadIsFetchedOnlyIfItHasARow(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLoopReadsFewRecordsToTrimStreams(t *testing.T) {
+	t.Parallel()
+	const streams, records, ageMs = 200, 30, 20 * second
+	b := newBacklog(t)
+	name := func(i int) string { return bookingID(i % streams) }
+	b.each(streams, func(i int) *api.Command {
+		return &api.Command{Effects: effects(&api.Retain{Stream: name(i), MaxAgeMs: ageMs})}
+	})
+	for range records {
+		b.each(streams, func(i int) *api.Command {
+			return &api.Command{Effects: effects(&api.Append{Stream: name(i), Records: [][]byte{make([]byte, 100)}})}
+		})
+		for range 30 {
+			b.each(0, nil)
+		}
+	}
+	b.forget()
+	before := b.costs()["records"]
+	for end := b.at.Now + 2*ageMs; b.at.Now <= end; {
+		b.each(0, nil)
+	}
+	flush(t, b.partitions[home].store)
+	want(t, "a record is left", hasRows(b.partitions[home].store, "records"), false)
+	// A trim that comes a few milliseconds late may go one record further than its rehearsal.
+	if after := b.costs()["records"]; after.fetched == 0 || after.loopGets-before.loopGets > after.fetched/10 {
+		t.Errorf("records have cost %+.3v before their trims, and %+.3v after", before, after)
+	}
+}
+
+func hasRows(s *store.Store, name string) bool {
+	for table, schema := range view.Schemas() {
+		if schema.Name == name {
+			for range s.Scan([]byte{byte(table)}, []byte{byte(table) + 1}) {
+				return true
+			}
+		}
+	}
+	return false
+}
