@@ -70,6 +70,23 @@ func TestAWatchThatComesBackReadsOnlyItsOwnChanges(t *testing.T) {
 	want(t, "it has read its gap", d.p.ViewsWork()-before > 20_000, false)
 }
 
+// So they do after a change of leader.
+func TestWatchesThatComeFromFarBackReadTheirGapOnce(t *testing.T) {
+	d := newDesk(t)
+	from := d.put("first")
+	d.putMany(1000)
+	version := d.put("late")
+	d.putMany(1000)
+	before := d.p.ViewsWork()
+	d.watch("user", from)
+	once := d.p.ViewsWork() - before
+	for i := range 100 {
+		want(t, "an answer", d.reply(d.watch(fmt.Sprint("user", i), from+uint64(i))) != nil, false)
+	}
+	want(t, "the others have read it again", d.p.ViewsWork()-before > 2*once, false)
+	want(t, "a change within it", d.reply(d.watch("la", from)).GetChanges().Changes[0].Key.Version, version)
+}
+
 // Its client would otherwise resume at another leader from a position that has left the window.
 func TestAQuietWatchIsToldItsPositionWellWithinTheWindow(t *testing.T) {
 	d, settings := newDesk(t), api.DefaultSettings()

@@ -81,11 +81,15 @@ func (w *trial) serveWaiters(p *partition, e *viewpb.Entry, woken []state.Topic)
 		if x.parkedOn = p.disk; hasNews {
 			w.tally["waits served"]++
 		}
+		page, position := got.GetChanges(), got.GetChanges().GetPosition()
+		if page != nil { // It may know that more versions have nothing for it. If they had, its next page would differ.
+			page.Position = min(position, want.GetChanges().Position)
+		}
 		if got.Error == nil && !proto.Equal(got, want) {
 			w.fail("wake", "%v got %v in place of %v", x.asked, got, want)
 		}
-		if page := got.GetChanges(); page != nil {
-			x.asked.GetChanges().After, x.reference.GetChanges().After = new(page.Position), new(page.Position)
+		if page != nil {
+			x.asked.GetChanges().After, x.reference.GetChanges().After = new(position), new(page.Position)
 			return false
 		}
 		return x.topic == 0
@@ -117,7 +121,8 @@ func (w *trial) addWaiter(p *partition, q *api.Query) {
 // waitFor draws a query that waits for more of what an effect does. It has no kind if there is none.
 func (w *trial) waitFor(p *partition, effect *api.Effect) *api.Query {
 	watch := func(key string) *api.Query {
-		changes := &api.Changes{Key: key, After: new(p.machine.Counter() - min(p.machine.Counter(), w.waits.Uint64N(4))), Limit: w.waits.Uint32N(4)}
+		missed := min(p.machine.Counter(), w.waits.Uint64N(generate.Pick[uint64](w.waits, 4, 200)))
+		changes := &api.Changes{Key: key, After: new(p.machine.Counter() - missed), Limit: w.waits.Uint32N(4)}
 		if w.waits.OneIn(2) {
 			changes.Key, changes.Prefix = key[:w.waits.IntN(len(key)+1)], true
 		}

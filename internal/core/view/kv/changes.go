@@ -142,12 +142,28 @@ func surelyUnchanged(tx *state.Tx, q *api.Changes) bool {
 
 // collect fills a page from some versions, and lowers the result's position if that was not the end of them.
 func collect(tx *state.Tx, slots state.Slots, q *api.Changes, first, last uint64, result *api.ChangesResult) {
-	match := state.Key(q.Key)
+	match := q.Key
 	if !q.Prefix {
-		match = append(match, 0)
+		match += "\x00"
 	}
 	page, position := tx.Page(q.Limit), first-1
-	for key, value := range tx.Browse(changeKey(tx, first), changeKey(tx, last+1)) {
+	for position < last && !page.Cut() {
+		stretch := tx.NextStretch(position+1, last, last-first+1, match)
+		if !stretch.Lacks {
+			position = readStretch(tx, slots, &stretch, []byte(match), page, result)
+		} else if page.Consider(false, 0) {
+			position = stretch.Last
+		}
+	}
+	if page.Cut() {
+		result.Position = position
+	}
+}
+
+// readStretch gives the position that it has come to.
+func readStretch(tx *state.Tx, slots state.Slots, stretch *state.Stretch, match []byte, page *state.Page, result *api.ChangesResult) uint64 {
+	position := stretch.First - 1
+	for key, value := range tx.Browse(changeKey(tx, stretch.First), changeKey(tx, stretch.Last+1)) {
 		parts := key.Parts()
 		version := parts.Uint()
 		wanted := slots.Has(key.Slot()) && bytes.HasPrefix(parts, match)
@@ -155,15 +171,17 @@ func collect(tx *state.Tx, slots state.Slots, q *api.Changes, first, last uint64
 			break
 		}
 		position = version
-		if wanted {
+		if stretch.See(parts, wanted); wanted {
 			var write viewpb.KeyWrite
 			state.Decode(bytes.Clone(value), &write)
 			result.Changes = append(result.Changes, &api.Change{Key: keyValue(parts.Name(), &write), Deleted: write.Deleted})
 		}
 	}
-	if page.Cut() {
-		result.Position = position
+	if !page.Cut() {
+		position = stretch.Last
 	}
+	tx.EndStretch(stretch, position)
+	return position
 }
 
 func changesTopic(tx *state.Tx) state.Topic { return state.TopicOf(changes, tx.Namespace, "") }

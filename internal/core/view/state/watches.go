@@ -11,9 +11,10 @@ import (
 //
 // No entry's result depends on it. It must hear of every change to the state: through Note, or else through Missed.
 type Watches struct {
-	namespaces map[string]*watchedNamespace
-	count      int
-	woken      []Topic
+	namespaces  map[string]*watchedNamespace
+	count       int
+	woken       []Topic
+	listedBytes int
 }
 
 type watchedNamespace struct {
@@ -22,6 +23,9 @@ type watchedNamespace struct {
 	keys, prefixes map[string]*Watched
 	// lengths are those of the prefixes, in order. Some may be of none any more.
 	lengths []int
+	// listings are in order, and do not overlap: see listings.go.
+	listings    []listing
+	listedBytes int
 }
 
 // recentChanges is how many versions are remembered for each key or prefix.
@@ -131,6 +135,8 @@ func (ws *Watches) forget(in func(*watchedNamespace) bool, goes func(*Watched) b
 		if !in(n) {
 			return false
 		}
+		ws.listedBytes -= n.listedBytes
+		n.listings, n.listedBytes = nil, 0
 		ws.count -= len(n.keys) + len(n.prefixes)
 		maps.DeleteFunc(n.keys, func(_ string, w *Watched) bool { return goes(w) })
 		maps.DeleteFunc(n.prefixes, func(_ string, w *Watched) bool { return goes(w) })

@@ -186,6 +186,9 @@ var bugs = []bug{
 	{"new-watch-has-missed-nothing", []edit{
 		{"internal/core/view/state/watches.go", ", from: tx.Last()}", "}"},
 	}},
+	{"listing-lacks-a-key", []edit{
+		{"internal/core/view/state/listings.go", "slices.Sort(s.keys)", ""},
+	}},
 	{"stretch-wakes-no-watch", []edit{
 		{"internal/core/partition/recap.go", "return woken[topic]", "return false"},
 	}},
@@ -354,6 +357,8 @@ var pointedTests = map[string]pointedTest{
 	"terms-share-numbers":             {"./internal/core/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
 	"forgotten-era-is-an-ancestor":    {"./internal/core/replica", "TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany"},
 	"vouch-trusts-an-overtaken-log":   {"./internal/node", "TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf"},
+	"listing-lacks-a-key":             {"./internal/lab/fuzz", "TestSeedsWithManyWatchedKeys"},
+	"parked-watch-is-forgotten":       {"./internal/lab/fuzz", "TestSeedsWithManyWatchedKeys"},
 	"leader-proposes-at-once":         {"./internal/core/replica", "TestALeaderLogsNoProposalWhileAnEarlierLeadersEntryCanStillBeCommitted"},
 	"split-overtakes-no-heir":         {"./internal/core/view/workflow", "TestAStepThatALostHalfHasRefusedIsNotAppliedTwice"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},

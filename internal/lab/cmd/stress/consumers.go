@@ -16,6 +16,7 @@ func consumersLoad(cmd *cobra.Command) func(context.Context, *rig) error {
 	consumers := cmd.Flags().Int("clients", 1000, "consumers, each with a client of its own")
 	concurrency := cmd.Flags().Int("concurrency", 8, "jobs that each may hold")
 	rate := cmd.Flags().Int("rate", 500, "jobs a second")
+	busy := cmd.Flags().Duration("busy", 0, "how long a job takes")
 	return func(ctx context.Context, r *rig) error {
 		clients, err := r.connect(ctx, *consumers+1)
 		if err != nil {
@@ -29,6 +30,7 @@ func consumersLoad(cmd *cobra.Command) func(context.Context, *rig) error {
 				err = fmt.Errorf("job %d came twice", job.Payload.Number)
 			}
 			delivered.add(time.Since(job.Payload.Sent), err)
+			time.Sleep(*busy)
 			return nil
 		}
 		for _, c := range clients[1:] {

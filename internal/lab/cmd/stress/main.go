@@ -17,6 +17,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 func main() {
@@ -99,6 +100,19 @@ func (r *rig) connect(ctx context.Context, count int) ([]*keelson.Client, error)
 	})
 	r.clients = append(r.clients, clients...)
 	return clients, err
+}
+
+// killHalfwayIf restarts a leader in the middle of a phase. Its counters begin again, so that phase's costs mean nothing.
+func (r *rig) killHalfwayIf(ctx context.Context, wanted bool) error {
+	if !wanted {
+		return nil
+	}
+	wait.For(ctx, r.length/2)
+	leader, err := r.cluster.Leader(ctx, 1)
+	if err != nil {
+		return err
+	}
+	return errors.Join(leader.Kill(), leader.Start(ctx))
 }
 
 func closeAll(clients []*keelson.Client) {

@@ -29,6 +29,7 @@ func watchLoad(cmd *cobra.Command) func(context.Context, *rig) error {
 	clientCount := cmd.Flags().Int("clients", 1, "clients that share the watches")
 	kind := cmd.Flags().String("kind", "prefix", "what is watched: key, prefix or routed")
 	rate := cmd.Flags().Int("rate", 2000, "puts a second")
+	kill := cmd.Flags().Bool("kill", false, "kill and restart the first partition's leader halfway through the last phase")
 	return func(ctx context.Context, r *rig) error {
 		ask := watchKinds[*kind]
 		if ask == nil {
@@ -82,8 +83,10 @@ func watchLoad(cmd *cobra.Command) func(context.Context, *rig) error {
 		}
 		defer r.say("delivered: %v", delivered)
 		return r.measure(ctx, "put what is watched", len(seen), func(t *times) error {
-			drive(ctx, t, *rate, r.length, func(ctx context.Context, i int) error { return put(ctx, watchOf(i), i) })
-			return delivered.await(ctx, len(seen))
+			return parallel.All(func() error {
+				drive(ctx, t, *rate, r.length, func(ctx context.Context, i int) error { return put(ctx, watchOf(i), i) })
+				return delivered.await(ctx, len(seen))
+			}, func() error { return r.killHalfwayIf(ctx, *kill) })
 		})
 	}
 }
