@@ -25,4 +25,25 @@ None of these was built. With `Step.stay`, home knows that no code runs, so the 
 
 **Costs.** A signal to a run whose worker has just died waits for the lease to end, up to 3 s. A lease with such a run does not doze.
 
-**Still replayed each time:** waits in a parallel branch, waits for a child, signals that come over five minutes apart, and all runs of other SDKs. A run that waits for a child must be yielded, since only then does it lend the child its permits.
+**Still replayed each time:** waits in a parallel branch, signals that come over five minutes apart, waits for a child that needs its parent's room, and all runs of the TypeScript SDK.
+
+## Waiting for children in turn
+
+A parent was yielded at each wait for a child, since only a run that nobody holds lends its permits. So 500 rounds took 500 replays, at a cost that grew with their square.
+From format 13 the worker asks to stay, and home decides. It takes the run away at once if the child is known to share a limit with it, and later if a held descendant
+turns out to need its room. No code runs during a stay, so home does not wait for the worker, which hears that its hold is gone.
+
+| option | |
+|---|---|
+| Stay, whatever the permits | A prototype's figures: the worker's CPU for a round fell from 11.5 to 1.2 ms. But a child under its parent's limit would wait for up to five minutes. |
+| Stay only without permits | Not built. Any parent under a limit would stay quadratic, though most children need none of its room. |
+| Lend the permits while staying | Not built. The worker would have to wait for them again before it runs code, which is a second way to get room back. So a parent whose children share its limit is still replayed for each. |
+
+`stress long --kind agent --rounds 500` has four parents, whose rounds are a call with 8 KB and a child. One run each, on three crowded cores, with under 1% stolen:
+
+| | activations | CPU for a round: the worker, the nodes, ms | s | a node's memory, MB |
+|---|---|---|---|---|
+| yielded | 2,003 | 5.4, 11.8 | 16.8 | 843 |
+| staying | 88 | 1.0, 6.7 | 9.3 | 268 |
+
+The 88 are the rounds before a history counts as long. Python's runs are held by the Go worker in a node, and gain alike: a test counts their activations.

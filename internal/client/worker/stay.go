@@ -30,6 +30,8 @@ const (
 
 	// waitShortcutsSince is the first format with Step.stay and Step.then_wait.
 	waitShortcutsSince = 9
+	// staysForChildrenSince is the first in which home takes a run that stays from its worker if a child needs its room.
+	staysForChildrenSince = 13
 )
 
 // cacheTime is for how long a run is kept in memory for an open step.
@@ -61,7 +63,7 @@ func (s *step) cacheTimeFor(step *api.Step) cacheTime {
 	if brief := s.cacheTimeOver(ms); brief.length > 0 || !s.mayStay(wait) {
 		return brief
 	}
-	if left := stayTime - time.Since(s.run.firstReads.claimed); left > 0 && (wait.Signal != "" || len(wait.Sources) > 0 || ms < left.Milliseconds()) {
+	if left := stayTime - time.Since(s.run.firstReads.claimed); left > 0 && (wait.Signal != "" || wait.ChildRunId != "" || len(wait.Sources) > 0 || ms < left.Milliseconds()) {
 		return cacheTime{length: left, stays: true}
 	}
 	return cacheTime{}
@@ -91,12 +93,13 @@ func (s *step) cacheTimeOver(ms int64) cacheTime {
 	return cacheTime{length: 2 * shortWait}
 }
 
-// mayStay is false of a wait for a child, since only a run that is yielded lends the child its permits. Nor does a run
-// stay on the path of an older version, which its next claim would let it leave. It needs no credit to spare, since stays has its own bound.
+// mayStay is false of a run on the path of an older version, which its next claim would let it leave.
+// It needs no credit to spare, since stays has its own bound.
 func (s *step) mayStay(wait *api.Wait) bool {
 	r := s.run
-	return (s.used.steps >= longHistorySteps || s.used.bytes >= longHistoryBytes) && s.path == "" && wait.ChildRunId == "" &&
-		!slices.ContainsFunc(wait.Sources, func(s *api.Source) bool { return s.ChildRunId != "" }) &&
+	forChild := wait.ChildRunId != "" || slices.ContainsFunc(wait.Sources, func(s *api.Source) bool { return s.ChildRunId != "" })
+	return (s.used.steps >= longHistorySteps || s.used.bytes >= longHistoryBytes) && s.path == "" &&
+		(!forChild || r.worker.Driver.HasFormat(staysForChildrenSince)) &&
 		r.worker.Harness == nil && r.worker.Driver.HasFormat(waitShortcutsSince) && !isClosed(r.lease.split) && r.Version == r.worker.versionOf(r.Workflow)
 }
 

@@ -2,6 +2,7 @@ package worker_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -57,6 +58,44 @@ func TestARunWithALongHistoryIsNotReplayedAtEachSignal(t *testing.T) {
 	want(t, "result", s.await("r"), "abcdefg")
 	if n := c.activations.Load(); n > 4 { // A starved worker may lose its lease.
 		t.Errorf("eight signals took %d activations", n)
+	}
+}
+
+// The children have the parent's workflow, and so would have its limit.
+func TestAParentWithALongHistoryIsNotReplayedForEachChildUnlessThatNeedsItsRoom(t *testing.T) {
+	t.Parallel()
+	const children = 12
+	for _, limited := range []bool{false, true} {
+		s := newSite(t)
+		if limited {
+			check(t, flow.SetLimit(t.Context(), s.client, keelson.Limit{Concurrency: 1}))
+		}
+		var activations atomic.Int32
+		s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, input string) (all string, _ error) {
+			if input != "" {
+				return input, nil
+			}
+			activations.Add(1)
+			for range longHistory {
+				run.Now()
+			}
+			for i := range children {
+				child, err := flow.StartChild(run, "child", fmt.Sprint("kid", i), "x")
+				if err != nil {
+					return "", err
+				}
+				result, err := child.Wait(run)
+				if all += result; err != nil {
+					return "", err
+				}
+			}
+			return all, nil
+		})
+		s.start("r", "")
+		want(t, "result", s.await("r"), strings.Repeat("x", children))
+		if n := activations.Load(); !limited && n > 4 { // A starved worker may lose its lease.
+			t.Errorf("%d children took %d activations", children, n)
+		}
 	}
 }
 

@@ -55,3 +55,24 @@ async def test_the_loser_of_a_race_has_its_call_canceled_and_compensates(client)
         return str(await run.race("race", slow, lambda run: run.wait(nudge)))
 
     assert await execute(client, code) == "(1, 'quick')" and await counts.get(client, "undone") == 1
+
+
+async def test_a_parent_with_a_long_history_is_not_replayed_for_each_child(client):
+    activations = 0
+
+    async def code(run):
+        nonlocal activations
+        if run.id != "r":
+            return "x"
+        activations += 1
+        for _ in range(64):
+            await run.now()
+        children = ""
+        for i in range(12):
+            kid = await run.start_child("kid", flow, f"kid{i}", None)
+            children += await run.result(kid)
+        return children
+
+    async with working(client, code):
+        assert await flow.execute(client, "r", None) == "x" * 12
+    assert activations <= 4  # A starved worker may lose its lease.

@@ -120,7 +120,7 @@ func (r *run) waitForHeld(held *pb.Held) (further []*pb.Message) {
 		switch own := (&pb.Room{Workflow: p.Scope.Workflow, Key: p.Scope.Key}); {
 		case r.StandsAside || p.Ask != 0 || own.Workflow == "" || !limit.BoundsRuns(r.tx, own.Workflow, own.Key):
 		case proto.Equal(own, held.Room):
-			if r.noteBorrower(held); r.Lease != 0 && slices.Contains(r.LentTo, held.RunId) { // The room must go to the borrower.
+			if r.noteBorrower(held); r.isBusy() && slices.Contains(r.LentTo, held.RunId) { // The room must go to the borrower.
 				further = append(further, r.handBackMessages(pb.Held_HAND_BACK_MOVE_UP, held.Room, held.RunId)...)
 			} else {
 				r.OwesRoom = true

@@ -24,7 +24,7 @@ import (
 
 // settlePermits asks for those that the run needs, and returns those that it has no use for.
 func (r *run) settlePermits() {
-	if r.OwesRoom && r.Lease == 0 {
+	if r.endStayForRoom(); r.OwesRoom && r.Lease == 0 {
 		r.giveWay()
 	}
 	stoodAside := r.StandsAside

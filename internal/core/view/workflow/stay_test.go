@@ -45,3 +45,48 @@ func TestAStayEndsWithItsWait(t *testing.T) {
 	want(t, "on probation", next.Probation != nil, true)
 	want(t, "settled", next.Settled, false)
 }
+
+func TestAParentStaysWhileItsChildNeedsNoRoomOfItsOwn(t *testing.T) {
+	for _, limited := range []bool{false, true} {
+		c, kid := newCluster(t), in(site, "kid")
+		if limited {
+			c.limitKey("a", 1)
+		}
+		h := c.beginWithKey(in(home, "parent"), "a")
+		h.step("0", childWithKey(kid, "b"))
+		want(t, "yielded", h.step("1", staying(awaitChild(kid))).Yielded, false)
+		c.letHeldRunsTell()
+		c.wantStatus(h.id(), waiting)
+		c.takeAt(kid).finish("done")
+		c.settle()
+		want(t, "the child's result", string(c.ok(h.await("1")).GetStep().Event.Result), "done")
+	}
+}
+
+func TestAParentDoesNotStayInTheRoomThatItsChildNeeds(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.step("0", childWithKey(kid, "a"))
+	want(t, "yielded", h.step("1", staying(awaitChild(kid))).Yielded, true)
+	c.settle()
+	c.takeAt(kid).finish("")
+	c.settle()
+	c.wantStatus(h.id(), ready)
+}
+
+func TestAStayEndsWhenAGrandchildTurnsOutToNeedTheRoom(t *testing.T) {
+	c, kid, grandchild := newCluster(t), in(site, "kid"), in(third, "grandchild")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.step("0", childWithKey(kid, "b"))
+	want(t, "yielded", h.step("1", staying(awaitChild(kid))).Yielded, false)
+	c.settle()
+	k := c.takeAt(kid)
+	k.step("0", childWithKey(grandchild, "a"))
+	k.step("1", staying(awaitChild(grandchild)))
+	c.letHeldRunsTell()
+	c.wantStatus(grandchild, ready)
+	c.wantStatus(h.id(), waiting)
+	want(t, "what the parent's worker hears", h.await("1").Error.GetCode(), api.Code_CODE_LEASE_LOST)
+}

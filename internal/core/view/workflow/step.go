@@ -249,6 +249,8 @@ func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
 		outcome.Yielded = true
 	} else if step.Stay {
 		r.noteStay(step)
+		r.endStayForRoom()
+		outcome.Yielded = r.Lease == 0 && r.tx.HasFormat(13)
 	}
 	r.save()
 	return outcome
