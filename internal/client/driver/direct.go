@@ -16,7 +16,7 @@ const (
 	// that has failed and is about to be closed, can come on top.
 	maxLinks = 32
 	// A node is worth a link once it has given minUses prompt answers as a leader, within one usePeriod.
-	// Long polls that end with nothing do not count, so an idle worker has only its main link.
+	// Renewals and long polls that end with nothing do not count, so an idle worker has only its main link.
 	minUses   = 4
 	usePeriod = int64(10 * time.Second / sweepEvery)
 	// A direct link is closed when it has not been worth having for idleLinkSweeps.

@@ -51,7 +51,7 @@ type lane struct {
 	mu       sync.Mutex
 	sweeps   int64 // the lane's clock
 	attempts uint64
-	prompt   int                  // answers since the last sweep, other than to long waits
+	prompt   int                  // answers since the last sweep, other than to long waits and renewals
 	pending  map[uint64]*call     // by tag
 	sessions map[string]*sessions // by namespace
 	// served is the place of the oldest attempt that the log has answered since the last sweep, and servedOn its link.
@@ -101,7 +101,7 @@ func (l *lane) endAttempt(tag uint64, a answer) bool {
 	l.mu.Lock()
 	c := l.pending[tag]
 	delete(l.pending, tag)
-	if c != nil && a.leader != 0 && (c.wait == 0 || !c.swept) {
+	if c != nil && a.leader != 0 && !c.renews && (c.wait == 0 || !c.swept) {
 		l.prompt++
 	}
 	if c != nil && a.index != 0 && c.wait == 0 && (l.servedOn == nil || c.place.Load() < l.served) {

@@ -19,16 +19,33 @@ import (
 const (
 	// fewPartitions is how many a worker serves whether they need it or not. In a small cluster that is all.
 	fewPartitions = 8
+	// leastPartitions takes its place for crowdMemory after a partition has turned the worker away. It also does for the worker's
+	// first second, since those who start together are not yet seen as a crowd.
+	leastPartitions = 2
+	crowdMemory     = 30 * time.Second
 	// busyRuns is how many runs a second make a lease worth keeping.
 	busyRuns = 16
 	// joinEvery is how often a worker joins one more partition.
 	joinEvery = time.Second
+	// visitsSince is the first format with Renew.visit.
+	visitsSince = 13
+)
+
+// coming is why a worker comes to a partition.
+type coming int
+
+const (
+	toStay  coming = iota // The partition must take it.
+	toVisit               // The partition takes it, unless a crowd waits for work there.
+	toHelp                // The partition takes it if it is short-handed.
 )
 
 // chooser decides which partitions a worker serves. If every worker served them all, leases would grow
 // with the square of the cluster. Workers know nothing of each other, and yet share them out:
 //
-//   - Every joinEvery a worker joins the next partition, in a random order of its own.
+//   - Every joinEvery a worker visits the next partition, in a random order of its own. One at which a crowd waits for work turns
+//     most away, at no cost to its log. So the tour need not slow down for a large crew, which may vanish at any moment.
+//   - A worker that is turned away has learned that workers are many, and makes do with fewer partitions.
 //   - It calls a lease spare when that brings little work, and the partition then ends it if it has a
 //     full crew of newer ones. So a quiet partition has the last few who came, a busy one keeps all
 //     who come, and no partition loses a worker that it needs, except by a fault.
@@ -52,11 +69,13 @@ type chooser struct {
 	// served has the partitions that have a goroutine in serve.
 	served  map[uint32]bool
 	failure error
+	// modestUntil is until when it makes do with leastPartitions.
+	modestUntil time.Time
 }
 
 func newChooser(w *worker, stop context.CancelFunc) *chooser {
 	c := &chooser{worker: w, stop: stop, shortHanded: make(chan struct{}, 1), known: map[uint32]bool{}, served: map[uint32]bool{}}
-	c.codeID = rand.Uint64()
+	c.codeID, c.modestUntil = rand.Uint64(), time.Now().Add(joinEvery)
 	for _, source := range w.Sources {
 		c.crew ^= xxhash.Sum64(api.Encode(source))
 	}
@@ -71,14 +90,14 @@ func (c *chooser) run(ctx context.Context) error {
 		all := partitionsOf(layout, c.Namespace)
 		c.joinNew(ctx, all)
 		c.joinNear(ctx, layout, all)
-		for range min(fewPartitions, len(all)) - c.servedCount() {
-			c.joinNext(ctx, all)
+		for range c.lacking(all) {
+			c.joinNext(ctx, all, c.toFillUp(all))
 		}
 		select {
 		case <-joins.C:
 			c.executions.watchAll() // It shares this tick, so that an idle worker wakes no more often.
 			c.branches.tick()
-			c.joinNext(ctx, all)
+			c.joinNext(ctx, all, toVisit)
 		case <-c.shortHanded:
 			c.offerToAll(ctx, all)
 		case <-changed:
@@ -102,7 +121,7 @@ func (c *chooser) joinNew(ctx context.Context, all []*api.Partition) {
 	first := len(c.known) == 0
 	for _, p := range all {
 		if !first && !c.known[p.Id] {
-			c.join(ctx, p, false)
+			c.join(ctx, p, toStay)
 		}
 		c.known[p.Id] = true
 	}
@@ -112,15 +131,41 @@ func (c *chooser) joinNew(ctx context.Context, all []*api.Partition) {
 // has not heard from the leader yet, it goes by the first of the partition's nodes, which led at first.
 func (c *chooser) joinNear(ctx context.Context, layout *api.Layout, all []*api.Partition) {
 	zone := c.Driver.Zone()
-	if zone == "" || c.servedCount() >= min(fewPartitions, len(all)) {
+	if zone == "" || c.lacking(all) <= 0 {
 		return
 	}
 	for _, i := range rand.Perm(len(all)) {
 		p := all[i]
-		if len(p.Nodes) > 0 && c.servedCount() < fewPartitions && cmp.Or(c.Driver.LeaderZone(p.Id), layout.Zone(p.Nodes[0])) == zone {
-			c.join(ctx, p, false)
+		if len(p.Nodes) > 0 && c.lacking(all) > 0 && cmp.Or(c.Driver.LeaderZone(p.Id), layout.Zone(p.Nodes[0])) == zone {
+			c.join(ctx, p, c.toFillUp(all))
 		}
 	}
+}
+
+// fewLocked is how many partitions the worker serves whether they need it or not.
+func (c *chooser) fewLocked() int {
+	if time.Now().Before(c.modestUntil) {
+		return leastPartitions
+	}
+	return fewPartitions
+}
+
+// lacking is how many more it should serve.
+func (c *chooser) lacking(all []*api.Partition) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(all) <= fewPartitions {
+		return len(all) - len(c.served)
+	}
+	return c.fewLocked() - len(c.served)
+}
+
+// toFillUp is how the worker comes to a partition while it serves too few.
+func (c *chooser) toFillUp(all []*api.Partition) coming {
+	if len(all) <= fewPartitions || c.servedCount() < leastPartitions {
+		return toStay
+	}
+	return toVisit
 }
 
 // canSpare tells whether the worker has enough other partitions to do without one. Only near ones make up for a near one.
@@ -130,7 +175,7 @@ func (c *chooser) canSpare(partition uint32) bool {
 	others, near := 0, c.isNear(partition)
 	for id := range c.served {
 		if id != partition && (!near || c.isNear(id)) {
-			if others++; others == fewPartitions {
+			if others++; others == c.fewLocked() {
 				return true
 			}
 		}
@@ -144,7 +189,7 @@ func (w *worker) isNear(partition uint32) bool {
 }
 
 // joinNext joins the next partition that the worker does not serve, if there is one.
-func (c *chooser) joinNext(ctx context.Context, all []*api.Partition) {
+func (c *chooser) joinNext(ctx context.Context, all []*api.Partition, why coming) {
 	for range 2 * len(all) {
 		if len(c.upcoming) == 0 {
 			c.upcoming = slices.Clone(all)
@@ -152,7 +197,7 @@ func (c *chooser) joinNext(ctx context.Context, all []*api.Partition) {
 		}
 		next := c.upcoming[0]
 		c.upcoming = c.upcoming[1:]
-		if c.join(ctx, next, false) {
+		if c.join(ctx, next, why) {
 			return
 		}
 	}
@@ -165,12 +210,12 @@ func (c *chooser) offerToAll(ctx context.Context, all []*api.Partition) {
 	}
 	c.offeredAt = time.Now()
 	for _, p := range all {
-		c.join(ctx, p, true)
+		c.join(ctx, p, toHelp)
 	}
 }
 
-// join begins to serve a partition, unless the worker does so already. If spare, the partition may decline.
-func (c *chooser) join(ctx context.Context, p *api.Partition, spare bool) bool {
+// join begins to serve a partition, unless the worker does so already.
+func (c *chooser) join(ctx context.Context, p *api.Partition, why coming) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.served[p.Id] {
@@ -178,7 +223,7 @@ func (c *chooser) join(ctx context.Context, p *api.Partition, spare bool) bool {
 	}
 	c.served[p.Id] = true
 	c.running.Go(c.contained(func() {
-		err := c.serve(ctx, p, spare)
+		err := c.serve(ctx, p, why)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err != nil && c.failure == nil {
@@ -197,13 +242,13 @@ func (c *chooser) servedCount() int {
 }
 
 // serve holds one lease after another on a partition, until that has enough other workers.
-func (c *chooser) serve(ctx context.Context, p *api.Partition, spare bool) error {
+func (c *chooser) serve(ctx context.Context, p *api.Partition, why coming) error {
 	for {
-		err := c.holdLease(ctx, p, spare)
+		err := c.holdLease(ctx, p, why)
 		if ctx.Err() != nil || errors.Is(err, errSpare) {
 			return nil
 		}
-		spare = false
+		why = toStay
 		if errors.Is(err, errSplit) {
 			continue
 		}
@@ -218,14 +263,20 @@ func (c *chooser) serve(ctx context.Context, p *api.Partition, spare bool) error
 }
 
 // holdLease opens a lease, and returns why it claims no more.
-func (c *chooser) holdLease(ctx context.Context, p *api.Partition, spare bool) error {
+func (c *chooser) holdLease(ctx context.Context, p *api.Partition, why coming) error {
 	l, shortHanded, err := c.openLease(ctx, p, &api.Renew{
-		Worker: c.Name, Workflows: slices.Sorted(maps.Keys(c.Handlers)), Crew: c.crew, CodeId: c.codeID, Spare: spare,
+		Worker: c.Name, Workflows: slices.Sorted(maps.Keys(c.Handlers)), Crew: c.crew, CodeId: c.codeID,
+		Spare: why == toHelp, Visit: why == toVisit && c.Driver.HasFormat(visitsSince),
 	})
+	if why == toVisit && errors.Is(err, errSpare) {
+		c.mu.Lock()
+		c.modestUntil = time.Now().Add(crowdMemory)
+		c.mu.Unlock()
+	}
 	if err != nil {
 		return err
 	}
-	if shortHanded && !spare {
+	if shortHanded && why != toHelp {
 		nudge(c.shortHanded)
 	}
 	c.running.Go(c.contained(func() { l.work(ctx, func() bool { return c.canSpare(p.Id) }) }))

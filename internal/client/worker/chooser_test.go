@@ -3,7 +3,9 @@ package worker_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -108,4 +111,47 @@ func TestWorkersShareOutPartitionsAndTheLastTakesAll(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// hireCrowd starts workers with clients of their own. They vanish without a word, and leave their leases behind.
+func (s *wideSite) hireCrowd(workers int) (vanish func()) {
+	var clients []*keelson.Client
+	for range workers {
+		client := s.in(s.t, s.namespace).client
+		worker := keelson.NewWorker(client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+		flow.HandleQueue(worker, jobs, func(*keelson.Run, string) (string, error) { return "crowd", nil })
+		var running sync.WaitGroup
+		running.Go(func() { _ = worker.Run(s.t.Context()) }) // It fails once its client is closed.
+		s.t.Cleanup(running.Wait)
+		clients = append(clients, client)
+	}
+	return func() {
+		for _, client := range clients {
+			_ = client.Close()
+		}
+	}
+}
+
+// The crowd's leases outlast the test's patience, and so does the survivor's next renewal, by which it might have heard.
+func TestNoRunWaitsForACrowdThatHasVanishedOrOfWhichANewPartitionKnowsNothing(t *testing.T) {
+	s := newWideSite(t)
+	vanish := s.hireCrowd(wide * 3 / 2)
+	s.inEach(func(p int) error { return errorOf(s.runIn(p, 1)) })
+	s.Split(s.Layout.Partitions[0].Id)
+	s.Layout = s.Node(0).Layout()
+	for _, p := range []int{0, 1, wide} { // The new one is among these.
+		check(t, errorOf(s.runIn(p, 1)))
+	}
+
+	s.hire("survivor")
+	for p, met := 0, false; !met; p = (p + 1) % wide { // It has settled among the crowd, with its few partitions.
+		by, err := s.runIn(p, 4, "survivor")
+		check(t, err)
+		met = by["survivor"] > 0
+	}
+	vanish()
+	ctx, cancel := context.WithTimeout(t.Context(), api.MaxWait/2)
+	defer cancel()
+	s.ctx = ctx
+	s.inEach(func(p int) error { return errorOf(s.runIn(p, 1)) })
 }

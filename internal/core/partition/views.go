@@ -34,6 +34,8 @@ func (frozenViews) UseWatches(*state.Watches) {}
 
 func (frozenViews) ForeseeNext([][]byte) {}
 
+func (frozenViews) InCrew(string, uint64, uint64) (belongs, dozes bool) { return false, false }
+
 func (frozenViews) Scout() (func() error, []byte) { return nil, nil }
 
 func (frozenViews) Recount() (func() error, *viewpb.Deductions) { return nil, nil }

@@ -39,6 +39,7 @@ type StateMachine interface {
 	HasAnswer(cmd *api.Command) bool
 	EstimateWork(poll *api.Command) int
 	HasUnseenBlocked(poll *api.Command) (unseen, some bool)
+	InCrew(namespace string, lease, crew uint64) (belongs, dozes bool)
 	Unsent(after uint64, yield func(*viewpb.RelayMessage) bool)
 
 	// What splits, recoveries and operators ask.

@@ -56,6 +56,12 @@ func (m *Machine) isRepeat(effect *api.Effect) (is bool) {
 	return is
 }
 
+// InCrew tells whether a lease lives and is of a crew, and whether it is known to hold no run.
+func (m *Machine) InCrew(namespace string, lease, crew uint64) (belongs, dozes bool) {
+	m.tx.Enter(namespace)
+	return workflow.InCrew(m.tx, lease, crew)
+}
+
 // EstimateWork estimates how many jobs or runs a poll would find.
 func (m *Machine) EstimateWork(poll *api.Command) int {
 	m.tx.Enter(poll.Namespace)

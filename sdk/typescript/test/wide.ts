@@ -29,3 +29,24 @@ test("workers share out the partitions, and the last takes all", async (t) => {
   assert.deepEqual(await runEverywhere(), new Set(["last"]));
   await stopLast();
 });
+
+// The crowd's leases outlast the time-out, and so does the survivor's next renewal, by which it might have heard.
+test("no run waits for a crowd that has vanished", async (t) => {
+  const client = await open(t);
+  const named = (name: string) => workflow("named", async () => name);
+  const quiet = { warn() {}, error() {} };
+  const crowd = await Promise.all(Array.from({ length: 40 }, () => open(t, { namespace: client.namespace })));
+  for (const own of crowd) runWorker(own, [named("crowd")], { logger: quiet }).catch(() => {}); // It may fail once its client is closed.
+  let runs = 0;
+  const runEverywhere = (signal?: AbortSignal) =>
+    Promise.all(Array.from({ length: 100 }, () => named("").execute(client, `run${runs++}`, undefined, { signal })));
+
+  await runEverywhere();
+  const stop = new AbortController();
+  const stopped = runWorker(client, [named("survivor")], { signal: stop.signal });
+  while (!(await runEverywhere()).includes("survivor"));
+  await Promise.all(crowd.map((own) => own.close()));
+  assert.deepEqual(new Set(await runEverywhere(AbortSignal.timeout(15_000))), new Set(["survivor"]));
+  stop.abort();
+  await stopped;
+});

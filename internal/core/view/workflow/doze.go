@@ -62,6 +62,12 @@ func isIdle(tx *state.Tx, number uint64) bool {
 	return lease.DozeMs != 0 || lease.RouseMs != 0 && lease.EndsMs-tx.Steady < lease.LengthMs/2 && !holdsRuns(tx, number)
 }
 
+// InCrew tells whether a lease lives and is of a crew, and whether it dozes.
+func InCrew(tx *state.Tx, number, crew uint64) (belongs, dozes bool) {
+	lease := &leaseOf(tx, number).Value
+	return leaseLives(tx, number) && lease.Crew == crew, lease.DozeMs != 0
+}
+
 // noteLeft is for a lease that a run has just left.
 func noteLeft(tx *state.Tx, number uint64) {
 	stored := leaseOf(tx, number)

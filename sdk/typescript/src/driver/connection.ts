@@ -201,7 +201,7 @@ export class Connection implements Owner {
     if (!answer.leader || answer.partition !== call.partition) return;
     const known = this.#leaders.get(call.partition);
     if (known?.node !== answer.leader || known.failed) this.#leaders.set(call.partition, { node: answer.leader, failed: false });
-    if (call.waitMs === 0 || attempt.ageMs === 0) this.#links.countUse(answer.leader);
+    if (!call.renewal && (call.waitMs === 0 || attempt.ageMs === 0)) this.#links.countUse(answer.leader);
   }
 
   #adopt(link: Link, layout: Layout): void {

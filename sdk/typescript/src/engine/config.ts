@@ -17,6 +17,8 @@ export const RENEW_EVERY_MS = 1000;
 export const DOZE_AFTER = 5;
 /** From this format on, a lease dozes whenever it has no run, and the claim that rouses it renews it. */
 export const SELF_DOZING_SINCE = 9;
+/** The first format with `Renew.visit`. */
+export const VISITS_SINCE = 13;
 /** What such a claim leaves of the lease. It is less than LEASE_MS, since a frozen worker may claim until its connection is given up. */
 export const ROUSE_MS = 2300;
 /** So many runs a second make a lease worth keeping, however many other workers its partition has. */

@@ -29,6 +29,7 @@ import {
   SELF_DOZING_SINCE,
   START_MARGIN_MS,
   STOP_GRACE_MS,
+  VISITS_SINCE,
   type Config,
 } from "./config.js";
 import { Execution, HAND_BACK, troubleOf, type Exit } from "./execution.js";
@@ -41,8 +42,8 @@ type Renewal = Partial<Omit<Renew, "$typeName" | "$unknown">>;
 export interface Offer {
   /** Is equal for workers that can stand in for each other. */
   crew: bigint;
-  /** The partition may decline it. */
-  spare: boolean;
+  /** The partition must take one that comes to stay. It takes one to help if it is short-handed, and a visitor unless a crowd waits there. */
+  coming: "to stay" | "to visit" | "to help";
   /** Whether the worker has enough other partitions to do without this one. */
   canSpare(): boolean;
   /** Hears that the partition had too few workers. */
@@ -127,10 +128,11 @@ export class Lease {
   static async open(config: Config, slot: number, offer: Offer): Promise<Lease> {
     const lease = new Lease(config, slot, offer.canSpare);
     const workflows = [...config.handlers.keys()].sort();
-    const opening = { worker: config.name, workflows, codeId: config.codeId, crew: offer.crew, spare: offer.spare };
+    const [spare, visit] = [offer.coming === "to help", offer.coming === "to visit" && config.driver.hasFormat(VISITS_SINCE)];
+    const opening = { worker: config.name, workflows, codeId: config.codeId, crew: offer.crew, spare, visit };
     const doze = config.driver.hasFormat(SELF_DOZING_SINCE) ? lease.#doze : {};
     const opened = await lease.#renew({ ...opening, ...doze }, config.stopping);
-    if (opened.shortHanded && !offer.spare) offer.onShortHanded();
+    if (opened.shortHanded && !spare) offer.onShortHanded();
     [lease.#id, lease.#slot, lease.#slotEnd] = [opened.lease, opened.slot, opened.slotEnd];
     lease.#mayDoze = opened.slot === slot;
     return lease;
