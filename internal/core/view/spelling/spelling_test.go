@@ -52,3 +52,33 @@ func FuzzCanonical(f *testing.F) {
 		}
 	})
 }
+
+// Stored hashes depend on what counts as JSON, so no version of the package may judge otherwise.
+func FuzzValidityIsTheStandardLibrarys(f *testing.F) {
+	for _, spellings := range inputs {
+		f.Add([]byte(spellings[0]))
+	}
+	for _, odd := range []string{
+		"[\"\xff\"]", "{\"\xff\":1,\"\xfe\":2}", "[\"\t\"]", `["\udc00\ud800"]`, `["\ud800\u"]`, `["\x"]`, "[\x00]", "[\f]", "[1]\xef\xbb\xbf",
+		`[1,]`, `{"a":1,}`, `{1:1}`, `[] []`, `[]]`, `[`, `[01]`, `[-]`, `[1.]`, `[1e]`, `[-0e-0]`, `[nul]`, `[NaN]`,
+	} {
+		f.Add([]byte(odd))
+	}
+	for _, depth := range []int{10_000, 10_001} {
+		f.Add([]byte(strings.Repeat("[", depth) + strings.Repeat("]", depth)))
+	}
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if got := isValid(value); got != json.Valid(value) {
+			t.Errorf("isValid(%q) is %v", value, got)
+		}
+	})
+}
+
+func BenchmarkCanonical(b *testing.B) {
+	order := []byte(`{"id":"o1234567","shipper":"s4711","trucks":["t815"],"pallets":3,"deadline":"2027-01-10T03:20:22.123456789Z","manifest":"` +
+		strings.Repeat("bWFu", 170) + `"}`)
+	room := make([]byte, 0, 4*len(order))
+	for b.Loop() {
+		canonical(order, func(int) []byte { return room })
+	}
+}
