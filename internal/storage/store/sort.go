@@ -9,17 +9,21 @@ import (
 // fewToSort items are sorted by comparing their keys.
 const fewToSort = 8
 
-func sortRows(rows []*row) { sortByKey(rows, (*row).key) }
+func sortRows(rows []*row) {
+	sorter[*row]{(*row).key, warmKeysAhead, make([]*row, len(rows))}.sort(rows, make([]uint64, len(rows)))
+}
 
 // sortByKey sorts plain numbers, each made of a key's first bytes that differ and of its item's place. It then does
 // the same within each run of ties. So a key is fetched a few times, and not for every comparison. No two keys may be equal.
 func sortByKey[T any](items []T, keyOf func(T) []byte) {
-	sorter[T]{keyOf, make([]T, len(items))}.sort(items, make([]uint64, len(items)))
+	sorter[T]{keyOf, func([]T, int) {}, make([]T, len(items))}.sort(items, make([]uint64, len(items)))
 }
 
 type sorter[T any] struct {
-	keyOf    func(T) []byte
-	unsorted []T
+	keyOf func(T) []byte
+	// warmAhead is called for each item of a loop, to fetch the key that is rowsAhead.
+	warmAhead func(items []T, at int)
+	unsorted  []T
 }
 
 func (s sorter[T]) sort(items []T, marks []uint64) {
@@ -28,13 +32,15 @@ func (s sorter[T]) sort(items []T, marks []uint64) {
 		return
 	}
 	prefix := s.keyOf(items[0])
-	for _, item := range items {
+	for i, item := range items {
+		s.warmAhead(items, i)
 		if key := s.keyOf(item); !bytes.HasPrefix(key, prefix) {
 			prefix = prefix[:sharedBytes(prefix, key)]
 		}
 	}
 	place := uint64(1)<<bits.Len(uint(len(items))) - 1
 	for i, item := range items {
+		s.warmAhead(items, i)
 		marks[i] = markOf(s.keyOf(item)[len(prefix):])&^place | uint64(i)
 	}
 	slices.Sort(marks)
@@ -51,6 +57,9 @@ func (s sorter[T]) sort(items []T, marks []uint64) {
 			end++
 		}
 		if end-from > 1 {
+			for i := max(from, end-rowsAhead); i < end; i++ { // The next items are likely to tie too.
+				s.warmAhead(items, i)
+			}
 			s.sort(items[from:end], marks[from:end])
 		}
 	}
