@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -57,21 +58,39 @@ func (d *dice) bytes(n int) []byte {
 	return b[:n]
 }
 
-// zipf holds the cumulative weight of each rank. The standard library's Zipf refuses exponents up to 1.
-type zipf []float64
+// zipf draws ranks. The standard library's Zipf refuses exponents up to 1.
+type zipf struct {
+	// weights has the cumulative one of each rank.
+	weights []float64
+	// guide has the rank at each of some even steps from 0 to 1, so that a draw waits for memory twice and not a dozen times.
+	// Their number is a power of two, so a draw finds its step without rounding.
+	guide []int32
+}
 
-func newZipf(population int, exponent float64) zipf {
-	z, sum := make(zipf, population), 0.0
-	for rank := range z {
+func newZipf(population int, exponent float64) *zipf {
+	steps := 1 << bits.Len(uint(population/8))
+	z, sum := &zipf{make([]float64, population), make([]int32, steps+1)}, 0.0
+	for rank := range z.weights {
 		sum += math.Pow(float64(rank+1), -exponent)
-		z[rank] = sum
+		z.weights[rank] = sum
+	}
+	for step := range z.guide {
+		rank, _ := slices.BinarySearch(z.weights, float64(step)/float64(steps)*sum)
+		z.guide[step] = int32(rank)
 	}
 	return z
 }
 
-func (z zipf) draw(d *dice, shift int) int {
-	rank, _ := slices.BinarySearch(z, d.unit()*z[len(z)-1])
-	return z.member(rank, shift)
+func (z *zipf) draw(d *dice, shift int) int { return z.member(z.rankAt(d.unit()), shift) }
+
+func (z *zipf) rankAt(unit float64) int {
+	step := int(unit * float64(len(z.guide)-1))
+	first, last := z.guide[step], z.guide[step+1]
+	rank, _ := slices.BinarySearch(z.weights[first:last], unit*z.weights[len(z.weights)-1])
+	return int(first) + rank
 }
 
-func (z zipf) member(rank, shift int) int { return (rank + shift%len(z) + len(z)) % len(z) }
+func (z *zipf) member(rank, shift int) int {
+	n := len(z.weights)
+	return (rank + shift%n + n) % n
+}

@@ -24,7 +24,7 @@ type Schedule struct {
 
 type phaseDraws struct {
 	end              int // the first booking of the next phase
-	trucks, shippers zipf
+	trucks, shippers *zipf
 }
 
 // Booking is everything that is drawn for one booking, but for its payloads.
@@ -55,8 +55,8 @@ func (b *Booking) SleepsOn() bool { return b.Sleeper && !b.Signaled }
 // Schedule draws the arrivals.
 func (w *Workload) Schedule() *Schedule {
 	s := &Schedule{Workload: w}
-	made := map[[2]float64]zipf{}
-	table := func(population int, skew float64) zipf {
+	made := map[[2]float64]*zipf{}
+	table := func(population int, skew float64) *zipf {
 		key := [2]float64{float64(population), skew}
 		if made[key] == nil {
 			made[key] = newZipf(population, skew)
