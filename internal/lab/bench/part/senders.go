@@ -2,6 +2,7 @@ package part
 
 import (
 	"context"
+	"runtime"
 	"sync"
 )
 
@@ -67,11 +68,22 @@ func (p *senderPool) submit(partition uint32, request int) {
 }
 
 func (p *senderPool) runSender(ctx context.Context, l *lane, request int) {
+	growStack(false)
 	inbox := make(chan int, 1)
 	for more := true; more; request, more = l.next(inbox, p.unanswered.Done) {
 		if ctx.Err() == nil {
 			p.send(ctx, request)
 		}
+	}
+}
+
+// growStack gives a sender the 8 KiB that a request needs, while there are few frames to copy. It is always passed false.
+//
+//go:noinline
+func growStack(use bool) {
+	if use { // The frame counts even if it is never touched.
+		var frame [4 << 10]byte
+		runtime.KeepAlive(&frame)
 	}
 }
 
