@@ -71,7 +71,7 @@ const (
 type Report struct {
 	Stage        Stage
 	CPU          time.Duration // since the process started
-	Observations []timeline.Observation
+	Observations Observations
 	// Findings are wrong answers. Each fails the audit.
 	Findings []string
 	Readings []timeline.Reading
