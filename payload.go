@@ -114,6 +114,9 @@ func (s sealer) open(stored []byte) ([]byte, error) {
 
 // show is open for data that is only displayed. What cannot be opened is shown as it is stored.
 func (s sealer) show(stored []byte) []byte {
+	if s.codec == nil { // An observer is shown the input at every step, and even a look at it waits for memory.
+		return stored
+	}
 	if plain, err := s.open(stored); err == nil {
 		return plain
 	}
