@@ -51,6 +51,11 @@ func Cluster(ctx context.Context, c *cluster.Cluster, s *workload.Schedule, say 
 	if err := parallel.Each(states, replicaStates.spread); err != nil {
 		return nil, err
 	}
+	if s.NodeMemoryMB > 0 { // A start is timed as after a reboot.
+		if err := parallel.Each(c.Nodes, (*cluster.Node).EvictFiles); err != nil {
+			return nil, err
+		}
+	}
 	began = time.Now()
 	if err := restart(ctx, c); err != nil {
 		return nil, fmt.Errorf("start the filled nodes: %w", err)
