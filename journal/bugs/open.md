@@ -9,7 +9,6 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-checks` shows each of these on real processes. It needs root, and CI does not run it.
 
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
-- KN25\*: A node that is short of cores ends few runs while signals wake sleepers faster than it can work them off. [The shelf](../design/shelf.md) has ended the collapse of `cold.json`, and this check has not been run since
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature

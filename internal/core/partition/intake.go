@@ -18,38 +18,60 @@ const (
 	backlogLooks = 8
 	// Each entry lets in leastIntake commands, which cost less than the entry itself.
 	leastIntake = 16
+	// One paced signal is let in for each stepsPerSignal, which is about what a woken run takes.
+	stepsPerSignal = 2
 	// A command that has been held for intakeTimeout is refused, well before its client would suspect the link.
 	intakeTimeout = 400 * time.Millisecond
 )
 
-// intake paces clients' pushes and starts while the partition is saturated.
+// intake paces clients' pushes, starts and signals while the partition is saturated.
 //
 // Steps come only as fast as they are answered, and new work as fast as clients like. So new work would fill each
 // entry, and use the time that the workers are waiting for, only to lie in a backlog. Where takers already leave a deep one
 // behind, new work is therefore let in as fast as they take the old. It begins no later for that.
 //
-// journal/design/overload.md has the measurements.
+// Signals would fill the entries in the same way. But one that is held may lose to its run's timer, so they are paced only
+// where they would crowd out the steps: while the woken runs themselves are a deep backlog, and the host has no time to spare.
+//
+// journal/design/overload.md and paced-signals.md have the measurements.
 type intake struct {
-	// held has a line for each client, and the lines take turns.
-	held queue
-	// credit is how many jobs or runs may be let in.
-	credit int
+	work, signals gate
 	// delay is a moving average of how much longer entries take than the quickest.
 	delay time.Duration
 	// pacedUntil has the backlogs that are deep.
 	pacedUntil map[backlogName]time.Duration
 }
 
-// backlogName has either a queue or a workflow.
+// backlogName has either a queue or a workflow. With neither, it stands for a namespace's woken runs.
 type backlogName struct{ namespace, queue, workflow string }
 
 func newIntake() intake {
-	return intake{held: queue{lines: map[lineName]*line{}}, pacedUntil: map[backlogName]time.Duration{}}
+	return intake{work: newGate(), signals: newGate(), pacedUntil: map[backlogName]time.Duration{}}
 }
 
-// paces tells whether a command only adds work, and some of that to a deep backlog.
-func (in *intake) paces(cmd *api.Command) bool {
-	return len(in.pacedUntil) > 0 && cmd.OnlyAddsWork() && slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool {
+func (in *intake) held() int   { return in.work.held.len + in.signals.held.len }
+func (in *intake) memory() int { return in.work.held.memory() + in.signals.held.memory() }
+
+// gateFor is nil for a command that is not paced.
+func (in *intake) gateFor(cmd *api.Command) *gate {
+	switch {
+	case len(in.pacedUntil) == 0:
+	case in.addsToBacklog(cmd):
+		return &in.work
+	case onlySignals(cmd) && in.pacedUntil[backlogName{namespace: cmd.Namespace}] != 0:
+		return &in.signals
+	}
+	return nil
+}
+
+func onlySignals(cmd *api.Command) bool {
+	return len(cmd.GetEffects()) > 0 && len(cmd.Conditions) == 0 && cmd.Step == nil &&
+		!slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool { return e.GetSignal() == nil })
+}
+
+// addsToBacklog tells whether a command only adds work, and some of that to a deep backlog.
+func (in *intake) addsToBacklog(cmd *api.Command) bool {
+	return cmd.OnlyAddsWork() && slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool {
 		return in.pacedUntil[backlogName{cmd.Namespace, e.GetPush().GetQueue(), e.GetStart().GetWorkflow()}] != 0
 	})
 }
@@ -68,49 +90,10 @@ func (in *intake) paceSourcesOf(poll *api.Command, until time.Duration) {
 	}
 }
 
-// next takes the first command of the line whose turn it is.
-func (in *intake) next() *Request {
-	q := &in.held
-	l := q.order[0]
-	r := in.takeFrom(l)
-	if q.order = q.order[1:]; len(l.requests) > 0 {
-		q.order = append(q.order, l)
-	}
-	return r
-}
-
-// takeFrom leaves it to its caller to take an empty line out of the order.
-func (in *intake) takeFrom(l *line) *Request {
-	q, r := &in.held, l.pop()
-	q.len--
-	q.bytes -= r.weight
-	q.countHeavy(r, -1)
-	if len(l.requests) == 0 {
-		delete(q.lines, l.name)
-	}
-	return r
-}
-
-// holdIntake is for a command that the intake paces.
-func (l *leader) holdIntake(r *Request) {
-	if r.since = l.host.Mono(); l.intake.held.hasRoom(r, r.since, l.queueLimit-l.queue.memory()) {
-		l.intake.held.add(r)
-	} else {
-		l.refuseAsOverloaded(r)
-	}
-}
-
 // admitIntake queues the held commands that there is credit for.
 func (l *leader) admitIntake() {
-	in := &l.intake
-	if l.queue.len+len(l.inFlight) == 0 { // No entry would bring more.
-		in.credit = max(in.credit, leastIntake)
-	}
-	for in.held.len > 0 && in.credit > 0 {
-		r := in.next()
-		in.credit -= len(r.command.Effects)
-		l.enqueueWithinLimit(r)
-	}
+	l.admitFrom(&l.intake.work)
+	l.admitFrom(&l.intake.signals)
 }
 
 // reviewIntake learns from an entry that has just been applied, and from the replies to its polls.
@@ -119,33 +102,33 @@ func (l *leader) reviewIntake(b *batch, replies [][]byte, now time.Duration) {
 	// One stall must not pass for saturation.
 	in.delay += (min(now-b.proposedAt-l.pacer.quickest, 4*saturationDelay) - in.delay) / pacerMemory
 	if in.delay >= saturationDelay {
-		l.creditTakers(b.polls, replies, now)
+		l.creditTakers(b, replies, now)
 	}
-	if len(in.pacedUntil)+in.held.len == 0 {
+	if len(in.pacedUntil)+in.held() == 0 {
 		return
 	}
 	maps.DeleteFunc(in.pacedUntil, func(_ backlogName, until time.Duration) bool { return until <= now })
-	if in.delay < saturationDelay || len(in.pacedUntil) == 0 {
-		in.credit = entryRequests
-	}
-	in.credit = min(max(in.credit, min(in.credit, 0)+leastIntake), entryRequests)
-	in.held.order = slices.DeleteFunc(in.held.order, func(held *line) bool {
-		for len(held.requests) > 0 && now-held.requests[0].since >= intakeTimeout {
-			l.refuseAsOverloaded(in.takeFrom(held))
+	open := in.delay < saturationDelay || len(in.pacedUntil) == 0
+	l.reviewGate(&in.work, open, now)
+	steps := 0
+	for _, r := range b.commands {
+		if r.line == runsLine {
+			steps++
 		}
-		return len(held.requests) == 0
-	})
+	}
+	in.signals.credit += steps / stepsPerSignal
+	l.reviewGate(&in.signals, open || l.timeToSpare, now)
 }
 
 // creditTakers finds the polls that have taken work and left a deep backlog. Each has then taken all that it asked for.
-func (l *leader) creditTakers(polls []*Request, replies [][]byte, now time.Duration) {
+func (l *leader) creditTakers(b *batch, replies [][]byte, now time.Duration) {
 	type look struct {
 		poll *Request
 		deep bool
 	}
 	looks := make([]look, 0, backlogLooks)
 	for i, reply := range replies {
-		r := polls[i]
+		r := b.polls[i]
 		at := slices.IndexFunc(looks, func(k look) bool { return k.poll.topic == r.topic && k.poll.sourceHash == r.sourceHash })
 		if reply == nil || at < 0 && len(looks) == backlogLooks {
 			continue
@@ -155,9 +138,13 @@ func (l *leader) creditTakers(polls []*Request, replies [][]byte, now time.Durat
 			if looks[at].deep {
 				l.intake.paceSourcesOf(r.command, now+backlogMemory)
 			}
+			if looks[at].deep && l.views.CountWoken(r.command) >= deepBacklog {
+				// The next claim waits for its place in an entry, and then for that entry.
+				l.intake.pacedUntil[backlogName{namespace: r.command.Namespace}] = now + backlogMemory + 2*(now-b.proposedAt)
+			}
 		}
 		if looks[at].deep {
-			l.intake.credit += r.limit
+			l.intake.work.credit += r.limit
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/invariant"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -31,6 +32,8 @@ func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
 func (frozenViews) Foresee([]byte) [][]byte { return nil }
 
 func (frozenViews) UseWatches(*state.Watches) {}
+
+func (frozenViews) CountWoken(*api.Command) int { return 0 }
 
 func (frozenViews) ForeseeNext([][]byte) {}
 

@@ -68,7 +68,7 @@ func (p *Partition) Backlog() *Backlog {
 		return nil
 	}
 	defer p.failOnBadRead()
-	b := &Backlog{Queued: l.queue.len + l.intake.held.len, Parked: l.polls.len() + p.reads.parked.len()}
+	b := &Backlog{Queued: l.queue.len + l.intake.held(), Parked: l.polls.len() + p.reads.parked.len()}
 	b.ClaimsHeldFor = p.ClaimsHeldFor()
 	b.Deadlines, b.Chores = p.views.Overdue()
 	for _, line := range l.queue.order {

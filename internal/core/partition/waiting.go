@@ -131,7 +131,7 @@ func (p *Partition) QueuedBytes() int {
 	if p.leader == nil {
 		return 0
 	}
-	return p.leader.queue.memory() + p.leader.intake.held.memory()
+	return p.leader.queue.memory() + p.leader.intake.memory()
 }
 
 // LimitQueue is LimitWaiting for QueuedBytes.

@@ -38,6 +38,7 @@ type StateMachine interface {
 	NextChores() (bySettings, local int64)
 	HasAnswer(cmd *api.Command) bool
 	EstimateWork(poll *api.Command) int
+	CountWoken(poll *api.Command) int
 	HasUnseenBlocked(poll *api.Command) (unseen, some bool)
 	InCrew(namespace string, lease, crew uint64) (belongs, dozes bool)
 	Unsent(after uint64, yield func(*viewpb.RelayMessage) bool)

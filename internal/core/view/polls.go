@@ -71,6 +71,12 @@ func (m *Machine) EstimateWork(poll *api.Command) int {
 	return workflow.CountClaimable(m.tx, poll.Effects[0].GetClaim())
 }
 
+// CountWoken tells how many of the runs that a poll would find have been woken, as by a signal, and not in a wave.
+func (m *Machine) CountWoken(poll *api.Command) int {
+	m.tx.Enter(poll.Namespace)
+	return workflow.CountWoken(m.tx, poll.Effects[0].GetClaim())
+}
+
 // abandon is for the abandoned copy of a pop, and takes the pop's stored reply. It gives back the jobs that
 // an earlier copy has leased, and returns the reply for this copy.
 func abandon(tx *state.Tx, stored []byte) []byte {
