@@ -4,7 +4,8 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
-	_ "unsafe" // for go:linkname
+
+	"keelson.dev/keelson/internal/base/nap"
 )
 
 // napTime is well under the 10 ms after which the runtime takes a processor back from a system call.
@@ -26,15 +27,9 @@ func NoteSync() { syncs.Add(1) }
 func keepVigil() {
 	for range lookEvery / napTime {
 		napInKernel(napTime)
-		goyield()
+		nap.Yield() // That shows the monitor that the goroutine gets on.
 	}
 }
-
-// goyield shows the monitor that the goroutine gets on, as runtime.Gosched does. That would also wake two threads, to look for
-// work that is not there. The runtime keeps this function for programs that link to it.
-//
-//go:linkname goyield runtime.goyield
-func goyield()
 
 // addProcessor makes up for the one that a vigil holds. The runtime does not follow the CPU quota until that is undone.
 func addProcessor() (undo func()) {

@@ -54,6 +54,8 @@ type Conn struct {
 	inSlow    atomic.Bool                 // see InSlowMessage
 	patience  int                         // in beats
 	unneeded  atomic.Pointer[func() bool] // see RestWhen
+	// gatherBegan belongs to the goroutine that gathers.
+	gatherBegan time.Time
 	// These are nil unless SetMeter was called.
 	meter   Meter
 	life    context.Context
