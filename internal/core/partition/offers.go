@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 )
 
 // A consumer of many partitions parks a count at each, and pops when that is answered. Every pop is logged, so a leader tells
-// only as many consumers as there are ready jobs, in the order in which they came.
+// only as many consumers as there are ready jobs. They are drawn by lot. All partitions' lines have much the same order, so in
+// that order each would have to pass all the consumers that the others have just made busy.
 //
 // One that is told may be frozen, full, or busy with a job from elsewhere. So for as long as jobs are ready, the line is on
 // offer: whoever declines or is late is replaced, and by ever more others until somebody pops.
@@ -28,7 +30,9 @@ const (
 
 // offer belongs to a line whose requests all count the jobs of one queue.
 type offer struct {
-	told []notice
+	// waiting has the line's requests, each at its inOffer.
+	waiting []*Request
+	told    []notice
 	// misses counts in declines, since the last pop.
 	misses int
 	usual  time.Duration
@@ -42,6 +46,14 @@ type notice struct {
 	client clientID
 	at     time.Duration
 	late   bool
+}
+
+// leave is for a request that leaves the line.
+func (o *offer) leave(r *Request) {
+	last := len(o.waiting) - 1
+	o.waiting[r.inOffer], o.waiting[last].inOffer = o.waiting[last], r.inOffer
+	o.waiting[last] = nil
+	o.waiting = o.waiting[:last]
 }
 
 func (o *offer) patience() time.Duration {
@@ -91,6 +103,8 @@ func (rs *reads) joinOffer(r *Request, foundJobs bool) {
 	}
 	if o := line.offer; o != nil && !countAlike(line.front.query, r.query) {
 		line.offer, foundJobs = nil, o.open
+	} else if o != nil {
+		r.inOffer, o.waiting = len(o.waiting), append(o.waiting, r)
 	}
 	if foundJobs {
 		rs.wake(r.topic)
@@ -107,7 +121,7 @@ func (rs *reads) reconsider(line *parkedLine) {
 	}
 }
 
-// lineAhead is for a query that has an answer. If it is a count that came after others which still wait, it gives their topic.
+// lineAhead is for a query that has an answer. If it is a count that was not drawn, and others wait, it gives their topic.
 func (rs *reads) lineAhead(r *Request) state.Topic {
 	if r.query.GetDescribeQueue() == nil || r.told {
 		return 0
@@ -155,20 +169,21 @@ func (p *Partition) makeOffers(now time.Duration) {
 
 // makeOffer tells whether the line stays on offer.
 func (p *Partition) makeOffer(line *parkedLine, now time.Duration) bool {
-	rs, o, topic := &p.reads, line.offer, line.front.topic
+	rs, o := &p.reads, line.offer
 	wanted := line.len // Only a leader sees the pops.
 	if p.leader != nil && p.Serving() {
 		if reply, wait := p.views.Query(line.front.query); wait != 0 {
-			*o = offer{told: emptied(o.told), usual: o.usual}
+			o.told, o.misses, o.open = emptied(o.told), 0, false
 			return false
 		} else if reply.Error == nil {
 			expected := o.expected(now)
 			wanted = min(int(reply.GetQueue().Ready)+o.misses/declinesPerExtra-expected, line.len)
 		}
 	}
-	othersWait := wanted < line.len
+	othersWait, lots := wanted < line.len, rand.NewPCG(uint64(p.id), uint64(now))
 	for range wanted {
-		r := rs.parked.takeFirst(topic)
+		r := o.waiting[lots.Uint64()%uint64(line.len)]
+		rs.parked.remove(r)
 		r.told, r.busy = true, othersWait
 		rs.woken, o.told = append(rs.woken, r), append(o.told, notice{client: r.clientID(), at: now})
 	}

@@ -38,14 +38,17 @@ func (c *consumers) apply(client int, cmd *api.Command) {
 	}
 }
 
-// told counts the consumers that have had an answer, which must be the first ones.
-func (c *consumers) told() int {
-	c.t.Helper()
-	waits := func(tag uint64) bool { return c.reply(tag) == nil }
-	n := len(slices.DeleteFunc(slices.Clone(c.counts[1:]), waits))
-	want(c.t, "one was passed over", slices.ContainsFunc(c.counts[1:n+1], waits), false)
-	return n
+// answered lists the consumers that have had an answer.
+func (c *consumers) answered() (clients []int) {
+	for client, tag := range c.counts {
+		if c.answers[tag] != nil {
+			clients = append(clients, client)
+		}
+	}
+	return clients
 }
+
+func (c *consumers) told() int { return len(c.answered()) }
 
 func (c *consumers) wait(span time.Duration) {
 	for end := c.now + span; c.now < end; c.now += time.Millisecond {
@@ -59,11 +62,11 @@ func TestEachJobWakesOneConsumer(t *testing.T) {
 		c.apply(0, push())
 		want(t, "told", c.told(), job)
 	}
-	want(t, "it hears that others wait", c.reply(c.counts[1]).Busy, true)
+	want(t, "it hears that others wait", c.reply(c.counts[c.answered()[0]]).Busy, true)
 	newcomer := c.count(101, time.Second)
 	want(t, "a newcomer waits its turn", c.reply(newcomer) == nil, true)
 	want(t, "a count that does not wait is answered", c.reply(c.count(102, 0)).GetQueue().Ready, 3)
-	for client := 1; client <= 3; client++ {
+	for _, client := range c.answered() {
 		c.apply(client, pop(0))
 	}
 	c.pass(10 * time.Second)
@@ -77,15 +80,15 @@ func TestAJobGetsPastAThousandFrozenConsumersSoon(t *testing.T) {
 	want(t, "told after the first was late", c.told(), 3)
 	c.wait(200 * time.Millisecond)
 	want(t, "told", c.told(), 1000)
-	want(t, "the last hears that others wait", c.reply(c.counts[1000]).Busy, false)
+	want(t, "the last hear that nobody else waits", slices.ContainsFunc(c.counts[1:], func(tag uint64) bool { return !c.reply(tag).Busy }), true)
 }
 
 func TestAConsumerThatDeclinesIsReplacedAtOnce(t *testing.T) {
 	c := newConsumers(t, 10)
 	c.apply(0, push())
-	c.count(5, 0)
+	c.count(11, 0)
 	want(t, "told after another's count", c.told(), 1)
-	c.count(1, 0)
+	c.count(c.answered()[0], 0)
 	want(t, "told", c.told(), 2)
 }
 
@@ -93,11 +96,12 @@ func TestFarConsumersAreGivenTheirTime(t *testing.T) {
 	c := newConsumers(t, 1000)
 	var woken int
 	for range 30 {
-		before := c.told()
+		clear(c.answers)
 		c.apply(0, push())
+		first := c.answered()[0]
 		c.wait(70 * time.Millisecond)
-		c.apply(before+1, pop(0))
-		woken = c.told() - before
+		c.apply(first, pop(0))
+		woken = c.told()
 	}
 	want(t, "woken by the last job", woken, 1)
 }
@@ -117,7 +121,16 @@ func TestAJobBehindATakenOneWakesTheNextConsumer(t *testing.T) {
 	c := newConsumers(t, 10)
 	c.apply(0, &api.Command{Effects: slices.Concat(push().Effects, push().Effects)})
 	want(t, "told of two", c.told(), 2)
-	c.apply(1, pop(0))
+	c.apply(c.answered()[0], pop(0))
 	c.wait(30 * time.Millisecond)
 	want(t, "told after the second was late", c.told(), 4)
+}
+
+// In the order of their coming, every partition would ask the same consumer next.
+func TestConsumersAreNotToldInTheOrderOfTheirComing(t *testing.T) {
+	c := newConsumers(t, 1000)
+	for range 20 {
+		c.apply(0, push())
+	}
+	want(t, "one of the later half is told", slices.Max(c.answered()) > 500, true)
 }

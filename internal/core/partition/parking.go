@@ -67,6 +67,9 @@ func (l *parkingLot) remove(r *Request) {
 	if r.isPoll() {
 		l.crowd.remove(r)
 	}
+	if o := r.parkedIn.offer; o != nil {
+		o.leave(r)
+	}
 	r.parkedIn.remove(r)
 	if r.parkedIn.len == 0 {
 		delete(l.lines, r.topic)

@@ -68,6 +68,7 @@ type Request struct {
 	parkedIn      *parkedLine
 	ahead, behind *Request
 	inHeap        int
+	inOffer       int
 	// What it counts for there, and its neighbours among its client's requests. See shares.
 	waitingWeight int
 	older, newer  *Request

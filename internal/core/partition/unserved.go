@@ -11,10 +11,7 @@ import (
 
 // Unserved is a parked request for which the state has something. Only one of the fields Query and Pop is set.
 type Unserved struct {
-	Caller Caller
-	Tag    uint64
-	// First says that it is at the front of its line.
-	First bool
+	Tag   uint64
 	Query *api.Query
 	Pop   *api.Pop
 }
@@ -29,7 +26,7 @@ func (p *Partition) Unserved() (found []Unserved, asked int) {
 	for _, r := range p.reads.parked.byDeadline {
 		asked++
 		if reply, topic := p.views.Query(proto.CloneOf(r.query)); topic == 0 && hasNews(reply) {
-			found = append(found, Unserved{Caller: r.caller, Tag: r.tag, First: r.ahead == nil, Query: r.query})
+			found = append(found, Unserved{Tag: r.tag, Query: r.query})
 		}
 	}
 	if l := p.leader; l != nil {
@@ -38,7 +35,7 @@ func (p *Partition) Unserved() (found []Unserved, asked int) {
 				continue
 			}
 			if asked++; p.views.EstimateWork(r.command) > 0 {
-				found = append(found, Unserved{Caller: r.caller, Tag: r.tag, First: r.ahead == nil, Pop: r.command.Effects[0].GetPop()})
+				found = append(found, Unserved{Tag: r.tag, Pop: r.command.Effects[0].GetPop()})
 			}
 		}
 	}

@@ -1,39 +1,42 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	"keelson.dev/keelson/api"
 )
 
-// countTicks is for how long the first count in a line may wait beside ready jobs, of which other consumers have been told.
+// countTicks is for how long counts may wait beside ready jobs, of which other consumers have been told, and none of them be answered.
 const countTicks = 20
 
 // waitCheck is what a replica's last check has found.
 type waitCheck struct {
 	applied uint64
-	// passedOver has the ticks for which each first count has been unserved, by its tag.
-	passedOver map[uint64]int
+	// counts are the tags of those that were unserved. None has left them for so many ticks.
+	counts []uint64
+	ticks  int
 }
 
 // checkWaits demands at each tick that nothing stays parked for which there is something.
 func (h *hosted) checkWaits() {
-	if h.partition == nil || h.partition.Applied() == h.waits.applied && len(h.waits.passedOver) == 0 {
+	if h.partition == nil || h.partition.Applied() == h.waits.applied && len(h.waits.counts) == 0 {
 		return
 	}
-	c, before := h.s.c, h.waits.passedOver
-	h.waits = waitCheck{h.partition.Applied(), map[uint64]int{}}
+	c, before := h.s.c, h.waits
+	h.waits = waitCheck{applied: h.partition.Applied()}
 	unserved, asked := h.partition.Unserved()
 	c.counts["waits checked"] += asked
 	h.touched = h.touched || h.partition.Stopped() // A read has failed.
 	for _, u := range unserved {
-		if u.Query.GetDescribeQueue() != nil && u.First {
-			h.waits.passedOver[u.Tag] = before[u.Tag] + 1
-		}
-		c.require(u.Query.GetDescribeQueue() != nil && h.waits.passedOver[u.Tag] < countTicks, served,
-			"node %d has left %v%v parked in partition %d", h.s.id, u.Query, u.Pop, h.Group)
+		c.require(u.Query.GetDescribeQueue() != nil, served, "node %d has left %v%v parked in partition %d", h.s.id, u.Query, u.Pop, h.Group)
+		h.waits.counts = append(h.waits.counts, u.Tag)
 	}
+	if len(before.counts) > 0 && !slices.ContainsFunc(before.counts, func(tag uint64) bool { return !slices.Contains(h.waits.counts, tag) }) {
+		h.waits.ticks = before.ticks + 1
+	}
+	c.require(h.waits.ticks < countTicks-1, served, "node %d tells no consumer of the ready jobs in partition %d", h.s.id, h.Group)
 }
 
 // startWaiters adds the requests that only wait to a user's load.

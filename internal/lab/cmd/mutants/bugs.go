@@ -195,6 +195,9 @@ var bugs = []bug{
 	{"parked-watch-is-forgotten", []edit{
 		{"internal/core/view/state/watches.go", "return !awaited(w.Topic)", "return true"},
 	}},
+	{"deposed-leader-tells-no-consumer", []edit{
+		{"internal/core/partition/offers.go", "wanted := line.len //", "wanted := 0 //"},
+	}},
 	{"late-consumer-is-not-replaced", []edit{
 		{"internal/core/partition/offers.go", "case now >= n.at+o.patience():", "case false:"},
 	}},
