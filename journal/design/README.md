@@ -42,6 +42,8 @@
 | [Busy keys](busy-keys.md) | Readers of a contended key take turns at the leader. Plain retry collapsed. |
 | [Prefetching](prefetching.md) | A claim brings the keys that workers have learned its runs will read, each with a turn. Runs that meet on keys go to one worker at a time. |
 | [Ready work](ready-work.md) | Jobs and runs wait in one kind of index, with priorities and fair turns among tenants. |
+| [Narrow wake-ups](narrow-wake-ups.md) | A job wakes one consumer, and a write only its own watches. The simulator and the fuzzer demand that none is lost. |
+| [Retention that glides](gliding-retention.md) | The retentions' clock trails by a second, and a trim's search is rehearsed off the loop. |
 | [One queue over many partitions](pops-across-partitions.md) | A consumer waits for a count in each partition, and pops only where there are jobs. |
 | [Abandoned pops](abandoned-pops.md) | A pop whose caller has gone is sent once more as abandoned, and the log gives back what it took. |
 | [Limits across partitions](limits.md) | One slot counts for each limit, and gives a permit to each job or run. |

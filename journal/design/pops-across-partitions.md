@@ -12,7 +12,7 @@ also lost to a busy one.
 
 **Park a count at every partition**, and pop where it says that there are jobs. A count takes nothing, so one
 for each queue and partition serves all callers of a driver. It costs a second commit before the job arrives,
-and when several processes see the same job, all but one log an empty pop.
+and when several processes see the same job, all but one log an empty pop. (That ended with [narrow wake-ups](narrow-wake-ups.md).)
 
 `keelson bench queue`, 15 nodes, 5 partitions, 4 connections, 3 s each, alternating, two rounds. The machine
 was shared, with a load of 40 to 50 on 32 cores, so read these as ratios. Latency is from the push to the handler.

@@ -23,6 +23,8 @@ func (p *Partition) Unserved() (found []Unserved, asked int) {
 		return nil, 0
 	}
 	defer p.failOnBadRead()
+	p.views.UseWatches(nil) // They would vouch for themselves.
+	defer p.views.UseWatches(&p.reads.watches)
 	for _, r := range p.reads.parked.byDeadline {
 		asked++
 		if reply, topic := p.views.Query(proto.CloneOf(r.query)); topic == 0 && hasNews(reply) {

@@ -199,7 +199,7 @@ var bugs = []bug{
 		{"internal/core/partition/offers.go", "wanted := line.len //", "wanted := 0 //"},
 	}},
 	{"late-consumer-is-not-replaced", []edit{
-		{"internal/core/partition/offers.go", "case now >= n.at+o.patience():", "case false:"},
+		{"internal/core/partition/offers.go", "n.late, o.misses = true, o.misses+declinesPerExtra", "pops++"},
 	}},
 	{"record-wakes-no-reader", []edit{
 		{"internal/core/view/stream/stream.go", "tx.Wake(s.topic(tx))\n\treturn state.Lend", "return state.Lend"},
@@ -360,6 +360,7 @@ var pointedTests = map[string]pointedTest{
 	"terms-share-numbers":             {"./internal/core/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
 	"forgotten-era-is-an-ancestor":    {"./internal/core/replica", "TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany"},
 	"vouch-trusts-an-overtaken-log":   {"./internal/node", "TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf"},
+	"late-consumer-is-not-replaced":   {"./internal/core/partition", "TestAJobGetsPastAThousandFrozenConsumersSoon"},
 	"listing-lacks-a-key":             {"./internal/lab/fuzz", "TestSeedsWithManyWatchedKeys"},
 	"parked-watch-is-forgotten":       {"./internal/lab/fuzz", "TestSeedsWithManyWatchedKeys"},
 	"leader-proposes-at-once":         {"./internal/core/replica", "TestALeaderLogsNoProposalWhileAnEarlierLeadersEntryCanStillBeCommitted"},
