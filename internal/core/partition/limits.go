@@ -142,12 +142,15 @@ const (
 	remoteStepPatience = 250 * time.Millisecond
 
 	// A near worker may always take leastClaimPatience to follow an answer with a new claim. The leader remembers up to
-	// maxUnfollowed such answers for each of maxNearWorkers, for forgetUnfollowed, which is longer than the lease of a
+	// maxUnfollowed such answers for each of maxZonedWorkers, for forgetUnfollowed, which is longer than the lease of a
 	// worker that has frozen. See nearby.go.
 	leastClaimPatience = 2 * time.Millisecond
 	maxUnfollowed      = 16
-	maxNearWorkers     = 4096
+	maxZonedWorkers    = 4096
 	forgetUnfollowed   = 5 * time.Second
+
+	// farTurn is how long a far worker is passed over while the window holds.
+	farTurn = 750 * time.Millisecond
 
 	// After a late claim it stays behind for lateFactor * lateness² / patience, and longestBehind at most.
 	lateFactor    = 4

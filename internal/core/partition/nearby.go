@@ -13,22 +13,28 @@ import (
 // A pop that waits is a consumer with nothing to do. A claim is not, since a worker parks several and keeps them parked
 // however slow it is. But it follows each answer with a new claim, and the time that this takes shows whether it is
 // overloaded, paused, out of credit or behind a bad link.
+//
+// While the window holds claims back, the near ones would take all of its room. So a far worker then goes first once in farTurn.
 
 // pollRank orders a line of polls, from the first to be served to the last.
 type pollRank int
 
 const (
+	// rankPassedOver is that of a worker of rankFar whose turn has come.
+	rankPassedOver pollRank = iota
 	// rankNear is also that of a poll if it, or the leader, names no zone.
-	rankNear pollRank = iota
+	rankNear
 	// rankFar is also that of a near worker that says it is busy, which so takes turns with the far ones.
 	rankFar
 	// rankBehind is that of a near worker that is late with a claim, or has just been.
 	rankBehind
 )
 
-// nearWorker is what the leader knows about the holder of a lease in its own zone.
-type nearWorker struct {
+// zonedWorker is what the leader knows about the holder of a lease who names its zone.
+type zonedWorker struct {
 	busy bool
+	// servedAt is when it was first heard of, or one of its claims last went into an entry.
+	servedAt time.Duration
 	// answered has the times of the answers that no new claim has followed yet, oldest first.
 	answered []time.Duration
 	// behindUntil ends the time for which it counts as behind because a claim came late.
@@ -47,17 +53,17 @@ func (l *leader) locate(r *Request) {
 	}
 	r.far = r.command.Zone != l.zone
 	claim := r.command.Effects[0].GetClaim()
-	if r.far || claim == nil {
+	if claim == nil {
 		return
 	}
 	key := leaseOnTopic{r.topic, claim.Lease}
-	w := l.nearWorkers[key]
+	w := l.zonedWorkers[key]
 	if w == nil {
-		if len(l.nearWorkers) == maxNearWorkers {
-			clear(l.nearWorkers) // Most are of leases that have ended, and the others come back with their next claims.
+		if len(l.zonedWorkers) == maxZonedWorkers {
+			clear(l.zonedWorkers) // Most are of leases that have ended, and the others come back with their next claims.
 		}
-		w = new(nearWorker)
-		l.nearWorkers[key] = w
+		w = &zonedWorker{servedAt: l.host.Mono()}
+		l.zonedWorkers[key] = w
 	}
 	r.worker, w.busy = w, claim.Busy
 	w.noteClaim(l.host.Mono(), l.claimPatience())
@@ -77,7 +83,7 @@ func (l *leader) claimPatience() time.Duration {
 // noteClaim keeps a worker behind for a while if it was late. One that is short of CPU runs in bursts, and sends all
 // of its claims in each. If that made it near again, it would get work just before every stall. The time grows with
 // the square of the lateness, because a healthy worker is often late by a little.
-func (w *nearWorker) noteClaim(now, patience time.Duration) {
+func (w *zonedWorker) noteClaim(now, patience time.Duration) {
 	if late := w.lateness(now, patience); late > 0 {
 		behind := time.Duration(lateFactor * float64(late) * float64(late) / float64(patience))
 		w.behindUntil = max(w.behindUntil, now+min(behind, longestBehind))
@@ -85,13 +91,13 @@ func (w *nearWorker) noteClaim(now, patience time.Duration) {
 	w.dropOldest()
 }
 
-func (w *nearWorker) noteAnswer(now time.Duration) {
+func (w *zonedWorker) noteAnswer(now time.Duration) {
 	if len(w.answered) < maxUnfollowed {
 		w.answered = append(w.answered, now)
 	}
 }
 
-func (w *nearWorker) dropOldest() {
+func (w *zonedWorker) dropOldest() {
 	if len(w.answered) > 0 {
 		w.answered = w.answered[:copy(w.answered, w.answered[1:])]
 	}
@@ -99,7 +105,7 @@ func (w *nearWorker) dropOldest() {
 
 // lateness is by how much an answer has gone without a new claim for longer than patience. An old one is
 // forgotten, since both copies of a claim that was sent twice are answered, and only one claim follows.
-func (w *nearWorker) lateness(now, patience time.Duration) time.Duration {
+func (w *zonedWorker) lateness(now, patience time.Duration) time.Duration {
 	for len(w.answered) > 0 && now-w.answered[0] > forgetUnfollowed {
 		w.dropOldest()
 	}
@@ -114,16 +120,21 @@ func (l *leader) sortPolls(topic state.Topic) {
 	if l.zone == "" || !l.polls.mayOrder(topic, l.host.Mono()) {
 		return
 	}
-	now, patience := l.host.Mono(), l.claimPatience()
+	now, patience, crowded := l.host.Mono(), l.claimPatience(), l.hasWindow()
 	rank := func(r *Request) pollRank {
 		switch w := r.worker; {
-		case w != nil && (now < w.behindUntil || w.lateness(now, patience) > 0):
+		case w != nil && !r.far && (now < w.behindUntil || w.lateness(now, patience) > 0):
 			return rankBehind
-		case r.far || w != nil && w.busy:
-			return rankFar
+		case !r.far && (w == nil || !w.busy):
+			return rankNear
+		case w != nil && crowded && now-w.servedAt >= farTurn:
+			return rankPassedOver
 		}
-		return rankNear
+		return rankFar
 	}
 	l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) <= rankFar })
-	l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) == rankNear })
+	l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) <= rankNear })
+	if crowded {
+		l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) == rankPassedOver })
+	}
 }

@@ -84,9 +84,9 @@ type Request struct {
 	lease uint64
 	// withdrawn is set for a poll whose caller went away while it was on its way through the log.
 	withdrawn bool
-	// far is set for a poll from another zone than the leader's, and worker for a claim from the same.
+	// far is set for a poll from another zone than the leader's, and worker for a claim from any.
 	far    bool
-	worker *nearWorker
+	worker *zonedWorker
 }
 
 // Command is nil unless the request is a command that has passed its checks. It must not be changed.
