@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"testing"
@@ -15,6 +16,10 @@ const (
 	forEver                                = 1 << 30
 )
 
+var deskWindow = partition.Window{
+	Steps: testWindow, Delay: 5 * time.Millisecond, Memory: time.Second, Patience: time.Second, BulkPatience: 3 * time.Second,
+}
+
 // fleet is the workers of one workflow. They follow each answer at once with the next claim or step.
 type fleet struct {
 	d                         *desk
@@ -22,6 +27,11 @@ type fleet struct {
 	stepsPerRun               uint32
 	// farKey, if set, is written by each step, in a partition that never answers.
 	farKey string
+	// opensCall has each step begin an outside call, which never ends.
+	opensCall bool
+	// lag is how many turns it takes to follow an answer with a step, and claimLimit is runsPerClaim unless it is set.
+	lag        int
+	claimLimit uint32
 
 	lease  uint64
 	claims []uint64
@@ -34,6 +44,8 @@ type fleetStep struct {
 	tag    uint64
 	hold   *api.Hold
 	number uint32
+	// due counts the turns until one that has no tag yet is sent.
+	due int
 }
 
 func newWindowDesk(t *testing.T) *desk {
@@ -41,7 +53,7 @@ func newWindowDesk(t *testing.T) *desk {
 	halves := []*api.Partition{{Id: 1, SlotEnd: api.Slots / 2}, {Id: 2, Slot: api.Slots / 2, SlotEnd: api.Slots}}
 	d := newDeskOf(t, 1, halves...)
 	d.p.SetLayout(&api.Layout{Version: 1, Settings: api.DefaultSettings(), Nodes: []*api.Node{{Id: 1, Zone: "a"}}, Partitions: halves})
-	d.p.SetWindow(partition.Window{Steps: testWindow, Delay: 5 * time.Millisecond, Patience: time.Second})
+	d.p.SetWindow(deskWindow)
 	d.glance = time.Microsecond // The quickest entry must take some time.
 	d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}})
 	return d
@@ -78,20 +90,36 @@ func (f *fleet) step(hold *api.Hold, number uint32) {
 	if number == f.stepsPerRun {
 		return
 	}
-	cmd := &api.Command{Step: &api.Step{Hold: hold, Place: &api.Place{Number: number}, Name: "s", Kind: api.StepKind_STEP_KIND_VALUE}}
-	if f.farKey != "" {
-		cmd.Step.Kind, cmd.Effects = api.StepKind_STEP_KIND_COMMIT, []*api.Effect{{Kind: &api.Effect_Add{Add: &api.Add{Key: f.farKey, Delta: 1}}}}
+	f.sendIn(f.lag, hold, number)
+}
+
+func (f *fleet) sendIn(turns int, hold *api.Hold, number uint32) {
+	if turns > 0 {
+		f.steps = append(f.steps, fleetStep{hold: hold, number: number, due: turns})
+		return
 	}
-	f.steps = append(f.steps, fleetStep{f.send(cmd), hold, number})
+	cmd := &api.Command{Step: &api.Step{Hold: hold, Place: &api.Place{Number: number}, Name: "s", Kind: api.StepKind_STEP_KIND_VALUE}}
+	switch {
+	case f.farKey != "":
+		cmd.Step.Kind, cmd.Effects = api.StepKind_STEP_KIND_COMMIT, []*api.Effect{{Kind: &api.Effect_Add{Add: &api.Add{Key: f.farKey, Delta: 1}}}}
+	case f.opensCall:
+		cmd.Step.Kind, cmd.Step.Retry = api.StepKind_STEP_KIND_CALL, &api.Retry{Postponed: true}
+	case number == f.stepsPerRun-1: // The run leaves its worker.
+		cmd.Step.Kind, cmd.Step.Wait, cmd.Step.Yield = api.StepKind_STEP_KIND_WAIT, &api.Wait{Signal: "s"}, true
+	}
+	f.steps = append(f.steps, fleetStep{tag: f.send(cmd), hold: hold, number: number})
 }
 
 func (f *fleet) turn() {
 	steps := f.steps
 	f.steps = nil
 	for _, s := range steps {
-		if f.d.reply(s.tag) == nil {
+		switch {
+		case s.due > 0:
+			f.sendIn(s.due-1, s.hold, s.number)
+		case f.d.reply(s.tag) == nil:
 			f.steps = append(f.steps, s)
-		} else {
+		default:
 			f.step(s.hold, s.number+1)
 		}
 	}
@@ -106,7 +134,7 @@ func (f *fleet) turn() {
 		return reply != nil
 	})
 	for len(f.claims) < parkedClaims {
-		cmd := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: f.lease, Limit: runsPerClaim, Sources: []*api.Claim_Source{{Workflow: f.workflow}}}}})
+		cmd := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: f.lease, Limit: cmp.Or(f.claimLimit, runsPerClaim), Sources: []*api.Claim_Source{{Workflow: f.workflow}}}}})
 		cmd.WaitMs = uint32(api.MaxWait.Milliseconds())
 		f.claims = append(f.claims, f.send(cmd))
 	}
@@ -139,8 +167,7 @@ func TestASaturatedLeaderFinishesRunsBeforeItStartsOthers(t *testing.T) {
 	d := newWindowDesk(t)
 	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 4}, 300)
 	d.saturate()
-	// Runs that are on their way to a worker are not counted, so a second window's worth can follow them.
-	if most := d.slowRounds(150, f); most < testWindow || most > 2*testWindow+runsPerClaim {
+	if most := d.slowRounds(150, f); most < testWindow || most > testWindow+runsPerClaim {
 		t.Errorf("%d steps were unanswered at once, with a window of %d", most, testWindow)
 	}
 	want(t, "runs claimed", f.runs, 300)
@@ -173,7 +200,7 @@ func TestALeaderWithTimeToSpareHoldsNoClaimBackHoweverSlowItsEntries(t *testing.
 
 func TestRunsThatWaitForOthersTakeNoRoomInTheWindow(t *testing.T) {
 	farKey, _ := nameIn(1, "test", "k", 0)
-	for name, f := range map[string]fleet{"a dead partition": {stepsPerRun: 1, farKey: farKey}, "a slow outside call": {}} {
+	for name, f := range map[string]fleet{"a dead partition": {stepsPerRun: 1, farKey: farKey}, "a slow outside call": {stepsPerRun: 1, opensCall: true}} {
 		t.Run(name, func(t *testing.T) {
 			d := newWindowDesk(t)
 			f.namespace, f.workflow = "test", "w"
@@ -216,4 +243,80 @@ func TestAWindowThatStaysFullLetsEachWorkflowStartSomeRuns(t *testing.T) {
 	want(t, "claims are shown as held", d.p.ClaimsHeldFor() > time.Second/2, true)
 	d.slowRounds(55, hog, other)
 	want(t, "runs after twice the patience", other.runs, 2*runsPerClaim)
+}
+
+func TestRunsTakeRoomWhileTheirWorkersAreOnTheirWayBack(t *testing.T) {
+	d := newWindowDesk(t)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 3, lag: 6}, 300)
+	d.saturate()
+	if most := d.slowRounds(100, f); most < testWindow || most > testWindow+runsPerClaim {
+		t.Errorf("%d runs were under way at once, with a window of %d", most, testWindow)
+	}
+	want(t, "further runs have followed them", f.runs > 2*testWindow, true)
+}
+
+func TestRunsThatDoNotComeBackLoseTheirRoom(t *testing.T) {
+	d := newWindowDesk(t)
+	window := deskWindow
+	window.Patience = time.Minute
+	d.p.SetWindow(window)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 1, lag: forEver}, 300)
+	d.saturate()
+	d.busyRounds(12, f)
+	want(t, "runs within half of the memory", f.runs, testWindow)
+	d.busyRounds(30, f)
+	want(t, "runs after the memory", f.runs, 2*testWindow)
+}
+
+// busyRounds is slowRounds with other commands, which keep the leader saturated.
+func (d *desk) busyRounds(n int, f *fleet) {
+	for range n {
+		d.send(only(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: f.nearKey()}}}))
+		d.slowRounds(1, f)
+	}
+}
+
+func (f *fleet) nearKey() string {
+	key, _ := nameIn(0, f.namespace, "k", 0)
+	return key
+}
+
+func TestAWindowThatNoLongerHoldsOpensByDegrees(t *testing.T) {
+	d := newWindowDesk(t)
+	window := deskWindow
+	window.Doubling = 200 * time.Millisecond
+	d.p.SetWindow(window)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: forEver}, 600)
+	d.saturate()
+	d.slowRounds(8, f)
+	d.p.SetTimeToSpare(true)
+	if d.slowRounds(9, f); f.runs <= testWindow+runsPerClaim || f.runs > 3*testWindow {
+		t.Errorf("%d runs are under way after about one doubling of a window of %d", f.runs, testWindow)
+	}
+	d.slowRounds(40, f)
+	want(t, "runs claimed", f.runs, 600)
+}
+
+func TestABacklogPassesAFullWindowLessOftenThanAFewRuns(t *testing.T) {
+	d := newWindowDesk(t)
+	const bulk = 40
+	hog, backlog := d.join(fleet{namespace: "test", workflow: "hog", stepsPerRun: forEver}, 300), d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 1, claimLimit: bulk}, 200)
+	d.saturate()
+	d.slowRounds(8, hog)
+	d.slowRounds(80, hog, backlog)
+	want(t, "runs after twice the patience for a few", backlog.runs, 0)
+	d.slowRounds(40, hog, backlog)
+	want(t, "runs after the patience for many", backlog.runs, bulk)
+}
+
+func TestFarWorkersGetATurnAtAWindowThatNearOnesWouldFill(t *testing.T) {
+	d := newWindowDesk(t)
+	near, far := d.join(fleet{namespace: "test", workflow: "w", zone: "a", stepsPerRun: 1}, 1500), d.join(fleet{namespace: "test", workflow: "w", zone: "b", stepsPerRun: 1}, 0)
+	d.saturate()
+	d.slowRounds(20, near, far)
+	before := far.runs
+	d.slowRounds(60, near, far)
+	if got := far.runs - before; got == 0 || got > near.runs/4 {
+		t.Errorf("the far workers got %d runs, and the near ones %d", got, near.runs)
+	}
 }

@@ -14,9 +14,12 @@ func windowOf(seed uint64) *partition.Window {
 	if random.IntN(4) == 0 {
 		return nil
 	}
-	return &partition.Window{
+	w := &partition.Window{
 		Steps: of(1, 1, 2, 8), Delay: time.Duration(of(0, 0, 1, 5)) * time.Millisecond, Patience: time.Duration(of(1, 10, 100)) * time.Millisecond,
+		Doubling: time.Duration(of(0, 10, 100)) * time.Millisecond, Memory: time.Duration(of(2, 50, 500)) * time.Millisecond,
 	}
+	w.BulkPatience = w.Patience
+	return w
 }
 
 // checkWindow demands that claims which have work are served in time. Their ends at their own deadlines would hide those that are not.
