@@ -18,8 +18,10 @@ func (l *lease) keepClaiming(most int, extra bool) {
 	}
 	for {
 		l.isolation.awaitOver(l.ctx)
-		l.pace.awaitRoom(l.ctx)
-		limit := l.credit.reserve(l.ctx, most)
+		if extra && l.pace.holdsClaims() { // If all of them waited, they would bring a longer line as soon as this one is gone.
+			return
+		}
+		limit := l.credit.reserve(l.ctx, l.pace.awaitRoom(l.ctx, most))
 		if limit == 0 || l.isStopping() || isClosed(l.split) {
 			return
 		}

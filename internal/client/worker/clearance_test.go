@@ -117,7 +117,7 @@ func TestNoCodeBeginsAndNoRunIsClaimedWhileTheProcessorsAreBehind(t *testing.T) 
 		}
 		synctest.Wait()
 		p.noteDelay(2 * maxSchedulingDelay)
-		go func() { p.awaitRoom(t.Context()); claimed.Store(true) }()
+		go func() { p.awaitRoom(t.Context(), claimLimit); claimed.Store(true) }()
 		for batches := 1; batches <= 3; batches++ {
 			if synctest.Wait(); int(begun.Load()) != batches*p.batch || claimed.Load() != (batches == 3) {
 				t.Errorf("after %d good measurements, %d have begun, and claiming is %v", batches-1, begun.Load(), claimed.Load())

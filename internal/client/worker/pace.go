@@ -18,6 +18,15 @@ const maxSchedulingDelay = 60 * time.Millisecond
 // doubles with each such piece that has not returned. So steps never stop, and little is added to the delay.
 const slowBatchEvery, dangerousDelay = time.Second, leaseTime / 8
 
+const (
+	// A batch has so many pieces of code for each processor. If all of them compute, each adds 10 ms to the delay.
+	batchPerProcessor = 6
+	// A line is long from longLine pieces on, and longLineBatches batches. The worker then takes in no runs until that is gone,
+	// or it would hold ever more that only wait. Runs of many steps may never let it end, so it takes a few in each linePatience.
+	longLine, longLineBatches = 4 * claimLimit, 4
+	linePatience              = time.Second
+)
+
 // pace keeps steps that compute from starving the worker's renewals. Go has no priorities, and nothing tells code that computes from
 // code that waits. So code begins a batch at a time, and the next batch only once a goroutine has soon got a processor.
 type pace struct {
@@ -28,18 +37,19 @@ type pace struct {
 	mu sync.Mutex
 	// running counts the code that has begun and not returned, and recent the part of it that has begun since the last good measurement.
 	running, recent int
-	// line is served from its end, since those who have just come need not ask their home again. No claim adds to it meanwhile.
+	// line is served from its end, since those who have just come need not ask their home again. So it must often be empty.
 	line      []chan struct{}
 	measuring bool
 	// behindFor is how long the measurements since code was last let in have taken.
 	behindFor time.Duration
 	// singles has the turns of the code that has begun singly since the last batch, and not returned.
 	singles []chan struct{}
-	// drained is made at a bad measurement, and closed once the line is empty.
-	drained chan struct{}
+	// drained is made at a bad measurement or when the line is long, and closed once that is empty. wasBehind says that it was the first.
+	drained   chan struct{}
+	wasBehind bool
 }
 
-func (p *pace) init() { p.batch = 2 * runtime.GOMAXPROCS(0) }
+func (p *pace) init() { p.batch = batchPerProcessor * runtime.GOMAXPROCS(0) }
 
 // begin returns true once code may begin, and end must then get the turn. It gives up when either channel is closed.
 func (p *pace) begin(stopped, stopping <-chan struct{}) (turn chan struct{}, ok bool) {
@@ -71,6 +81,9 @@ func (p *pace) join() (admitted chan struct{}) {
 	if p.line = append(p.line, admitted); !p.measuring {
 		p.measuring = true
 		go p.measure()
+	}
+	if len(p.line) >= max(longLine, longLineBatches*p.batch) {
+		p.holdClaimsLocked()
 	}
 	return admitted
 }
@@ -123,8 +136,9 @@ func (p *pace) noteDelay(delay time.Duration) (waiting bool) {
 	if delay <= maxSchedulingDelay || delay <= dangerousDelay && p.behindFor >= slowBatchEvery {
 		p.recent, p.behindFor, p.singles = 0, 0, nil
 		p.batches.Add(1)
-	} else if p.drained == nil {
-		p.drained = make(chan struct{})
+	} else {
+		p.wasBehind = true
+		p.holdClaimsLocked()
 	}
 	if p.behindFor >= slowBatchEvery<<len(p.singles) {
 		p.admitSingleLocked()
@@ -132,22 +146,44 @@ func (p *pace) noteDelay(delay time.Duration) (waiting bool) {
 	p.admitLocked()
 	if p.measuring = len(p.line) > 0; !p.measuring && p.drained != nil {
 		close(p.drained)
-		p.drained = nil
+		p.drained, p.wasBehind = nil, false
 	}
 	return p.measuring
 }
 
-// awaitRoom returns once the worker may take in more runs, or ctx has ended.
-func (p *pace) awaitRoom(ctx context.Context) {
+func (p *pace) holdClaimsLocked() {
+	if p.drained == nil {
+		p.drained = make(chan struct{})
+	}
+}
+
+// hold gives a nil channel unless claims must wait for the line.
+func (p *pace) hold() (drained <-chan struct{}, wasBehind bool) {
 	p.mu.Lock()
-	drained := p.drained
-	p.mu.Unlock()
-	if drained != nil {
+	defer p.mu.Unlock()
+	return p.drained, p.wasBehind
+}
+
+func (p *pace) holdsClaims() bool {
+	drained, _ := p.hold()
+	return drained != nil
+}
+
+// awaitRoom returns once the worker may take in more runs, or ctx has ended. It tells how many, up to most.
+func (p *pace) awaitRoom(ctx context.Context, most int) int {
+	for drained, _ := p.hold(); drained != nil; {
 		select {
 		case <-drained:
+			return most
 		case <-ctx.Done():
+			return most
+		case <-time.After(linePatience):
+		}
+		if _, wasBehind := p.hold(); !wasBehind {
+			return min(most, extraClaimLimit)
 		}
 	}
+	return most
 }
 
 // executeInTurn is execute at the worker's pace. The attempt is late if its code may not begin after all.

@@ -1,0 +1,61 @@
+package worker
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// paceWithLine has so many pieces of code waiting. The test gives the measurements.
+func paceWithLine(p *pace, n int) *pace {
+	p.batch, p.measuring = 8, true
+	for range p.batch + n {
+		p.join()
+	}
+	return p
+}
+
+func TestNoRunIsClaimedUntilALongLineIsGoneHoweverQuickTheProcessors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if p := paceWithLine(new(pace), longLine-1); p.holdsClaims() {
+			t.Error("a short line holds claims back")
+		}
+		p, room := paceWithLine(new(pace), longLine), make(chan int, 1)
+		go func() { room <- p.awaitRoom(t.Context(), claimLimit) }()
+		for waiting := true; waiting; waiting = p.noteDelay(0) {
+			if synctest.Wait(); len(room) > 0 {
+				t.Fatalf("runs are claimed while %d pieces of code wait", len(p.line))
+			}
+		}
+		if got := <-room; got != claimLimit {
+			t.Errorf("there is room for %d runs once the line is gone", got)
+		}
+	})
+}
+
+func TestALineThatNeverEndsLetsAFewRunsInUnlessTheProcessorsAreBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := paceWithLine(new(pace), longLine), time.Now()
+		if got := p.awaitRoom(t.Context(), claimLimit); got != extraClaimLimit || time.Since(began) != linePatience {
+			t.Errorf("there is room for %d runs after %v", got, time.Since(began))
+		}
+		p.noteDelay(2 * maxSchedulingDelay)
+		room := make(chan int, 1)
+		go func() { room <- p.awaitRoom(t.Context(), claimLimit) }()
+		if time.Sleep(time.Minute); len(room) > 0 {
+			t.Error("runs are claimed while the processors are behind")
+		}
+	})
+}
+
+// This worker has no driver, so a claim would end the test.
+func TestALongLineEndsTheExtraClaims(t *testing.T) {
+	l := callOf(t, time.Hour).run.lease
+	l.worker = new(worker)
+	l.isolation.init()
+	paceWithLine(&l.pace, longLine)
+	l.extraClaims.Store(1)
+	if l.keepClaiming(claimLimit, true); l.extraClaims.Load() != 0 {
+		t.Error("the loop is still counted")
+	}
+}
