@@ -183,7 +183,7 @@ In about the order of the work.
 | [overload](overload.md) | Working off an overload |
 | [The collector's share](collector-share.md) | A node that would collect often lets more garbage gather, as far as its memory has room. |
 | [A window of steps](window-of-steps.md) | A saturated leader finishes runs before it starts others. |
-| [What bounds a burst](bursts.md) | A crowd on a busy key renewed itself, and the window sees only a part of the steps under way. |
+| [What bounds a burst](bursts.md) | The worker's line of code starved its oldest runs, and the window saw only a part of the steps under way. |
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
 | [deleting](deleting.md) | Deleting runs, and erasing records |
