@@ -5,7 +5,7 @@ import "time"
 // CoreTimes are sums so far. What a system does not tell is zero.
 type CoreTimes struct {
 	at time.Time
-	// own is the process's. idle and all are those of the cores that it may run on, in seconds.
+	// own is the process's. idle and all are those of the cores that it may run on, in ticks of the kernel.
 	own       time.Duration
 	idle, all float64
 }
