@@ -63,6 +63,9 @@ A probe in the transport saw every busy connection to the silent node give up af
 [An independent test](../bugs/overload-under-test.md) traced the long gaps to clients that a busy node seldom answers. So the node's answers now pay for quick pings to those too:
 60 answers in 1.2 s for one connection, up to 64 connections (`transport/spare.go`). In virtual time, such a client leaves after 370 ms. No SDK has changed.
 
+On three real nodes, a client with 3 puts a second, beside one with 1,000, waited at most 1,348 ms in each of three pauses of its leader before, and 271 to 319 after.
+The busy one waited 392 to 471, and then 392 to 432. A pause of 300 ms caused no election.
+
 | option | why not |
 |---|---|
 | The node acknowledges each message within 40 ms | A worker whose claim is parked sends nothing, and every SDK would have to change. |

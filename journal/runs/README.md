@@ -41,3 +41,4 @@
 | [tests-replaced-for-format-13-fuzzer](tests-replaced-for-format-13-fuzzer.md) | The changes to the fuzzer and the simulator for format 13 |
 | [promises-with-rows-and-shelf](promises-with-rows-and-shelf.md) | The promises, with followers' rows, the shelf and the archive |
 | [peak-and-sleepers](peak-and-sleepers.md) | The peak and the sleepers, at full size |
+| [stalls-of-failover](stalls-of-failover.md) | The stalls of `failover.json`, and half of a large frame |
