@@ -2,7 +2,7 @@
 
 **The problem.** In the burst of `overload.json` on 32 cores, a step costs the nodes 150 µs, the Go workers 97 and the harness 49. The machine is full, and the target needs 220 in all.
 
-**The result. The changes below take about 10 µs off, where 75 were needed.** That is the sum of their shares in small profiles, and is less than two whole runs differ.
+**The result. The changes below take about 8 µs off, where 75 were needed.** That is the sum of their shares in small profiles, and is less than two whole runs differ.
 No single item in any process is over a few µs, and three changes that would have helped all code at once gained nothing or little.
 
 ## How it was measured
@@ -16,21 +16,21 @@ So a change's gain is that of its own functions in `perf record -e cpu-clock -g`
 
 ## Where it goes
 
-One steady run at 8,500 steps a second, in µs a step. The counts are from another, at 8,900.
+One steady run at 8,500 steps a second, in µs a step. The counts are from another, at 8,900, and the objects from `TestABookingAllocatesLittle`.
 
 | | all | in the kernel | system calls | context switches | objects, bytes |
 |---|---|---|---|---|---|
-| three nodes | 120 | 38 | 2.6 | 1.0 | 38, 14,000 |
-| the worker | 88 | 21 | 2.6 | 0.75 | 35, 3,500 |
+| three nodes | 120 | 38 | 2.5 | 1.0 | 38, 14,000 |
+| the worker | 88 | 21 | 2.5 | 0.75 | 35, 3,500 |
 | the generator | 36 | 15 | 1.9 | 0.64 | |
 | the gateway | 18 | 11 | 1.4 | 0.46 | |
 | the benchmark's own process | 6 | 3 | 0.2 | 0.1 | |
 
 - **The worker** has about 21 in `net/http`, which is the booking's own, and 7 in the scheduler. Go's monitor thread and writes to nodes have 4 each, and JSON 3.4. Decoding claims, `Goexit` and stacks have about 2 each. The check for values read in part does not show.
-- **The nodes** have about 14 in the log's writes and syncs, 10 in the scheduler, 8 in sockets and 3 in the monitor thread. Nearly half is applying entries. In a profile with every replica executing, no function of ours had over 1.3 by itself.
+- **The nodes** have about 14 in the log's writes and syncs, 10 in the scheduler, 8 in sockets and 3 in the monitor thread. A third is applying entries and taking rows, which came on since the cores were full. In a profile with every replica executing, no function of ours had over 1.3 by itself.
 - **The code runs cold.** Hundreds of functions take 0.2 to 0.4 µs each, though they do little. We infer misses of the instruction cache and of the predictors, since each wake-up runs a long path for a few steps.
 
-**The roofline.** The kernel's 88 µs are for 8.7 calls and 3 switches, so each of those costs about 7 µs here. What a step cannot avoid, at full size and with an entry every 3 ms:
+**The roofline.** The kernel's 88 µs are for 8.5 calls and 3 switches, so each of those costs 7 or 8 µs here. What a step cannot avoid, at full size and with an entry every 3 ms:
 
 | | calls and switches | µs |
 |---|---|---|
@@ -60,7 +60,7 @@ That is about 40 µs before the SDK and the generator do anything, and is an est
 **The writer.** Go runs a new goroutine ahead of all that wait. So after a batch of answers, each run's next command started a writer that ran at once, found one message, and took the connection for quiet.
 [An earlier try](direct-links.md) yielded too, and raised the p99. This one yields only to its own processor's queue, which wakes no thread, and the messages that it has waited for start no nap. A connection that has been quiet for 10 ms does not yield, so a renewal does not wait behind code that computes.
 
-Eight pairs ran side by side with and without it, at 700 and 1,000 bookings a second. The worker's CPU was lower in seven, by a median of 1.8%, and the harness's in seven, by 2%. The nodes' was higher in five, by a median of 0.7%.
+Eight pairs ran side by side with and without it, at 700 and 1,000 bookings a second. The worker's CPU was lower in seven, by a median of 1.7%, and the harness's in seven, by 2%. The nodes' was higher in six, by a median of 0.9%.
 The p50 to reserve was lower in six and the p99 in four, but those cores were full. In two pairs in turn it was higher: 12.5 and 25.6 ms against 10.0 and 16.5. **So its effect on the time to reserve is not known.**
 
 ## What failed
@@ -68,7 +68,7 @@ The p50 to reserve was lower in six and the p99 in four, but those cores were fu
 | idea | result |
 |---|---|
 | A profile-guided build of the node, for the fourth time | One follower ran each build, and then they changed places. Samples outside the kernel were 18,456 against 18,503, and 18,719 against 18,429. |
-| The node's code in huge pages, by `MADV_COLLAPSE` | The same follower was 2 to 4% cheaper than the other, whichever of the two had them. |
+| The node's code in huge pages, by `MADV_COLLAPSE` | One follower was 4% cheaper than the other when it had them, and 1% cheaper when the other did. |
 | The worker's and the generator's heaps in huge pages, joined and split again every 1.3 s | Medians of 78 against 80 µs, and 33 against 34. Means were 5 and 7% lower. A library should not do that to its user's process for so little, since joining pages can stall it. |
 | [A caller that wakes fetches its call, step, run and stack at once](../alternatives/fetch-on-waking.patch) | The functions that follow an answer took 6.8 µs against 7.4 and 7.8, and half of that gain was the observer's. The waiting moves into the fetch. |
 | [A follower fetches notes, and the rows that they replace, ahead](../alternatives/fetch-notes-ahead.patch) | 4 and 8% of taking rows, which is under 0.5 µs. |
@@ -78,7 +78,7 @@ We had guessed that the worker waited mostly for data that another core had writ
 ## Not built
 
 - **A vigil in the worker**, as a node has. Go's monitor thread wakes 2,500 times a second there, for about 2 µs a step at full size. A vigil holds a processor, which a library cannot make up for.
-- **Fewer measurements of fitness.** Nodes with slow entries ping each other over HTTP for 3 to 5% of their CPU in these runs. It goes by the clock, so we put it at 1 to 2 µs at full size.
+- **Fewer measurements of fitness.** Nodes with slow entries ping each other over HTTP for 3 to 6% of their CPU in these runs. It goes by the clock, so we put it at 1 to 2 µs at full size.
 - **The gateway's system calls.** It belongs to the example, which a comparison takes from each side's own tree.
 
 The first touch of a node's growing heap took 31 µs in one burst here, and making new files for the log 5. Both end once a node has grown.
