@@ -28,3 +28,4 @@ Each is one run, with under 1% stolen. The two changes were not timed apart.
 | before (`6c4d42c2`), cold | 16 | 123 | 0.10 | 135 |
 | after, cold | 24 | 18 | 0.01 | 160 |
 | after, warm | 351, for a reason that was not found | 19 | 0.09 | 159 |
+| after, cold, with 100,000 streams and 40 s (`e8a2ad09`) | 22 | 31 | 0.02 | 168 |

@@ -4,7 +4,7 @@ Each job woke every idle consumer, and each of them logged a pop. Each write wok
 scanned the change log.
 
 The figures are from `bin/stress`, with three nodes and all clients on three cores of a crowded machine. **Each is one run**, so
-trust the counts, and read the times as rough. "Before" is `6c4d42c2`. The host stole under 2% from each run that is shown. A first
+trust the counts, and read the times as rough. "Before" is `6c4d42c2`. The host stole under 2%, unless a row says more. A first
 run of the new consumers lost 8%, and had 2.87 commands and a p99 of 202 ms.
 
 ## First, the checks
@@ -15,7 +15,7 @@ A lost wake-up only makes a request wait until its deadline, so no check saw one
   have an answer, and one of those must be told within 20 ticks.
 - The fuzzer keeps queries parked on its twin, and asks the other replica after every entry.
 - Planted bugs lose the wake-ups of a change, a record, a job, a split, a stretch of rows and a deposed leader, and the simulator
-  catches each. It did **not** catch a late consumer that is never replaced in four minutes of seeds, probably since its other pops
+  catches each. It did **not** catch a late consumer that is never replaced in the ten or so seeds that were tried, probably since its other pops
   take the job too soon. A test of the partition does.
 
 Writing the check for pops showed a small bug: a poll that was turned away, or left out and withdrawn, kept those behind it parked.
@@ -29,6 +29,7 @@ commands: a push, a pop and an ack. A pop that takes two jobs goes below it.
 |---|---|---|
 | 1,000 idle consumers, before | 15.6 | 355, 921 |
 | after | 2.96 | 6.5, 23 |
+| after, drawn by lot (`e8a2ad09`) | 2.97 | 6.5, 24 |
 | after, with the earlier SDK | 2.95 | 6.8, 21 |
 | 10 consumers, before | 7.8 | 9.8, 35 |
 | after | 2.94 | 8.5, 29 |
@@ -36,7 +37,7 @@ commands: a push, a pop and an ack. A pop that takes two jobs goes below it.
 | told in the order of their coming | 3.01 | 394, 890 |
 | drawn by lot | 2.92 | 57, 310 |
 
-The first three "after" rows are from before the lots. The last three rows filled the cores.
+The other "after" rows are from before the lots. The last three rows filled the cores.
 
 - **The prototype** told one more every 100 ms, and had 3.3 commands. A thousand frozen consumers would then hold a job for 100 s.
   So each that is late is replaced by two, which passes them in ten rounds.
@@ -57,6 +58,7 @@ its first unseen change to its last.
 |---|---|---|
 | before | 13,800, 25,000; a tenth never came | 1,041, 628 |
 | after (3 to 6% stolen) | 6.3, 23 | 665, 444 in a disturbed phase |
+| after, for 33 s, in which waits end and begin again (`e8a2ad09`; the timed phase lost 3.7%) | 4.3, 35 | 661, 634 |
 | with a leader killed, without listings | 5.1, 31,000; 4% never came | |
 | with listings | 3.8, 1,334 | |
 
