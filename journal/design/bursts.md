@@ -48,6 +48,9 @@ A single worker for six partitions shows the same on six cores. These are single
 | the window of 768 alone | 27.3 | 28.8 | 28.3 | 10.1 | 23,708 | 1,207 | 66 |
 | the window of 512, and the worker's change | 31.1 | 24.0 | 22.5 | 0.7 | 5,040 | 132 | 54 |
 
+All partitions' claims go on at the moment that the line is gone, so each then takes only 32 runs. In one more pair, with 128 and with 32, a booking asked for its key
+0.47 and 0.31 times, and the episode did 33.1 and 35.6, with 0.7% and 0.1% stolen.
+
 Not built: serving the line from its front. Each call would then find its home's word too old, and the line would still have no bound.
 
 ## Mended: a crowd that renews itself on a busy key

@@ -25,6 +25,8 @@ const (
 	// or it would hold ever more that only wait. Runs of many steps may never let it end, so it takes a few in each linePatience.
 	longLine, longLineBatches = 4 * claimLimit, 4
 	linePatience              = time.Second
+	// claimAfterLine bounds a claim that has waited for the line, since all partitions' claims go on at that moment.
+	claimAfterLine = 32
 )
 
 // pace keeps steps that compute from starving the worker's renewals. Go has no priorities, and nothing tells code that computes from
@@ -171,19 +173,21 @@ func (p *pace) holdsClaims() bool {
 
 // awaitRoom returns once the worker may take in more runs, or ctx has ended. It tells how many, up to most.
 func (p *pace) awaitRoom(ctx context.Context, most int) int {
-	for drained, _ := p.hold(); drained != nil; {
+	drained, _ := p.hold()
+	if drained == nil {
+		return most
+	}
+	for waits := true; waits; {
 		select {
 		case <-drained:
-			return most
+			waits = false
 		case <-ctx.Done():
-			return most
+			waits = false
 		case <-time.After(linePatience):
-		}
-		if _, wasBehind := p.hold(); !wasBehind {
-			return min(most, extraClaimLimit)
+			_, waits = p.hold()
 		}
 	}
-	return most
+	return min(most, claimAfterLine)
 }
 
 // executeInTurn is execute at the worker's pace. The attempt is late if its code may not begin after all.

@@ -27,8 +27,8 @@ func TestNoRunIsClaimedUntilALongLineIsGoneHoweverQuickTheProcessors(t *testing.
 				t.Fatalf("runs are claimed while %d pieces of code wait", len(p.line))
 			}
 		}
-		if got := <-room; got != claimLimit {
-			t.Errorf("there is room for %d runs once the line is gone", got)
+		if got := <-room; got != claimAfterLine || p.awaitRoom(t.Context(), claimLimit) != claimLimit {
+			t.Errorf("there is room for %d runs as the line goes, or for no whole claim after that", got)
 		}
 	})
 }
@@ -36,7 +36,7 @@ func TestNoRunIsClaimedUntilALongLineIsGoneHoweverQuickTheProcessors(t *testing.
 func TestALineThatNeverEndsLetsAFewRunsInUnlessTheProcessorsAreBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, began := paceWithLine(new(pace), longLine), time.Now()
-		if got := p.awaitRoom(t.Context(), claimLimit); got != extraClaimLimit || time.Since(began) != linePatience {
+		if got := p.awaitRoom(t.Context(), claimLimit); got != claimAfterLine || time.Since(began) != linePatience {
 			t.Errorf("there is room for %d runs after %v", got, time.Since(began))
 		}
 		p.noteDelay(2 * maxSchedulingDelay)
