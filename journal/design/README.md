@@ -164,7 +164,7 @@ In about the order of the work.
 | [segments](segments.md) | Segments |
 | [beat](beat.md) | A budget for entries, and one clock for a node |
 | [cheap-workers](cheap-workers.md) | Cheaper Go workers |
-| [long-histories](long-histories.md) | Signals to a run with a long history |
+| [long-histories](long-histories.md) | Signals to a run with a long history, and its waits for children |
 | [step-machine](step-machine.md) | A step as a state machine |
 | [review-of-tests-for-the-views-engine](review-of-tests-for-the-views-engine.md) | Review of the tests that the views' engine changed |
 | [review-of-the-thin-link-and-five-fixes](review-of-the-thin-link-and-five-fixes.md) | A second reading of the thin link, and of five fixes |

@@ -68,3 +68,47 @@ and the p99 stays level until the machine is full. An overload of 20 partitions 
 We expected renewals to show as CPU. On 15 nodes, where links are few, sharing out and resting together saved only a tenth (10.0, 10.4 and 10.0 ms a step against 9.4, 9.1 and 8.9,
 with 100 partitions and 20 workers on the VM), since a burst of renewals shares its wake-ups. They showed in the p99: 250, 283 and 229 ms against 38, 24 and 27.
 We also expected the searches of lists to matter.
+
+## A thousand workers
+
+On 150 partitions, 1,000 idle workers took three of four cores, and 500 runs a second then collapsed the cluster. Each visit opened a lease that lived until its next renewal.
+
+**What was built.** A leader at which eight leases of a crew have claims parked declines a visit without an entry. It lets one in each second, or each 30 s if eight hold no run.
+A worker that is declined keeps two partitions in place of eight, and leaves out one visit. It also begins with two, since those who start together are not yet seen as a crowd.
+Renewals count for nothing when a client chooses its direct links.
+
+| option | |
+|---|---|
+| A tour of 30 s | A prototype's figures: 1.2 cores when idle, and a p50 of 111 ms. But after most workers have vanished, the rest take up to 30 s to learn of it. |
+| That, and the leader ends the survivors' claims when its crew shrinks | Not built. A new leader remembers no crew. |
+| Two partitions for every worker | It was worse in the prototype, which still logged each visit. And a small crew would meet a burst with three workers for each partition. |
+| Decline only while the crowd holds no run | Built first. Under overload nobody is idle, so all visitors would be let in just when that hurts most. |
+
+**Each change.** `stress work --nodes 6 --partitions 150 --clients 1000`, on three cores of a crowded machine that also ran the workers. One run each, within the first minute or so.
+Each row adds to the last. With one worker the nodes take 0.53 cores.
+
+| | the nodes' cores | connections to a node | entries a second, of one node |
+|---|---|---|---|
+| before | all that there were; no result in 150 s | | |
+| visits declined | 2.1 | 694 | 84 |
+| renewals open no links | 1.62 | 169 | 80 |
+| two partitions for a declined worker | 1.27 | 173 | 48 |
+| and for its first second | 1.12 | 165 | |
+| one visit a second for a busy crowd | 1.29, from the 25th second | | |
+| a visit left out | 1.29 with 2.5% stolen; in another run 0.73 to 1.37 from the 15th second, and 0.70 to 0.83 after a minute | 165 | 6, after a minute |
+
+The noise is as large as the last three steps, so what they gain is not shown. We had expected the first to be enough. But the tour's prompt answers had given
+each idle worker a link to nearly every node, and their pings were half of all packets.
+
+**Under load**, 500 runs a second need more than those three cores, and collapsed there: a p50 of 9 s, with 49 of 2,000 failed. At half the size, with 500 workers, 75 partitions and 250 runs a second,
+before a visit was left out:
+
+| | idle: cores, commands a second | p50, p99, ms | while all workers restart | afterwards |
+|---|---|---|---|---|
+| before | 2.29, 2,277 | no result in 35 s | | |
+| after | 0.65, 175 | 3.9, 14, on 1.6 cores | 8.6, 1,569; none failed | 5.2, 45 |
+
+A run costs about 4 ms of the nodes' CPU there, since each of its three commands has an entry of its own.
+
+**The price.** After a crowd has vanished, a survivor's next visit may be 2 s away, where it was 1. A busy partition with a crowd gains one worker a second for as long as eight have room for more runs.
+A few workers with mended code, among a thousand without, reach blocked runs more slowly.

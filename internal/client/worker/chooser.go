@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,8 +45,8 @@ const (
 // with the square of the cluster. Workers know nothing of each other, and yet share them out:
 //
 //   - Every joinEvery a worker visits the next partition, in a random order of its own. One at which a crowd waits for work turns
-//     most away, at no cost to its log. So the tour need not slow down for a large crew, which may vanish at any moment.
-//   - A worker that is turned away has learned that workers are many, and makes do with fewer partitions.
+//     most away, at no cost to its log. So the tour need hardly slow down for a large crew, which may vanish at any moment.
+//   - A worker that is turned away has learned that workers are many, makes do with fewer partitions, and leaves out a visit.
 //   - It calls a lease spare when that brings little work, and the partition then ends it if it has a
 //     full crew of newer ones. So a quiet partition has the last few who came, a busy one keeps all
 //     who come, and no partition loses a worker that it needs, except by a fault.
@@ -71,6 +72,8 @@ type chooser struct {
 	failure error
 	// modestUntil is until when it makes do with leastPartitions.
 	modestUntil time.Time
+	// turnedAway is set from a visit that was declined until the next is due.
+	turnedAway atomic.Bool
 }
 
 func newChooser(w *worker, stop context.CancelFunc) *chooser {
@@ -97,7 +100,9 @@ func (c *chooser) run(ctx context.Context) error {
 		case <-joins.C:
 			c.executions.watchAll() // It shares this tick, so that an idle worker wakes no more often.
 			c.branches.tick()
-			c.joinNext(ctx, all, toVisit)
+			if !c.turnedAway.Swap(false) {
+				c.joinNext(ctx, all, toVisit)
+			}
 		case <-c.shortHanded:
 			c.offerToAll(ctx, all)
 		case <-changed:
@@ -269,6 +274,7 @@ func (c *chooser) holdLease(ctx context.Context, p *api.Partition, why coming) e
 		Spare: why == toHelp, Visit: why == toVisit && c.Driver.HasFormat(visitsSince),
 	})
 	if why == toVisit && errors.Is(err, errSpare) {
+		c.turnedAway.Store(true)
 		c.mu.Lock()
 		c.modestUntil = time.Now().Add(crowdMemory)
 		c.mu.Unlock()

@@ -46,6 +46,8 @@ export async function servePartitions(config: Config, fail: (error: unknown) => 
   const crew = BigInt(crc32(JSON.stringify(config.sources.map(({ workflow, queue, version }) => [workflow, queue, version]).sort())));
   let upcoming: number[] = [];
   let offeredMs = -Infinity;
+  /** Is set by a visit that was declined, after which one is left out. */
+  let turnedAway = false;
   let modestUntilMs = leaseClock() + JOIN_EVERY_MS / 2;
   const few = () => (known.size > FEW_PARTITIONS && leaseClock() < modestUntilMs ? LEAST_PARTITIONS : FEW_PARTITIONS);
   const nextComing = () => (known.size <= FEW_PARTITIONS || served.size < LEAST_PARTITIONS ? "to stay" : "to visit");
@@ -79,7 +81,7 @@ export async function servePartitions(config: Config, fail: (error: unknown) => 
   const serve = async (slot: number, coming: Offer["coming"]) => {
     for (; !stopping.aborted; coming = "to stay") {
       const reason = await holdLease(slot, coming).catch((error: unknown) => {
-        if (error === "spare" && coming === "to visit") modestUntilMs = leaseClock() + CROWD_MEMORY_MS;
+        if (error === "spare" && coming === "to visit") [turnedAway, modestUntilMs] = [true, leaseClock() + CROWD_MEMORY_MS];
         return error;
       });
       if (reason === "spare") return void served.delete(slot);
@@ -112,7 +114,8 @@ export async function servePartitions(config: Config, fail: (error: unknown) => 
       const nearFirst = shuffled([...known].filter((slot) => !served.has(slot))).sort((a, b) => Number(isNear(b)) - Number(isNear(a)));
       for (const slot of nearFirst.slice(0, few() - served.size)) join(slot, nextComing());
     }
-    if (!first) joinNext();
+    if (!first && !turnedAway) joinNext();
+    turnedAway = false;
     const { layoutChanged } = driver.connection;
     await (known.size > FEW_PARTITIONS
       ? within(JOIN_EVERY_MS, stopping, (limit) => layoutChanged.next(limit))
