@@ -1,5 +1,5 @@
 // Package cron reads the expressions of schedules, in the dialect of a crontab, and finds the times that they name.
-// Replicas must agree on those times, so it uses no clock and no zone's rules.
+// Replicas must agree on those times, so it uses no clock, and of a zone only the offsets that a leader has logged.
 package cron
 
 import "time"
