@@ -186,7 +186,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	tx.Confirm(entry.ConfirmedMs)
 	tx.HoldRetention(entry.SettingsKnownUntilMs)
-	tx.Claiming, tx.ShortOfRoom = entry.Claiming, entry.ShortOfRoom
+	tx.Claiming, tx.ShortOfRoom, tx.TimeZones = entry.Claiming, entry.ShortOfRoom, entry.TimeZones
 	out.Split = entry.Split != nil
 	if out.Split {
 		tx.Cede(entry.Split)

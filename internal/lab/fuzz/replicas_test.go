@@ -158,16 +158,21 @@ func (w *trial) disturbTwin(p *partition) {
 		p.disk.Finish(p.frozen)
 		p.frozen, p.unflushed = nil, p.unflushed[p.frozenAt:]
 	case w.OneIn(300):
-		w.tally["restarts"]++
-		rows.Must(p.disk.Close())
-		p.openDisk()
-		w.beginTwin(p)
-		for _, old := range p.unflushed {
-			_, err := p.twin.Apply(old.at, old.term, bytes.Clone(old.data))
-			rows.Must(err)
-		}
-		if p.Store.Digest() != p.disk.Digest() {
-			w.fail("replicas", "differ after a restart")
-		}
+		w.restartTwin(p)
+	}
+}
+
+// restartTwin loses all since its last flush, and applies that again.
+func (w *trial) restartTwin(p *partition) {
+	w.tally["restarts"]++
+	rows.Must(p.disk.Close())
+	p.openDisk()
+	w.beginTwin(p)
+	for _, old := range p.unflushed {
+		_, err := p.twin.Apply(old.at, old.term, bytes.Clone(old.data))
+		rows.Must(err)
+	}
+	if p.Store.Digest() != p.disk.Digest() {
+		w.fail("replicas", "differ after a restart")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,7 @@ func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply
 	var logged, polls []*api.Command
 	for _, c := range cmds {
 		w.noteSent(c)
+		w.atlas.AddTo(e, c, func() time.Time { return time.UnixMilli(w.now) })
 		if len(c.Effects) == 1 && c.Step == nil && (c.Effects[0].GetClaim() != nil || c.Effects[0].GetPop() != nil) && len(cmds) > 1 && w.OneIn(2) {
 			polls, e.Polls = append(polls, c), append(e.Polls, api.Encode(c))
 		} else {

@@ -7,6 +7,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/partition/tzdata"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
@@ -39,6 +40,7 @@ type trial struct {
 	// deletions is nil unless an operator deletes runs and erases records.
 	deletions *deletions
 
+	atlas       tzdata.Atlas
 	parts       []*partition
 	now, steady int64
 	recovered   uint64

@@ -29,13 +29,18 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 		tx.Delete(key)
 		return nil
 	}
+	offsets, refusal := loggedOffsets(tx, s)
+	if refusal != nil {
+		return refusal
+	}
 	// A program that sets its schedules each time it starts must not put off, skip or move their runs.
-	if s.Cron == old.Schedule.GetCron() && (!tx.HasFormat(12) || readsAsCrontab(tx, old)) {
+	if s.Cron == old.Schedule.GetCron() && s.Zone == old.Schedule.GetZone() && (!tx.HasFormat(12) || readsAsCrontab(tx, old)) {
 		old.Schedule = s
+		refreshOffsets(tx, key, old, offsets)
 		tx.Save(key, old)
 		return nil
 	}
-	row := &pb.Schedule{Schedule: s, Crontab: true, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging(), KeepsTimes: tx.HasFormat(12)}
+	row := &pb.Schedule{Schedule: s, Offsets: offsets, Crontab: true, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging(), KeepsTimes: tx.HasFormat(12)}
 	var err error
 	if row.NextAtMs, err = nextTime(tx, row, tx.Now); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
@@ -102,17 +107,20 @@ func twinOf(name string) string {
 // cronWork is about what it costs to parse the longest expression, and to search for a time that never comes.
 const cronWork = 64 << 10
 
-func nextTime(tx *state.Tx, row *pb.Schedule, afterMs int64) (int64, error) {
+func expressionOf(tx *state.Tx, row *pb.Schedule) (cron.Expression, error) {
 	tx.Spend(cronWork)
-	dialect := cron.Format5
 	if row.Crontab {
-		dialect = cron.Crontab
+		return cron.Crontab.Parse(row.Schedule.Cron)
 	}
-	expression, err := dialect.Parse(row.Schedule.Cron)
+	return cron.Format5.Parse(row.Schedule.Cron)
+}
+
+func nextTime(tx *state.Tx, row *pb.Schedule, afterMs int64) (int64, error) {
+	expression, err := expressionOf(tx, row)
 	if err != nil {
 		return 0, err
 	}
-	next, ok := expression.Next(time.UnixMilli(afterMs))
+	next, ok := expression.NextIn(row.Offsets, time.UnixMilli(afterMs))
 	if !ok {
 		return 0, errors.New("none of its months has any of its days")
 	}
@@ -157,10 +165,17 @@ func restForRoom(tx *state.Tx, key state.Key, row *pb.Schedule) {
 // scheduleDue counts the next time from this one, so the times in an outage come due in turn.
 func scheduleDue(tx *state.Tx, name string, due int64) {
 	key, row := scheduleKey(tx, name), new(pb.Schedule)
-	switch {
-	case !tx.Load(key, row) || onAgendaAt(row) != due:
-	case tx.ShortOfRoom && tx.HasFormat(12) && (len(row.Replaced) > 0 || row.UncertainUpToMs == 0):
+	if !tx.Load(key, row) || onAgendaAt(row) != due {
+		return
+	}
+	if tx.ShortOfRoom && tx.HasFormat(12) && (len(row.Replaced) > 0 || row.UncertainUpToMs == 0) {
 		restForRoom(tx, key, row)
+		return
+	}
+	if row.Schedule.OnlyLatest && tx.HasFormat(13) {
+		skipToLatest(tx, row)
+	}
+	switch {
 	case len(row.Replaced) > 0:
 		makeUpForReplaced(tx, key, row)
 	case row.UncertainUpToMs != 0:
@@ -171,6 +186,28 @@ func scheduleDue(tx *state.Tx, name string, due int64) {
 		startScheduled(tx, row.Schedule, row, scheduleRepetition(tx, row))
 		advanceSchedule(tx, key, row)
 	}
+}
+
+// skipToLatest passes over all times that have come but the last, whichever of the schedule's expressions has named that.
+func skipToLatest(tx *state.Tx, row *pb.Schedule) {
+	due, limit := row, tx.Now
+	switch last := len(row.Replaced) - 1; {
+	case row.UncertainUpToMs == 0 && row.NextAtMs <= tx.Now:
+		row.Replaced = nil
+	case last >= 0:
+		row.Replaced, due, limit = row.Replaced[last:], row.Replaced[last], row.Replaced[last].ReplacedAtMs
+	default:
+		return
+	}
+	expression, err := expressionOf(tx, due)
+	if err != nil { // passTime reports it.
+		return
+	}
+	latest := expression.Latest(due.Offsets, time.UnixMilli(due.NextAtMs), time.UnixMilli(limit)).UnixMilli()
+	if latest != due.NextAtMs && !due.KeepsTimes {
+		due.MadeUp = max(due.MadeUp, maxMadeUp) // For scheduleRepetition, it may have come after any number of others.
+	}
+	due.NextAtMs = latest
 }
 
 func startScheduled(tx *state.Tx, s *api.Schedule, row *pb.Schedule, repetition *viewpb.Repetition) {

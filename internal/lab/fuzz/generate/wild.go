@@ -123,6 +123,8 @@ func (g *Generator) text(f protoreflect.FieldDescriptor) string {
 		return Pick(g.Dice, g.jobs...).Id
 	case name == "cron":
 		return Pick(g.Dice, "@every 1s", "* * * * *", "*/2 * */3 * 0-7", "")
+	case f.FullName() == "keelson.v1.Schedule.zone":
+		return Pick(g.Dice, "America/Chicago", "Australia/Lord_Howe", "Mars/Olympus")
 	case name == "branch":
 		return Pick(g.Dice, "", "", "", "0.0/", "0.1/", "1.0/", "0.0/0.0/", "2.0/")
 	case name == "workflow" || name == "workflows" || name == "queue" || name == "signal" || name == "name" || name == "member":
