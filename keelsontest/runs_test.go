@@ -48,6 +48,19 @@ func TestEveryWayToStartARun(t *testing.T) {
 	})
 }
 
+func TestAScheduleInAZoneRunsInEachWeekOfAYearAndKnowsItsTime(t *testing.T) {
+	env := keelsontest.New(t)
+	zone := time.FixedZone("CST", -6*60*60)
+	flow.Handle(env.Worker, func(run *keelson.Run, _ string) (string, error) {
+		at, _ := run.ScheduledAt()
+		return "", add(run, at.In(zone).Format("15:04"), 1)
+	})
+	check(t, flow.Schedule(t.Context(), env.Client, "weekly", "30 2 * * sun", "", keelson.ScheduleOptions{Zone: "America/Chicago"}))
+	env.Sleep(52 * 7 * 24 * time.Hour)
+	want(t, "runs", count(t, env, "02:30")+count(t, env, "01:30"), 51)
+	want(t, "runs at the end of the gap", count(t, env, "02:00"), 1)
+}
+
 func TestScheduleStartsRunsUntilItIsRemoved(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 		flow.Handle(env.Worker, func(run *keelson.Run, key string) (string, error) { return "", add(run, key, 1) })

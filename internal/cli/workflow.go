@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -225,8 +226,9 @@ unfinished children.`
 }
 
 func (g *globals) scheduleSet() *cobra.Command {
-	return g.verb("set NAME CRON WORKFLOW INPUT", cobra.ExactArgs(4), "Start a run at each time that a cron expression names, in UTC",
-		`  keelson workflow schedule set nightly '0 3 * * *' invoices '{}'`,
+	schedule := new(api.Schedule)
+	cmd := g.verb("set NAME CRON WORKFLOW INPUT", cobra.ExactArgs(4), "Start a run at each time that a cron expression names",
+		`  keelson workflow schedule set nightly '0 3 * * *' invoices '{}' --zone America/Chicago`,
 		func(s *session, args []string) error {
 			input, err := s.valueIfAny(args[3:])
 			if err != nil {
@@ -235,8 +237,12 @@ func (g *globals) scheduleSet() *cobra.Command {
 			if args[1] == "" {
 				return errors.New("the cron expression is empty: `schedule rm` removes a schedule")
 			}
-			return s.perform(&api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: args[0], Cron: args[1], Workflow: args[2], Input: input}}})
+			schedule.Name, schedule.Cron, schedule.Workflow, schedule.Input = args[0], args[1], args[2], input
+			return s.perform(&api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}})
 		})
+	cmd.Flags().StringVar(&schedule.Zone, "zone", "", "the time zone whose clocks the expression goes by (default UTC)")
+	cmd.Flags().BoolVar(&schedule.OnlyLatest, "only-latest", false, "after an outage or a restore, start a run only for the latest time that was missed")
+	return cmd
 }
 
 func (g *globals) scheduleRemove() *cobra.Command {
@@ -249,8 +255,12 @@ func (g *globals) scheduleRemove() *cobra.Command {
 func (g *globals) scheduleList() *cobra.Command {
 	return g.listVerb("ls", cobra.NoArgs, "List schedules", "  keelson workflow schedule ls", func(s *session, _ []string, limit int) error {
 		schedules := s.Schedules(s.ctx, s.namespace, &api.ListSchedules{Limit: pageFor(limit)})
-		return printList(s, schedules, limit, []any{"NAME", "CRON", "WORKFLOW", "NEXT"}, func(e *api.ListSchedulesResult_Entry) []any {
-			return []any{e.Schedule.Name, e.Schedule.Cron, e.Schedule.Workflow, stamp(e.NextAtMs)}
+		return printList(s, schedules, limit, []any{"NAME", "CRON", "WORKFLOW", "NEXT", "ZONE", "MAKES UP"}, func(e *api.ListSchedulesResult_Entry) []any {
+			makesUp := "all"
+			if e.Schedule.OnlyLatest {
+				makesUp = "latest"
+			}
+			return []any{e.Schedule.Name, e.Schedule.Cron, e.Schedule.Workflow, stamp(e.NextAtMs), cmp.Or(e.Schedule.Zone, "UTC"), makesUp}
 		})
 	})
 }

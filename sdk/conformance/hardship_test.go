@@ -25,7 +25,7 @@ const (
 )
 
 // needsEveryPartition matches the requests that list, count or set something in all of them.
-var needsEveryPartition = regexp.MustCompile(`(?m)^(other |meanwhile )?(count|dead|limit|runs|scan|schedules|search|undelivered)\b`)
+var needsEveryPartition = regexp.MustCompile(`(?m)^(other |meanwhile )?(count|dead|limit|runs|scan|schedules|scheduleInfos|search|undelivered)\b`)
 
 // playAll plays stories side by side with one subject, each in the namespace of its own name.
 func playAll(t *testing.T, c *cluster.Cluster, s *subject, stories []string, before func(client)) {

@@ -24,6 +24,8 @@ type request struct {
 	Route, OrderKey, FairnessKey, Cron, Status, Stop          string
 	Detached, Rest, Cancelable                                bool
 	UID, IfRunning, IfEnded                                   string
+	Zone                                                      string
+	OnlyLatest                                                bool
 	Owes                                                      bool
 	Action, Awaits, WaitingFor                                string
 	Tags                                                      keelson.Tags

@@ -156,9 +156,13 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	case "fork":
 		return nil, c.ForkRun(ctx, r.Run, r.Name, r.Count)
 	case "schedule":
-		return nil, script.Schedule(ctx, c, r.Name, r.Cron, r.Steps)
+		return nil, script.Schedule(ctx, c, r.Name, r.Cron, r.Steps, keelson.ScheduleOptions{Zone: r.Zone, OnlyLatest: r.OnlyLatest})
 	case "unschedule":
 		return nil, c.Unschedule(ctx, r.Name)
+	case "scheduleInfos":
+		return collect(c.Schedules(ctx), 0, func(s keelson.ScheduleInfo) any {
+			return object{"name": s.Name, "zone": s.Zone, "onlyLatest": s.OnlyLatest, "next": s.NextAt.UTC().Format(time.RFC3339)}
+		})
 	case "schedules":
 		return collect(c.Schedules(ctx), 0, func(s keelson.ScheduleInfo) any { return s.Name + " " + s.Cron })
 	}

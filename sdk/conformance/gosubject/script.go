@@ -123,6 +123,11 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		_, err := second.Wait(run)
 		result, _ := first.Wait(run)
 		return result + " " + nameOf(err), nil
+	case "scheduledAt":
+		if at, ok := run.ScheduledAt(); ok {
+			return at.Format(time.RFC3339), nil
+		}
+		return "unscheduled", nil
 	case "now":
 		return fmt.Sprint(run.Now().Year() > 2000), nil
 	case "change":

@@ -226,9 +226,14 @@ async def operate(client, r):
         case "fork":
             return await runs.fork(run, r["name"], r["count"] or 0)
         case "schedule":
-            return await script.schedule(client, r["name"], r["cron"], r["steps"])
+            return await script.schedule(client, r["name"], r["cron"], r["steps"], zone=r["zone"], only_latest=bool(r["onlyLatest"]))
         case "unschedule":
             return await runs.unschedule(r["name"])
+        case "scheduleInfos":
+            return await collect(
+                runs.schedules(),
+                lambda s: {"name": s.name, "zone": s.zone or "", "onlyLatest": s.only_latest, "next": s.next_at.isoformat()},
+            )
         case "schedules":
             return await collect(runs.schedules(), lambda schedule: f"{schedule.name} {schedule.cron}")
     return settled(await apply(client, r))

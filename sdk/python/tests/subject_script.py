@@ -163,6 +163,8 @@ class Scripts:
                 return (await run.race(name, *(partial(self.play, steps=steps) for steps in step["branches"])))[1]
             case "twins":
                 return await self.twins(run, step)
+            case "scheduledAt":
+                return run.scheduled_at.isoformat().replace("+00:00", "Z") if run.scheduled_at else "unscheduled"
             case "now":
                 return str((await run.now()).year > 2000).lower()
             case "change":

@@ -54,6 +54,7 @@ export type {
   Runs,
   RunStatus,
   Schedule,
+  ScheduleOptions,
   StepIdentity,
   StepRecord,
 } from "./runs.js";

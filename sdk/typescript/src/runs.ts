@@ -157,6 +157,17 @@ export interface ControlOptions extends RunOptions {
   reason?: string;
 }
 
+/** Say when a schedule starts its runs. */
+export interface ScheduleOptions extends RequestOptions {
+  /**
+   * The time zone whose clocks the expression goes by, such as "America/Chicago". The default is UTC. A time that the clocks skip runs
+   * at the end of the gap, and one that they repeat runs the first time. With `*` as the hour, it runs whenever they show its time.
+   */
+  zone?: string;
+  /** Starts one run after an outage or a restore, for the latest time that was missed. Otherwise each gets its run. */
+  onlyLatest?: boolean;
+}
+
 /** What `Workflow.schedule` has set up. */
 export interface Schedule {
   /** The schedule's own name. */
@@ -167,6 +178,10 @@ export interface Schedule {
   workflow: string;
   /** When it starts the next. */
   nextAt?: Date;
+  /** Its time zone, if it was given one. */
+  zone?: string;
+  /** Whether it makes up for only the latest of the times that it has missed. */
+  onlyLatest: boolean;
 }
 
 /** See `Client.runs`. A run that has not started, or whose retention is over, is `"not_found"`. */
@@ -265,7 +280,8 @@ export class Runs {
       },
     });
     for await (const { schedule, nextAtMs } of all) {
-      yield { name: schedule!.name, cron: schedule!.cron, workflow: schedule!.workflow, nextAt: dateOf(nextAtMs) };
+      const { name, cron, workflow, zone, onlyLatest } = schedule!;
+      yield { name, cron, workflow, nextAt: dateOf(nextAtMs), zone: zone || undefined, onlyLatest };
     }
   }
 

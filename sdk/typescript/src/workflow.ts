@@ -15,8 +15,8 @@ import { checkOptions } from "./options.js";
 import type { Sealer } from "./payload.js";
 import type { Queue } from "./queue.js";
 import { Run, type ChildOptions } from "./run.js";
-import type { RunOptions } from "./runs.js";
-import { write, type Answer, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
+import type { RunOptions, ScheduleOptions } from "./runs.js";
+import { write, type Answer, type Scope, type WriteOptions } from "./scope.js";
 import { tagsOf, type Tags } from "./search.js";
 
 /**
@@ -199,10 +199,14 @@ export class Workflow<In, Out> {
     return afterApplying(() => decode(this.output, client.sealer.open(result), "the result of the run", id));
   }
 
-  /** Starts a run at each time that a cron expression names, in UTC, such as "0 6 * * 1-5". It replaces any schedule of that name. */
-  async schedule(client: Client, name: string, cron: string, input: In, options?: RequestOptions): Promise<void> {
+  /** Starts a run at each time that a cron expression names, such as "0 6 * * 1-5". It replaces any schedule of that name. */
+  async schedule(client: Client, name: string, cron: string, input: In, options: ScheduleOptions = {}): Promise<void> {
+    checkOptions(options, "zone", "onlyLatest");
     if (!cron) throw invalid(`the schedule "${name}" has no cron expression: to remove it, use client.runs.unschedule`);
-    await client.write(() => ({ case: "schedule", value: { name, cron, workflow: this.name, input: encode(this.input, input) } }), options);
+    const { zone, onlyLatest, ...rest } = options;
+    if (zone === "") throw invalid('the option "zone" is empty: give it a value, or leave it out');
+    const schedule = { name, cron, zone, onlyLatest, workflow: this.name };
+    await client.write(() => ({ case: "schedule", value: { ...schedule, input: encode(this.input, input) } }), rest);
   }
 
   /** @internal */

@@ -42,6 +42,8 @@ interface Request
   tags?: Tags;
   awaits?: string;
   owes?: boolean;
+  zone?: string;
+  onlyLatest?: boolean;
   waitingFor?: WaitKind;
   action: BulkInfo["action"];
   ifRunning?: "use_existing" | "fail" | "replace";
@@ -230,9 +232,16 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
     case "fork":
       return client.runs.fork(r.run, r.name, r.count);
     case "schedule":
-      return script.schedule(client, r.name, r.cron, r.steps);
+      return script.schedule(client, r.name, r.cron, r.steps, { zone: r.zone, onlyLatest: r.onlyLatest });
     case "unschedule":
       return client.runs.unschedule(r.name);
+    case "scheduleInfos":
+      return collect(client.runs.schedules(), ({ name, zone = "", onlyLatest, nextAt }) => ({
+        name,
+        zone,
+        onlyLatest,
+        next: nextAt?.toISOString(),
+      }));
     case "schedules":
       return collect(client.runs.schedules(), ({ name, cron }) => `${name} ${cron}`);
     default:
@@ -418,6 +427,8 @@ class Worker {
         const payload = await (step.ms ? run.wait(nudge, { timeoutMs: step.ms }) : run.wait(nudge));
         return payload ?? "late";
       }
+      case "scheduledAt":
+        return run.scheduledAt?.toISOString().replace(".000", "") ?? "unscheduled";
       case "now":
         return String((await run.now()).getFullYear() > 2000);
       case "change": {

@@ -17,7 +17,7 @@ from ._branch import Branch
 from ._values import Values
 from ._wire import MAX_SECONDS, Duration, Effect, Message, StepKind, millis, time_ms, time_of
 from .errors import ApplicationError, DecodeError, Failure, KeelsonError, invalid
-from .runs import failure_of
+from .runs import failure_of, scheduled_at
 from .scope import answers_in_record
 from .tx import Tx
 from .updates import Request, Update
@@ -155,6 +155,14 @@ class Run:
         """In a fork it is the fork's, also while the steps that were copied are replayed."""
         self._branch = branch
         self._undo: list[Callable[[Run], Awaitable[object]]] = []
+
+    @property
+    def scheduled_at(self) -> datetime | None:
+        """Is the time for which a schedule has started the run, in UTC, however late it runs.
+
+        It is no step, but reads the run's id, such as "{nightly}@2027-03-14T08:00:00Z". So a fork, or any run with another id, has None.
+        """
+        return scheduled_at(self.id)
 
     @property
     def logger(self) -> logging.LoggerAdapter[logging.Logger]:

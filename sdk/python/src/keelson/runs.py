@@ -1,6 +1,8 @@
 """Looking at runs and schedules, and steering them, whatever their workflow."""
 
+import contextlib
 import json
+import re
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, fields
 from datetime import datetime
@@ -96,12 +98,23 @@ class History:
 
 @dataclass(frozen=True, slots=True)
 class Schedule:
-    """Starts a run at each time that a cron expression names, in UTC."""
+    """Starts a run at each time that a cron expression names, in its zone or else in UTC."""
 
     name: str
     cron: str
     workflow: str
     next_at: datetime | None
+    zone: str | None = None
+    only_latest: bool = False
+
+
+def scheduled_at(run_id: str) -> datetime | None:
+    """Reads the time in an id such as a schedule gives its runs: a name with a route in braces, "@", and whole seconds in UTC."""
+    if found := re.fullmatch(r"[^{]*\{[^}]+\}.*@(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ)", run_id, re.ASCII | re.DOTALL):
+        with contextlib.suppress(ValueError):
+            at = datetime.strptime(found[1], "%Y-%m-%dT%H:%M:%S%z")
+            return at if at.timestamp() >= 0 else None
+    return None
 
 
 def failure_of(sealer: Sealer, failure: Message) -> Failure:
@@ -231,7 +244,7 @@ class Runs:
     async def schedules(self) -> AsyncIterator[Schedule]:
         """Yields the schedules by name."""
         async for entry in self._client._list("list_schedules", "schedules"):
-            yield _copy(Schedule, entry.schedule, next_at=time_or_none(entry.next_at_ms))
+            yield _copy(Schedule, entry.schedule, next_at=time_or_none(entry.next_at_ms), zone=entry.schedule.zone or None)
 
     async def unschedule(self, name: str) -> None:
         """Removes a schedule. The runs that it has started go on."""

@@ -137,13 +137,20 @@ class Workflow(Generic[In, Out]):
                     raise failure_of(client._sealer, run.failure)
             wait_ms = WAIT_MS
 
-    async def schedule(self, client: Client, name: str, cron: str, input: In) -> None:
-        """Starts a run at each time that a cron expression names, in UTC. It replaces any schedule of that name."""
+    async def schedule(
+        self, client: Client, name: str, cron: str, input: In, *, zone: str | None = None, only_latest: bool = False
+    ) -> None:
+        """Starts a run at each time that a cron expression names. It replaces any schedule of that name.
+
+        The times are in UTC, or by the clocks of a `zone` such as "America/Chicago". After an outage or a restore each time that
+        was missed gets its run, or with `only_latest` just the last.
+        """
 
         def fill(effect: Message) -> None:
             schedule = effect.schedule
             schedule.name, schedule.cron = name, named("cron expression", cron)
             schedule.workflow, schedule.input = self.name, self._inputs.encode(input)
+            schedule.zone, schedule.only_latest = named_if_given("time zone", zone), only_latest
 
         await client._write(Write(fill))
 

@@ -14,6 +14,13 @@ export function routeOf(name: string): string {
   return close > open + 1 ? name.slice(open + 1, close) : name;
 }
 
+/** Reads the time in an id such as a schedule gives its runs: a name with a route in braces, "@", and whole seconds in UTC. */
+export function scheduledAt(runId: string): Date | undefined {
+  const [, name = "", time = ""] = /^(.*)@(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)Z$/s.exec(runId) ?? [];
+  const at = new Date(`${time}Z`);
+  return routeOf(name) !== name && at.getTime() >= 0 && at.toISOString().startsWith(time) ? at : undefined;
+}
+
 /** In UTF-8 all halves of surrogate pairs are the same character, so different names would be one. */
 function checkName(name: string): void {
   if (typeof name !== "string" || !name.isWellFormed())
