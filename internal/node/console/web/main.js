@@ -15,11 +15,12 @@ import { key, keys } from "./pages/keys.js";
 import { queue, queues } from "./pages/queues.js";
 import { run } from "./pages/run.js";
 import { runs } from "./pages/runs.js";
+import { schedules } from "./pages/schedules.js";
 import { stream, streams } from "./pages/streams.js";
 
 // Each section begins with the page that its tab leads to.
 const sections = [
-  { title: "Runs", pages: { runs, run, bulks } },
+  { title: "Runs", pages: { runs, run, bulks, schedules } },
   { title: "Queues", pages: { queues, queue } },
   { title: "Streams", pages: { streams, stream, groups, group } },
   { title: "Keys", pages: { keys, key } },

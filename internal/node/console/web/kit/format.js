@@ -35,12 +35,22 @@ function relative(field) {
 
 const clock = { hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23", timeZoneName: "short" };
 const today = new Intl.DateTimeFormat("en-GB", clock);
-const anyDay = new Intl.DateTimeFormat("en-GB", { ...clock, day: "numeric", month: "short", year: "numeric" });
+const dated = { ...clock, day: "numeric", month: "short", year: "numeric" };
+const anyDay = new Intl.DateTimeFormat("en-GB", dated);
 
 // absolute is in the reader's zone, and has a date unless that is today's.
 export function absolute(field) {
   const date = new Date(num(field));
   return (date.toDateString() === new Date().toDateString() ? today : anyDay).format(date);
+}
+
+// inZone is by a time zone's clocks, or by the reader's if the browser does not know that zone.
+export function inZone(field, timeZone) {
+  try {
+    return new Date(num(field)).toLocaleString("en-GB", { ...dated, timeZone });
+  } catch {
+    return absolute(field);
+  }
 }
 
 // time shows the exact moment on hovering.

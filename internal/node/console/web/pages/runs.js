@@ -54,7 +54,8 @@ export function runs(page) {
   let listed;
   return [
     heading("Runs", null, h("div.heading",
-      filtered && [total, action("Act on all…", "admin", () => actOnAll(page, filter, listed))], h("a", { href: href("bulks") }, "Bulk actions"))),
+      filtered && [total, action("Act on all…", "admin", () => actOnAll(page, filter, listed))], h("a", { href: href("bulks") }, "Bulk actions"),
+      h("a", { href: href("schedules") }, "Schedules"))),
     form(page.params),
     !filtered && [live(page, () => owing(page), () => 10_000), live(page, () => census(page), () => 2000)],
     h("div.heading",
