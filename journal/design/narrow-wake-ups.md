@@ -15,8 +15,8 @@ A lost wake-up only makes a request wait until its deadline, so no check saw one
   have an answer, and one of those must be told within 20 ticks.
 - The fuzzer keeps queries parked on its twin, and asks the other replica after every entry.
 - Planted bugs lose the wake-ups of a change, a record, a job, a split, a stretch of rows and a deposed leader, and the simulator
-  catches each. It did **not** catch a late consumer that is never replaced in the ten or so seeds that were tried, probably since its other pops
-  take the job too soon. A test of the partition does.
+  catches each. A late consumer that is never replaced shows only rarely there: one hunt missed it in about ten seeds, and a later one
+  caught it at its sixth. So a test of the partition stands for that.
 
 Writing the check for pops showed a small bug: a poll that was turned away, or left out and withdrawn, kept those behind it parked.
 
