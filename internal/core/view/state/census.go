@@ -83,6 +83,14 @@ func (c *Counts) add(columns Columns, n int64) {
 	}
 }
 
+// Sum adds up some columns.
+func (c *Counts) Sum(columns Columns) (sum int64) {
+	for ; columns != 0; columns &= columns - 1 {
+		sum += c[bits.TrailingZeros8(uint8(columns))]
+	}
+	return sum
+}
+
 func (c *census) sumOf(subject *Subject) *sum {
 	for i := range min(len(c.sums), fewSums) {
 		if s := &c.sums[i]; s.Subject == *subject {
@@ -173,6 +181,15 @@ func (tx *Tx) Counted(table Table, prefix, after string) iter.Seq2[string, Count
 			}
 		}
 	}
+}
+
+// FewCounted visits the namespace's subjects of a table, and reports whether those were all. It gives up as ScanFew does.
+func (tx *Tx) FewCounted(table Table, limit int, visit func(name string, counts Counts)) (all bool) {
+	return tx.ScanFew(Census, limit, func(key Key, value []byte) {
+		if parts := key.Parts(); Table(parts.Uint()) == table {
+			visit(parts.Name(), decodeCounts(value))
+		}
+	})
 }
 
 // NextCounted reads the first census row from a key on, or the very first for nil, and gives the key to go on

@@ -3,6 +3,8 @@ package workflow
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -13,6 +15,9 @@ const (
 	failingColumn = 0
 	fillingColumn = 6
 	stuckColumn   = 7
+
+	unfinishedColumns state.Columns = 1<<api.RunStatus_RUN_STATUS_READY | 1<<api.RunStatus_RUN_STATUS_RUNNING |
+		1<<api.RunStatus_RUN_STATUS_WAITING | 1<<api.RunStatus_RUN_STATUS_PAUSED
 )
 
 // stuckAfter is how many failures in a row are more than bad luck. A busy workflow always has runs with fewer.
@@ -66,6 +71,36 @@ func PopulationOf(c state.Counts) Population {
 		Waiting: c[api.RunStatus_RUN_STATUS_WAITING], Paused: c[api.RunStatus_RUN_STATUS_PAUSED],
 		Failing: c[failingColumn], Stuck: c[stuckColumn], Filling: c[fillingColumn],
 	}
+}
+
+// fewWorkflows is how many rows of the census one count will read.
+const fewWorkflows = 1024
+
+// countByCensus answers a count that asks only what the census knows. A search would load each run, which takes hours for millions of sleepers.
+func countByCensus(tx *state.Tx, slots state.Slots, q *api.ListRuns) (n uint64, ok bool) {
+	columns := columnsOf(q)
+	if columns == 0 || !tx.HasFormat(13) || tx.Overcounts(Runs, slots) {
+		return 0, false
+	}
+	ok = tx.FewCounted(Runs, fewWorkflows, func(workflow string, counts state.Counts) {
+		if q.Workflow == "" || q.Workflow == workflow {
+			n += uint64(counts.Sum(columns))
+		}
+	})
+	return n, ok
+}
+
+// columnsOf gives the columns that add up to a whole count, or none.
+func columnsOf(q *api.ListRuns) state.Columns {
+	// Any other field, a page's token too, calls for a search.
+	plain := &api.ListRuns{CountOnly: true, Limit: q.Limit, Workflow: q.Workflow, Unfinished: q.Unfinished, Status: q.Status}
+	switch {
+	case !q.CountOnly || !q.OfUnfinished() || q.Status.Ended() || !proto.Equal(q, plain):
+		return 0
+	case q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED:
+		return unfinishedColumns & (1 << uint32(q.Status))
+	}
+	return unfinishedColumns
 }
 
 // CountRuns counts the runs that have not ended, by workflow.

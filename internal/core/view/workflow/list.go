@@ -17,6 +17,9 @@ const fewRuns = 64
 
 // ListRuns lists or counts the runs of some slots.
 func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsResult {
+	if n, ok := countByCensus(tx, slots, q); ok {
+		return &api.ListRunsResult{Count: n}
+	}
 	result, s, w := new(api.ListRunsResult), newSearch(tx, slots, q), liveWorkers(tx)
 	if s.scan = tx.Browse; !q.ByID() && s.lists[0].Table() == Listed {
 		if few, all := fewRunsWith(tx, q.Status); all {

@@ -278,3 +278,31 @@ func TestASearchFindsRunsOfFormat5BeforeAnyNewerEntry(t *testing.T) {
 	c.beforeTheRaise(func() { c.do(startOf(in(home, "old"))) })
 	c.wantFound(&api.ListRuns{Workflow: flow}, "old")
 }
+
+func TestACountOfUnfinishedRunsByWorkflowOrStatusLoadsNone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	w := c.worker(home, longLease)
+	c.do(&api.Start{RunId: in(home, "ended"), Workflow: flow})
+	w.take().finish("done")
+	c.do(&api.Start{RunId: in(home, "running"), Workflow: flow})
+	w.take()
+	const runs = 300
+	c.doMany(runs, func(i int) proto.Message {
+		return &api.Start{RunId: in(home, fmt.Sprint(i)), Workflow: []string{flow, flow, "other"}[i%3]}
+	})
+	machine := c.partitions[home].machine
+	for filter, count := range map[*api.ListRuns]uint64{
+		{Unfinished: true}:                                       runs + 1,
+		{Unfinished: true, Workflow: "other"}:                    runs / 3,
+		{Status: api.RunStatus_RUN_STATUS_READY}:                 runs,
+		{Status: api.RunStatus_RUN_STATUS_READY, Workflow: flow}: 2 * runs / 3,
+		{Status: api.RunStatus_RUN_STATUS_WAITING}:               0,
+	} {
+		filter.CountOnly = true
+		before := machine.Work()
+		pages := c.pages(filter)
+		want(t, fmt.Sprint("counted by ", filter), pages[0].Count, count)
+		want(t, "it has read more than a few rows", machine.Work()-before > 4096, false)
+	}
+}
