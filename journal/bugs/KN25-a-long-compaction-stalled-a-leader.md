@@ -19,3 +19,6 @@ The benchmark counts sleepers by its workers' reports. After the lost leases it 
 The full `cold.json` on 12 cores, from before the fix, shows what to mend next. Single entries took 4 to 7 s, mostly in reads and the collector, and workers lost 304 leases in 12 minutes. Each loss means replays, and so more reads.
 
 **Check.** `make open-checks` has a small case, with 400,000 sleepers and 5 ms for each read. In one run each, a node of 512 MiB did 2,900 steps a second, and one with the default memory all 13,000.
+
+**Closed.** With the shelf, at `d76c81d4`, that check held: 13,207 steps a second, in one run. It is a timed run of two minutes, so it was removed and not made a test. A node that lacked cores still collapsed under signals,
+which [pacing them](../design/paced-signals.md) has mended. No run has shown that a worker can never lose its lease on a starved node.

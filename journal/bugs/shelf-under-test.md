@@ -33,7 +33,7 @@ read most rows twice, and keeping all named rows would take memory that no budge
 The lone node with 3 million sleepers still **did not keep up** on four crowded cores, of which it got 1.1 to 1.7. It ended 5,000 bookings a second for some seconds, and then fell behind.
 Signals are not paced, so they then took most of each entry. Entries waited seconds for flushes, leases lapsed, and 230,000 runs were ready. Almost no booking ended for 23 s, until the signals
 stopped. It then worked the backlog off and passed its audit, with 4.6 reads for a wake-up. A second run, at a higher priority, held the rate for 15 s and then did the same. Its audit was not awaited.
-`cold-node.json` on a quiet machine must show whether the node has the capacity.
+[Paced signals](../design/paced-signals.md) have since mended it, and [`cold-node.json`](../runs/fifty-million.md) showed that a node of eight cores has the capacity.
 
 ## The simulator did not check the counts of runs
 

@@ -43,7 +43,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN22 | A key is read after its TTL and a sleep | fixed | `TestAKeyIsNotReadJustAfterASleepOfTheLeaderWithTheSlowClock`. |
 | KN23 | A deposed leader's numbers meet its successor's | fixed | From format 12 on, an entry has [a budget of numbers](KN23-a-deposed-leaders-numbers-could-meet-its-successors.md). |
 | KN24 | Shown times are far behind | no fix | **Read:** two clocks that disagree look the same in both stories. "log time keeps up after an outage beside a slow clock" (a test until format 13) shows it. A backup's time is fixed: `TestABackupThroughAWrongClockHasTheTrueTime`. |
-| KN25 | Collapse when state outgrows memory | open | [One cause is fixed](KN25-a-long-compaction-stalled-a-leader.md). Under that load, workers still lose leases. |
+| KN25 | Collapse when state outgrows memory | fixed | By [the shelf](../design/shelf.md) and [paced signals](../design/paced-signals.md): `TestSignalsDoNotCrowdOutTheStepsOfTheRunsThatTheyHaveWoken`. [Its check](KN25-a-long-compaction-stalled-a-leader.md) holds. |
 | KN26 | Limits deadlock sound runs | open | Two limits and late limits are fixed. A wait for a signal is left: `TestAParentThatWaitsForItsHeldChildsSignalMakesRoom`. |
 | KN27 | Two kills quarantine a sound replica | open | It reopens by itself, at the latest after five minutes. A quarantined directory, and four kills in one entry, still need an operator. |
 | KN28 | A large fan-out blocks | open | Children are fixed, and signals are left: `TestParallelWaitsTakeLargeSignals`. |

@@ -218,3 +218,4 @@ In about the order of the work.
 | [cheap-backlog](cheap-backlog.md) | A cheap backlog, for which the loop reads nothing |
 | [rules-of-a-run](rules-of-a-run.md) | The rules of a run, and programs in the fuzzer |
 | [order-of-the-speed-work](order-of-the-speed-work.md) | The order of the speed work, and what its first full test found |
+| [paced-signals](paced-signals.md) | Signals wait while the runs that they have woken are far behind |

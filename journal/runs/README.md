@@ -42,3 +42,4 @@
 | [promises-with-rows-and-shelf](promises-with-rows-and-shelf.md) | The promises, with followers' rows, the shelf and the archive |
 | [peak-and-sleepers](peak-and-sleepers.md) | The peak and the sleepers, at full size |
 | [stalls-of-failover](stalls-of-failover.md) | The stalls of `failover.json`, and half of a large frame |
+| [fifty-million](fifty-million.md) | Fifty million sleepers, and twenty million ended runs |
