@@ -33,7 +33,7 @@ could otherwise hold up the whole namespace's. Clients take turns at the gate, s
 ## What it gains by itself
 
 The same with 3 million sleepers, a sixteenth of the caches and 5,000 signals a second for 40 s. One run each, and both passed their audits. Before is `d76c81d4`, and after is `48bbe631`
-with some unrelated commits. The first three rows are of the last 30 s.
+with the other commits of that hour, which were not measured apart. The first three rows are of the last 30 s.
 
 | | before | after |
 |---|---|---|

@@ -78,3 +78,6 @@ And an audit of 20 million takes 100 s, so the time was up during the third full
 
 **The cliff is gone, and what is left is compaction.** In a profile of a lone node with the 20 million, on crowded cores, compactions into the base level took 15% of the CPU, merging small segments 4%, and the first scrub 2%.
 Runs were nearly all of the bytes compacted. Ids are random, so every 16 flushes rewrite all locators in the base level, which may have 256 MiB.
+
+We guessed that a base level of 32 MiB would cure that. Two lone nodes with 20 million ran 1,600 bookings a second for 220 s, side by side on four crowded cores, and were stopped before their audits.
+The usual one took 0.64 cores and the other 0.63, which is no gain, so nothing was changed. Each level that is added rewrites the locators once more. The gap is therefore **not mended**.
