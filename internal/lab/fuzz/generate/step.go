@@ -34,7 +34,7 @@ func (g *Generator) step(r rows.Run) *api.Command {
 		if g.OneIn(2) {
 			return Lone(&api.Yield{Hold: hold, Reason: &api.Yield_HandBack{HandBack: true}})
 		}
-		return Lone(&api.Yield{Hold: hold, Reason: &api.Yield_Blocked{Blocked: g.failure()}})
+		return Lone(&api.Yield{Hold: hold, Reason: &api.Yield_Blocked{Blocked: g.bug()}})
 	}
 	if r.Revoked {
 		return Lone(&api.Yield{Hold: hold, Reason: &api.Yield_HandBack{HandBack: true}})

@@ -102,6 +102,11 @@ func (g *Generator) failure() *api.Failure {
 	return &api.Failure{Message: "no", Kind: Pick(g.Dice, api.Failure_KIND_APPLICATION, api.Failure_KIND_CANCELED), Details: g.pad("f")}
 }
 
+// bug is why a worker cannot continue a run.
+func (g *Generator) bug() *api.Failure {
+	return &api.Failure{Message: "no", Kind: Pick(g.Dice, api.Failure_KIND_PANIC, api.Failure_KIND_MISMATCH), Details: g.pad("f")}
+}
+
 func (g *Generator) finish(hold *api.Hold) *api.Finish {
 	f := &api.Finish{Hold: hold}
 	switch g.IntN(4) {

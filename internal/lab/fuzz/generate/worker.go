@@ -21,7 +21,7 @@ func (g *Generator) work(r rows.Run) *api.Command {
 	case r.Revoked, g.OneIn(100):
 		return Lone(&api.Yield{Hold: hold, Settled: !calling, Reason: &api.Yield_HandBack{HandBack: true}})
 	case g.OneIn(150):
-		return Lone(&api.Yield{Hold: hold, Settled: !calling, Reason: &api.Yield_Blocked{Blocked: g.failure()}})
+		return Lone(&api.Yield{Hold: hold, Settled: !calling, Reason: &api.Yield_Blocked{Blocked: g.bug()}})
 	case r.Losses != nil && !r.Losses.OnProbation && g.OneIn(4):
 		return Lone(&api.Probation{Hold: hold, Stage: &api.Probation_Begin{Begin: true}})
 	}
