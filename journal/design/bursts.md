@@ -51,6 +51,9 @@ A single worker for six partitions shows the same on six cores. These are single
 All partitions' claims go on at the moment that the line is gone, so each then takes only 32 runs. In one more pair, with 128 and with 32, a booking asked for its key
 0.47 and 0.31 times, and the episode did 33.1 and 35.6, with 0.7% and 0.1% stolen.
 
+With four workers and six partitions, all changes together did 32.4 and 34.8 over the episode, against 27.4 as it was, with under 0.3% stolen. The backlog was gone after 22.7 and 20.5 s against 29.0,
+and the p99 was 21 and 20 s against 28. **The change to the worker has not been run at full size.**
+
 Not built: serving the line from its front. Each call would then find its home's word too old, and the line would still have no bound.
 
 ## Mended: a crowd that renews itself on a busy key
@@ -91,7 +94,7 @@ Workers got a tenth cheaper, but there were more entries, and the rate did not m
 It is kept as [a patch](../alternatives/window-remembers-its-peak.patch). The product [counts each run until its next step comes](window-of-steps.md#the-runs-that-are-awaited), which has no such bound.
 
 With a tighter window, a worker could have a gap of 9 to 20 s. The workers in the leader's zone stand first in its line, and took all of the room.
-A far one now goes first once in 750 ms, and the gaps were 1.5 to 2 s, against 1 to 4 s before the window was tightened.
+A far one now goes first once in 750 ms, and the gaps were 0.4 to 4 s, against 1 to 4 s before the window was tightened.
 
 ## Wrong guesses
 

@@ -52,6 +52,8 @@ These are single runs on six cores, with four workers. Each cell is before, and 
 
 So it saves waste in the workers, and pays for that with more entries. At full size 384 steps did better than 768. The size of 512 lies between them, for leaders with more cores.
 
+A memory of 2 s in place of 500 ms halved the turns that ran out, but did 33.7 and 30.7 against 32.4 and 34.8. It would also let slow code keep more room.
+
 ## Not built
 
 - Counting held runs. A slow outside call would fill the window.
