@@ -27,6 +27,7 @@
 | [Placement](placement.md) | One function of the layout and the statuses. It moves something only for a gain of 15% that has lasted a minute. |
 | [Moves](moves.md) | A group brings itself to where the layout says, by joint consensus. |
 | [Splits](splits.md) | Each replica forks its state in place at one entry, so nothing is copied. |
+| [Warm splits](warm-splits.md) | The new half takes over what its parent knows of their files. |
 | [Gray failures](gray-failures.md) | Calls take a tunnel through a third node where a link is cut, and a leader hands over when its replicas' own measurements show that another would do much better. |
 | [Zones](zones.md) | Leaders are spread over zones unless some are preferred. A leader serves near workers first, keeps nothing back for them, and passes over one that has been late. |
 | [Many partitions](many-partitions.md) | Unused links send no pings, and workers share out the partitions without a list of who serves which. |

@@ -14,7 +14,7 @@ second kind of catching up, for a filtered log, and the counts that a partition 
 
 ## The steps
 
-1. The controller marks the partition as `splitting`. Its replicas then flush five times a second, since the child must write whatever is unflushed at the fork.
+1. The controller marks the partition as `splitting`. Its replicas then flush [more and more often](warm-splits.md), since the child must write whatever is unflushed at the fork.
 2. Once all of its nodes have saved that layout, which has the child's id, one change of the layout gives the upper slots to the child. **That is the only commit point, and nothing is ever undone.**
 3. Whichever leader of the parent sees that its state holds slots which the layout gives away logs the fork. Until then it goes on serving
    them to any gateway with an older layout. The log judges who owns a slot, so a stale layout can only cost time.

@@ -140,6 +140,7 @@ The three figures in a cell are for the phases: undisturbed, with the split, and
 
 A third of a read for each replica is what one read on the leader gives, when both followers take its rows.
 The whole `cold.json` is short of CPU rather than of reads: 41,292 slow entries were put down to applying, 13,953 to the scheduler, and 2,824 to reads. One worker's lease ended in it.
+[A later entry](../design/warm-splits.md#at-full-size) has shortened runs with a split that begins warm.
 
 ## A stall
 
