@@ -132,3 +132,13 @@ test("a default does not replace a stored null", async (t) => {
   const counts = (list: any[]) => list.map((each) => each ?? 0);
   assert.deepEqual(await edited(t, counts, [null, 1], (list) => list.push(2)), [null, 1, 2]);
 });
+
+test("a schema may leave out a list's nulls, or sort by a field that can be null", async (t) => {
+  const dense = (list: any[]) => list.filter((each) => each !== null);
+  assert.deepEqual(await edited(t, dense, [null, 1, null, { a: 2 }], (list) => list.push(9)), [1, { a: 2 }, 9]);
+  const byDue = (list: any[]) => [...list].sort((a, b) => (a.due ?? 9) - (b.due ?? 9));
+  const tasks = [null, 3].map((due) => ({ n: 1, due }));
+  assert.deepEqual(await edited(t, byDue, tasks, (list) => list[0].n++), [{ n: 2, due: 3 }, tasks[0]]);
+  const counts = (list: any[]) => list.map((each) => each ?? 0).sort((a, b) => b - a);
+  assert.deepEqual(await edited(t, counts, [null, 1], (list) => list.unshift(2)), [2, 1, null]);
+});
