@@ -90,6 +90,12 @@ func TestAnElementCanBeEditedWhoseAmountIsOnlySpelledInAnotherWay(t *testing.T) 
 	expectKept(t, `[{"N":1,"Sum":"19.90"},{"N":5,"Sum":"2.50"}]`, bump, `[{"N":2,"Sum":"19.9"},{"N":5,"Sum":"2.50"}]`)
 	expectKept(t, `[{"N":1,"Sum":"100.00"}]`, bump, `[{"N":2,"Sum":"100"}]`)
 	expectKept(t, `[{"N":1,"Sum":"19.901"}]`, bump, "value[].Sum")
+
+	type floats []struct {
+		N   int
+		Sum *big.Float
+	}
+	expectKept(t, `[{"N":1,"Sum":"1000000"}]`, func(l *floats) { (*l)[0].N++ }, `[{"N":2,"Sum":"1e+06"}]`)
 }
 
 type grams struct {
