@@ -36,7 +36,7 @@ func (p *Partition) Unserved() (found []Unserved, asked int) {
 			if !r.isPop() || l.willLookAt(r.topic) {
 				continue
 			}
-			if asked++; p.views.EstimateWork(r.command) > 0 {
+			if asked++; p.views.HasReadyJob(r.command) {
 				found = append(found, Unserved{Tag: r.tag, Pop: r.command.Effects[0].GetPop()})
 			}
 		}

@@ -35,6 +35,10 @@ func (frozenViews) UseWatches(*state.Watches) {}
 
 func (frozenViews) CountWoken(*api.Command) int { return 0 }
 
+func (v frozenViews) HasReadyJob(poll *api.Command) bool {
+	return !v.Sweeping() && v.EstimateWork(poll) > 0
+}
+
 func (frozenViews) ForeseeNext([][]byte) {}
 
 func (frozenViews) InCrew(string, uint64, uint64) (belongs, dozes bool) { return false, false }

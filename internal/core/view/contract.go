@@ -38,6 +38,7 @@ type StateMachine interface {
 	NextChores() (bySettings, local int64)
 	HasAnswer(cmd *api.Command) bool
 	EstimateWork(poll *api.Command) int
+	HasReadyJob(poll *api.Command) bool
 	CountWoken(poll *api.Command) int
 	HasUnseenBlocked(poll *api.Command) (unseen, some bool)
 	InCrew(namespace string, lease, crew uint64) (belongs, dozes bool)

@@ -71,6 +71,13 @@ func (m *Machine) EstimateWork(poll *api.Command) int {
 	return workflow.CountClaimable(m.tx, poll.Effects[0].GetClaim())
 }
 
+// HasReadyJob tells for certain whether there is a job for a pop. It may be slow, and is for tests.
+func (m *Machine) HasReadyJob(poll *api.Command) bool {
+	m.tx.Enter(poll.Namespace)
+	pop := poll.Effects[0].GetPop()
+	return queue.HasReady(m.tx, pop.Queue, pop.Route)
+}
+
 // CountWoken tells how many of the runs that a poll would find have been woken, as by a signal, and not in a wave.
 func (m *Machine) CountWoken(poll *api.Command) int {
 	m.tx.Enter(poll.Namespace)

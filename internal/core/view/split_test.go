@@ -184,6 +184,22 @@ func TestEachJobGoesToOneHalfEvenWhileTheOtherStillHasItsRows(t *testing.T) {
 	}
 }
 
+func TestAHalfHasAReadyJobExactlyWhileAPopFindsOne(t *testing.T) {
+	whole := wholePartition(t)
+	whole.fill(manyNames, func(i int) proto.Message { return pushOf(i, uint32(i%2), 0).GetPush() })
+	lower := whole.split()[0]
+	poll := lower.command(effect(&api.Pop{Queue: "q"}))
+	for found := true; found; {
+		has := lower.machine.HasReadyJob(poll)
+		if found = len(lower.pop(api.MaxPage)) > 0; found != has {
+			t.Fatalf("a pop found jobs: %v, but HasReadyJob said %v", found, has)
+		}
+	}
+	if lower.machine.EstimateWork(poll) == 0 {
+		t.Fatal("the other half's jobs were swept before they could mislead")
+	}
+}
+
 func TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth(t *testing.T) {
 	whole := wholePartition(t)
 	for i := range manyNames {

@@ -29,6 +29,15 @@ func (l Line) Oldest(tx *state.Tx) (oldest Item, ok bool) {
 	return oldest, ok
 }
 
+// HasOwn tells whether any item is of this partition's slots, which Len cannot after a split. It may read the whole line.
+func (l Line) HasOwn(tx *state.Tx) bool {
+	from := tx.Key(l.Base + items).Name(l.Name).Name(l.Lane)
+	for range tx.Scan(from, from.End()) {
+		return true
+	}
+	return false
+}
+
 // End and Visit let several readers each go through a line once. They are for a line whose items have one priority and
 // no fairness keys. In such a line each item's turn is above that of all before it, also those that have left.
 
