@@ -14,13 +14,13 @@ import (
 // however slow it is. But it follows each answer with a new claim, and the time that this takes shows whether it is
 // overloaded, paused, out of credit or behind a bad link.
 //
-// While the window holds claims back, the near ones would take all of its room. So a far worker then goes first once in farTurn.
+// While the window holds claims back, those in front would take all of its room. So each other worker then goes first once in farTurn.
 
 // pollRank orders a line of polls, from the first to be served to the last.
 type pollRank int
 
 const (
-	// rankPassedOver is that of a worker of rankFar whose turn has come.
+	// rankPassedOver is that of a worker of rankFar or rankBehind whose turn has come.
 	rankPassedOver pollRank = iota
 	// rankNear is also that of a poll if it, or the leader, names no zone.
 	rankNear
@@ -122,13 +122,15 @@ func (l *leader) sortPolls(topic state.Topic) {
 	}
 	now, patience, crowded := l.host.Mono(), l.claimPatience(), l.hasWindow()
 	rank := func(r *Request) pollRank {
-		switch w := r.worker; {
-		case w != nil && !r.far && (now < w.behindUntil || w.lateness(now, patience) > 0):
-			return rankBehind
-		case !r.far && (w == nil || !w.busy):
+		w := r.worker
+		behind := w != nil && !r.far && (now < w.behindUntil || w.lateness(now, patience) > 0)
+		switch {
+		case !behind && !r.far && (w == nil || !w.busy):
 			return rankNear
 		case w != nil && crowded && now-w.servedAt >= farTurn:
 			return rankPassedOver
+		case behind:
+			return rankBehind
 		}
 		return rankFar
 	}

@@ -32,6 +32,8 @@ type fleet struct {
 	// lag is how many turns it takes to follow an answer with a step, and claimLimit is runsPerClaim unless it is set.
 	lag        int
 	claimLimit uint32
+	// fewerClaims is how many of its parkedClaims it does not renew.
+	fewerClaims int
 
 	lease  uint64
 	claims []uint64
@@ -133,7 +135,7 @@ func (f *fleet) turn() {
 		}
 		return reply != nil
 	})
-	for len(f.claims) < parkedClaims {
+	for len(f.claims) < parkedClaims-f.fewerClaims {
 		cmd := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: f.lease, Limit: cmp.Or(f.claimLimit, runsPerClaim), Sources: []*api.Claim_Source{{Workflow: f.workflow}}}}})
 		cmd.WaitMs = uint32(api.MaxWait.Milliseconds())
 		f.claims = append(f.claims, f.send(cmd))
@@ -318,5 +320,20 @@ func TestFarWorkersGetATurnAtAWindowThatNearOnesWouldFill(t *testing.T) {
 	d.slowRounds(60, near, far)
 	if got := far.runs - before; got == 0 || got > near.runs/4 {
 		t.Errorf("the far workers got %d runs, and the near ones %d", got, near.runs)
+	}
+}
+
+// A worker ends its extra claims without a word, so it can look late for seconds while its other claims wait.
+func TestANearWorkerThatIsBehindGetsATurnAtAWindowThatFarOnesWouldFill(t *testing.T) {
+	d := newWindowDesk(t)
+	far, near := d.join(fleet{namespace: "test", workflow: "w", zone: "b", stepsPerRun: 1}, 1500), d.join(fleet{namespace: "test", workflow: "w", zone: "a", stepsPerRun: 1}, 0)
+	d.saturate()
+	d.slowRounds(4, far, near)
+	near.fewerClaims = parkedClaims / 2
+	d.slowRounds(16, far, near)
+	before := near.runs
+	d.slowRounds(60, far, near)
+	if got := near.runs - before; got == 0 || got > far.runs/4 {
+		t.Errorf("the near worker got %d runs, and the far one %d", got, far.runs)
 	}
 }
