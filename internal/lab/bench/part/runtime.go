@@ -18,12 +18,13 @@ const (
 
 // threadsFor is how many threads a part needs to use so many cores. The generator, which a reservation waits
 // for, has at least two, so that it goes on while its collector has one. The gateway may have
-// one, which must be less busy for its queue to stay short.
+// one. Busier threads than these let queues grow.
 func threadsFor(role Role, cores float64) int {
+	least := 2
 	if role == Gateway {
-		return max(int(math.Ceil(cores/0.6)), 1)
+		least = 1
 	}
-	return max(int(math.Ceil(cores/0.75)), 2)
+	return max(int(math.Ceil(cores/0.6)), least)
 }
 
 // fitThreads keeps the process to as few threads as its load needs, and at most so many. With more,
