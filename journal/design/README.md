@@ -186,7 +186,7 @@ In about the order of the work.
 | [The collector's share](collector-share.md) | A node that would collect often lets more garbage gather, as far as its memory has room. |
 | [A window of steps](window-of-steps.md) | A saturated leader finishes runs before it starts others. |
 | [What bounds a burst](bursts.md) | The worker's line of code starved its oldest runs, and the window saw only a part of the steps under way. |
-| [The plain cost of a step](cost-of-a-step.md) | Profiles of nodes, workers and the harness are flat, and small changes take about 8 µs off. |
+| [The plain cost of a step](cost-of-a-step.md) | Profiles of nodes, workers and the harness are flat, and small changes take 2 to 9% off. |
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
 | [deleting](deleting.md) | Deleting runs, and erasing records |

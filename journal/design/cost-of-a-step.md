@@ -2,7 +2,8 @@
 
 **The problem.** In the burst of `overload.json` on 32 cores, a step costs the nodes 150 µs, the Go workers 97 and the harness 49. The machine is full, and the target needs 220 in all.
 
-**The result. The changes below take about 8 µs off, where 75 were needed.** That is the sum of their shares in small profiles, and is less than two whole runs differ.
+**The result. The target is missed.** At full size the changes below took 4 µs off a steady step, nearly all of it the harness's, and about 24 off a step in a short burst, where 75 were needed.
+Their shares in small profiles add up to 8, so a part of the 24 may be the host's doing.
 No single item in any process is over a few µs, and three changes that would have helped all code at once gained nothing or little.
 
 ## How it was measured
@@ -61,7 +62,25 @@ That is about 40 µs before the SDK and the generator do anything, and is an est
 [An earlier try](direct-links.md) yielded too, and raised the p99. This one yields only to its own processor's queue, which wakes no thread, and the messages that it has waited for start no nap. A connection that has been quiet for 10 ms does not yield, so a renewal does not wait behind code that computes.
 
 Eight pairs ran side by side with and without it, at 700 and 1,000 bookings a second. The worker's CPU was lower in seven, by a median of 1.7%, and the harness's in seven, by 2%. The nodes' was higher in six, by a median of 0.9%.
-The p50 to reserve was lower in six and the p99 in four, but those cores were full. In two pairs in turn it was higher: 12.5 and 25.6 ms against 10.0 and 16.5. **So its effect on the time to reserve is not known.**
+The p50 to reserve was lower in six and the p99 in four, but those cores were full. In two pairs in turn it was higher: 12.5 and 25.6 ms against 10.0 and 16.5.
+
+## At full size
+
+`5b758c1e` with and without all of these changes, in turn on a quiet machine of 32 cores. Every audit passed. `sprint.json` was cut to 7 and 13 s, and `overload.json`, with `--nodes 6 --partitions 12`, to 5, 5 and 2 s.
+CPU is in µs a step for the nodes + the workers + the harness, and times are in ms. The first run was spoiled by the host, and there was no time to repeat it.
+
+| | steady: CPU | p50 | p99 | p99 of the generator's lag | stolen | burst: CPU | steps/s | stolen |
+|---|---|---|---|---|---|---|---|---|
+| without | 101 + 101 + 34 | 21.1 | 856 | 46 | **10.4%** | 132 + 100 + 40 | 84,061 | **13.5%** |
+| with | 123 + 97 + 31 | 14.7 | 29.2 | 1.6 | 1.1% | 129 + 88 + 44 | 98,327 | 2.8% |
+| without | 124 + 98 + 34 | 14.7 | 27.1 | 0.9 | 0.4% | 126 + 86 + 44 | 104,196 | 0.9% |
+| with | 119 + 94 + 30 | 13.4 | 24.6 | 2.8 | 0.2% | 116 + 86 + 33 | 112,474 | 0.3% |
+| without | 119 + 95 + 33 | 12.9 | 23.6 | 1.2 | 0.1% | 127 + 92 + 43 | 102,431 | 0.4% |
+| with | 118 + 94 + 29 | 13.1 | 26.5 | 7.7 | 0.1% | 116 + 80 + 38 | 115,327 | 0.0% |
+
+**The generator ran later in all three steady runs with the changes**, and the p99 to reserve may be a millisecond worse. The cause is not known.
+We suspect that the cheaper generator fell below the 1.5 cores at which it took a third thread. So it now takes another at 60% busy, as the gateway does, and not at 75%. That has not been run at full size.
+If the lag stays, the writer's yield is the next suspect.
 
 ## What failed
 
