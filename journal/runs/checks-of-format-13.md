@@ -16,6 +16,13 @@ The 192 checks of known bugs ran once at `c16c66bb`, seven at a time on a crowde
 Of the twelve newer cases, RD1, RD2, RD3, US, PB1 to PB5 and PB7 held. RD4 founds two nodes, which is refused. Its port to six held, and showed the bug at `c0b31c01`.
 PB6 is still broken: programs that meet a restored cluster wait in silence. It belongs with the archive. Controls were not run.
 
+All 192 ran again at `5aa109e2`, nine at a time on five cores, and 177 held. The others are the fourteen above, with the same results, and LD16, [whose check is wrong](promises-with-rows-and-shelf.md#the-known-bugs).
+The ports of LD12, LD14, PT24, PT29, KN13, KN21 and RD4 held, and so did LD16's replacement and the other eleven newer cases, PB6 too. Controls were not run.
+
+At that commit `tidewell disaster` passed its audit, and lost 2.8 s. A shipper that [paces its reads](../design/archive.md) was killed 15 times at random points, under about 8 MB/s of log and a split.
+It left no gap, and two restores each had exactly one instant of the recorded writes. With the default marks, the newest instant was at most about 6 s old in 20 s of samples.
+At `6d62f679`, `make demo`'s run passed its audit.
+
 ## Independent tests
 
 Each rule was tested on real processes by a model that had not written it. Two more tests then aimed at the first ones' fixes, and found as much again in values and in the barrier.
