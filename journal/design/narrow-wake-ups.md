@@ -71,5 +71,6 @@ its first unseen change to its last.
 - **A parked watch no longer moves with each write.** So it looks again within an eighth of the window, and is told its position if
   that has moved. Those times are scattered.
 - **A new leader knows nothing of the watches**, which all come from up to 30 s ago. The first to read a stretch in vain leaves a sorted
-  listing of its keys. A replica keeps 8 MiB of those, or about 200,000 keys. A longer gap is still read by each watch.
+  listing of its keys. A longer gap than fits is still read by each watch. At first a replica could keep 8 MiB of those, or about 200,000 keys,
+  beside all budgets and with a whole page on top. They now borrow up to half of its objects' room: 24 MiB for a node of 4 GiB, or some 45,000 keys for each of 13 replicas.
 - A follower that takes rows learns only which namespaces have changed, and wakes all their watches.

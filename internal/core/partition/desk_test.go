@@ -50,9 +50,13 @@ func openDesk(t *testing.T, cfg replica.Config, partitions ...*api.Partition) *d
 }
 
 func openUnledDesk(t *testing.T, cfg replica.Config, partitions ...*api.Partition) *desk {
+	return foundDesk(t, format.Newest, cfg, partitions...)
+}
+
+func foundDesk(t *testing.T, first uint32, cfg replica.Config, partitions ...*api.Partition) *desk {
 	d, fs := &desk{t: t, answers: map[uint64]*api.Answer{}}, vfs.NewMem()
 	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
-	err := replica.Found(fs, "p", 1, []uint32{1}, format.Newest)
+	err := replica.Found(fs, "p", 1, []uint32{1}, first)
 	if err == nil {
 		settle := func(o *replica.Offspring) error {
 			born, err := o.Settle(replica.Config{Group: cfg.Group + 1, Node: 1, FS: fs, Dir: "child"})

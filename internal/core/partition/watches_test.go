@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 func (d *desk) put(key string) (version uint64) {
@@ -98,4 +99,20 @@ func TestAQuietWatchIsToldItsPositionWellWithinTheWindow(t *testing.T) {
 	version := d.put("other")
 	d.pass(time.Second + 40*time.Millisecond)
 	want(t, "its position", d.reply(tag).GetChanges().GetPosition(), version)
+}
+
+func TestAWatchIsWokenAfterARaise(t *testing.T) {
+	all := &api.Partition{Id: 1, SlotEnd: api.Slots}
+	d := foundDesk(t, 12, replica.Config{Group: 1}, all)
+	for !d.leading {
+		d.pass(replica.TickInterval)
+	}
+	tag := d.watch("a", d.put("first"))
+	d.p.SetLayout(&api.Layout{Version: 2, Format: 13, Settings: api.DefaultSettings(), Partitions: []*api.Partition{all}})
+	d.pass(time.Second)
+	d.put("other")
+	want(t, "the format", d.p.Format(), 13)
+	version := d.put("a1")
+	changes := d.reply(tag).GetChanges().GetChanges()
+	want(t, "it has the change", len(changes) == 1 && changes[0].Key.Version == version, true)
 }

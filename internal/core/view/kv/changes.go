@@ -171,7 +171,7 @@ func readStretch(tx *state.Tx, slots state.Slots, stretch *state.Stretch, match 
 			break
 		}
 		position = version
-		if stretch.See(parts, wanted); wanted {
+		if stretch.See(version, parts, wanted); wanted {
 			var write viewpb.KeyWrite
 			state.Decode(bytes.Clone(value), &write)
 			result.Changes = append(result.Changes, &api.Change{Key: keyValue(parts.Name(), &write), Deleted: write.Deleted})

@@ -10,3 +10,6 @@ func (k *Kind[T]) ForgetMisses(tx *Tx) { tx.objects.byTable[k.table].(*objectTab
 func (tx *Tx) ObjectBytes() (clean, dirty int) { return tx.objects.bytes.clean, tx.objects.bytes.dirty }
 
 const MaxDirtyBytes, MaxActiveBytes = maxDirtyBytes, maxActiveBytes
+
+// ObjectLimit is how much the objects may take.
+func (tx *Tx) ObjectLimit() int { return tx.objects.limit }

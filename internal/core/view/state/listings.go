@@ -12,7 +12,9 @@ import (
 const (
 	// leastListedGap is how many versions a watch must have missed for that to pay.
 	leastListedGap = 64
-	// maxListedBytes is for all of a replica's listings. They go with the watches that are forgotten.
+	// A replica's listings borrow the room of its objects: up to that divided by listedShare, and at most maxListedBytes.
+	// They go with the watches that are forgotten.
+	listedShare    = 2
 	maxListedBytes = 8 << 20
 	listingBytes   = 128
 	listedKeyBytes = 16
@@ -29,9 +31,19 @@ type Stretch struct {
 	First, Last uint64
 	// Lacks says that it has no key which begins with what was asked for.
 	Lacks bool
-	// in is set if it is to be listed, and keys are those so far.
-	in   *watchedNamespace
-	keys []string
+	// in is set if it is to be listed, and keys are those so far. Once room has run out, the listing ends before unlisted.
+	in       *watchedNamespace
+	keys     []string
+	room     int
+	unlisted uint64
+}
+
+// ListedBytes is the memory that the listings take.
+func (ws *Watches) ListedBytes() int {
+	if ws == nil {
+		return 0
+	}
+	return ws.listedBytes
 }
 
 // NextStretch is for a watch that has come as far as first in a gap of so many versions, which ends with last.
@@ -49,7 +61,7 @@ func (tx *Tx) NextStretch(first, last, gap uint64, match string) Stretch {
 		}
 		s.Last = min(last, l.first-1)
 	}
-	if tx.Watches.listedBytes < maxListedBytes {
+	if s.room = min(tx.store.OverlayBytes()/listedShare, maxListedBytes) - tx.Watches.listedBytes - listingBytes; s.room > 0 {
 		s.in = n
 	}
 	return s
@@ -61,16 +73,23 @@ func (n *watchedNamespace) listingFrom(version uint64) int {
 }
 
 // See is for each change that the watch has come to, in order. One that it wants ends the listing for nothing.
-func (s *Stretch) See(key []byte, wanted bool) {
-	if wanted {
+func (s *Stretch) See(version uint64, key []byte, wanted bool) {
+	switch size := len(key) + listedKeyBytes; {
+	case wanted:
 		s.in = nil
-	} else if s.in != nil {
-		s.keys = append(s.keys, string(key))
+	case s.in == nil || s.unlisted != 0:
+	case size > s.room:
+		s.unlisted = version
+	default:
+		s.keys, s.room = append(s.keys, string(key)), s.room-size
 	}
 }
 
 // EndStretch says that the watch has seen all of its changes up to a version.
 func (tx *Tx) EndStretch(s *Stretch, last uint64) {
+	if s.unlisted != 0 {
+		last = s.unlisted - 1
+	}
 	if s.in == nil || last < s.First {
 		return
 	}
