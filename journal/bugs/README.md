@@ -704,3 +704,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-wait-that-passed-down-a-busy-id](a-wait-that-passed-down-a-busy-id.md) | One terminated call delayed all later refunds under its id |
 | [deleting-under-test](deleting-under-test.md) | A run that a deletion missed, a cost that went by other runs, and how to remove the bytes |
 | [nulls-under-test](nulls-under-test.md) | Nulls and long numbers in all SDKs: two refusals that gained nothing |
+| [wake-ups-under-test](wake-ups-under-test.md) | Consumers, watches, crowds and staying parents on real processes, and listings that were in no budget |

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +15,8 @@ type Unserved struct {
 	Tag   uint64
 	Query *api.Query
 	Pop   *api.Pop
+	// Left is the time until a query's deadline.
+	Left time.Duration
 }
 
 // Unserved asks the views anew for each parked query and pop. Its end at its own deadline would hide a wake-up that was lost.
@@ -28,7 +31,7 @@ func (p *Partition) Unserved() (found []Unserved, asked int) {
 	for _, r := range p.reads.parked.byDeadline {
 		asked++
 		if reply, topic := p.views.Query(proto.CloneOf(r.query)); topic == 0 && hasNews(reply) {
-			found = append(found, Unserved{Tag: r.tag, Query: r.query})
+			found = append(found, Unserved{Tag: r.tag, Query: r.query, Left: r.deadline - p.host.Mono()})
 		}
 	}
 	if l := p.leader; l != nil {

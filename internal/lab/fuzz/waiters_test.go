@@ -85,7 +85,8 @@ func (w *trial) serveWaiters(p *partition, e *viewpb.Entry, woken []state.Topic)
 		if page != nil { // It may know that more versions have nothing for it. If they had, its next page would differ.
 			page.Position = min(position, want.GetChanges().Position)
 		}
-		if got.Error == nil && !proto.Equal(got, want) {
+		// Only the reference moves with every entry, so the other may have left the window.
+		if got.Error.GetCode() != api.Code_CODE_TRUNCATED && !proto.Equal(got, want) {
 			w.fail("wake", "%v got %v in place of %v", x.asked, got, want)
 		}
 		if page != nil {

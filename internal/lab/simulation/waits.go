@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 // countTicks is for how long counts may wait beside ready jobs, of which other consumers have been told, and none of them be answered.
@@ -14,8 +16,8 @@ const countTicks = 20
 // waitCheck is what a replica's last check has found.
 type waitCheck struct {
 	applied uint64
-	// counts are the tags of those that were unserved. None has left them for so many ticks.
-	counts []uint64
+	// counts are those that were unserved. None has left them before its deadline for so many ticks.
+	counts []partition.Unserved
 	ticks  int
 }
 
@@ -31,9 +33,12 @@ func (h *hosted) checkWaits() {
 	h.touched = h.touched || h.partition.Stopped() // A read has failed.
 	for _, u := range unserved {
 		c.require(u.Query.GetDescribeQueue() != nil, served, "node %d has left %v%v parked in partition %d", h.s.id, u.Query, u.Pop, h.Group)
-		h.waits.counts = append(h.waits.counts, u.Tag)
+		h.waits.counts = append(h.waits.counts, u)
 	}
-	if len(before.counts) > 0 && !slices.ContainsFunc(before.counts, func(tag uint64) bool { return !slices.Contains(h.waits.counts, tag) }) {
+	wasTold := func(was partition.Unserved) bool {
+		return was.Left > 2*replica.TickInterval && !slices.ContainsFunc(unserved, func(u partition.Unserved) bool { return u.Tag == was.Tag })
+	}
+	if len(before.counts) > 0 && len(unserved) > 0 && !slices.ContainsFunc(before.counts, wasTold) {
 		h.waits.ticks = before.ticks + 1
 	}
 	c.require(h.waits.ticks < countTicks-1, served, "node %d tells no consumer of the ready jobs in partition %d", h.s.id, h.Group)
