@@ -20,7 +20,7 @@ A lost wake-up only makes a request wait until its deadline, so no check saw one
 
 Writing the check for pops showed a small bug: a poll that was turned away, or left out and withdrawn, kept those behind it parked.
 
-That check first trusted a queue's count, and failed 2 of 87 seeds with tight limits. Both times a split was still being swept, and the count had
+That check first trusted a queue's count, and failed about one seed in twelve with tight limits. In the two that were traced, a split was still being swept, and the count had
 only the other half's jobs: the pop had been logged, had found nothing, and was rightly parked. During a sweep the check therefore
 looks for a row of the partition's own. Format 5's views cannot, so their pops go unchecked until the sweep ends.
 

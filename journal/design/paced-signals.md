@@ -52,4 +52,4 @@ with the other commits of that hour, which were not measured apart. The first th
 - It has not run at full size. In `overload.json`, signals are just under half of the steps, so the gate may hold some if the woken line gets deep.
 - A client's held signals take the room of its other writes, as they did while they waited in the leader's queue.
 - Signals that share a command with other effects, and those that steps send, are not paced. A flood of cold puts can still make entries long.
-- The simulator's lines never have 1,024 woken runs, so only the tests in `partition/signals_test.go` reach the gate.
+- The simulator's lines never have 1,024 woken runs, so half of its seeds draw a backlog of 0 to 2 (`simulation/pacing.go`). They show that held signals break no promise. Only `partition/signals_test.go` checks the pace.

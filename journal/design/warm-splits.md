@@ -91,10 +91,13 @@ Why wake-ups are later than bookings was only read from the code. A full leader 
 
 ## The checks
 
-| planted bug | the store's tests | the simulator, seeds 1 to 4 |
+| planted bug | the store's tests | the simulator, seeds 1 to 4 unless it names others |
 |---|---|---|
 | Inherited gaps hide an unflushed row. | fail | fails |
 | Inherited excerpts lack the active layer. | fail | fails |
-| The row cache keeps a frozen row that the active layer replaces. | fail | **passes** |
-| A borrowed filter lacks the unflushed keys. | fail | It loads filters at once, and so never borrows. |
+| The row cache keeps a frozen row that the active layer replaces. | fail | fails at seed 11, the only one of 12 |
+| A borrowed filter lacks the unflushed keys. | fail | fails at seeds 4 and 10 |
 | A catalog that is being purged is inherited. | fail | not tried |
+
+The simulator first missed the third and the fourth. Its flushes took a millisecond, so a fork hardly ever found frozen rows, and it loaded filters at once.
+So in half of the seeds a flush before a split lasts up to half a second, and a borrowed filter answers until its table's first flush. Both bugs are in `make mutants`.

@@ -50,7 +50,7 @@ func (l *leader) holdAt(g *gate, r *Request) {
 // admitFrom queues the held commands that there is credit for.
 func (l *leader) admitFrom(g *gate) {
 	if l.queue.len+len(l.inFlight) == 0 { // No entry would bring more.
-		g.credit = max(g.credit, leastIntake)
+		g.credit = max(g.credit, l.pacing.Least)
 	}
 	for g.held.len > 0 && g.credit > 0 {
 		r := g.next()
@@ -64,7 +64,7 @@ func (l *leader) reviewGate(g *gate, open bool, now time.Duration) {
 	if open {
 		g.credit = entryRequests
 	}
-	g.credit = min(max(g.credit, min(g.credit, 0)+leastIntake), entryRequests)
+	g.credit = min(max(g.credit, min(g.credit, 0)+l.pacing.Least), entryRequests)
 	g.held.order = slices.DeleteFunc(g.held.order, func(held *line) bool {
 		for len(held.requests) > 0 && now-held.requests[0].since >= intakeTimeout {
 			l.refuseAsOverloaded(g.takeFrom(held))

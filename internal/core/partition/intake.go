@@ -8,16 +8,33 @@ import (
 	"keelson.dev/keelson/api"
 )
 
+// Pacing says when the intake holds commands back.
+type Pacing struct {
+	// A partition is saturated while its entries take Delay longer than the quickest.
+	Delay time.Duration
+	// A poll that leaves Backlog jobs or runs behind paces their intake for backlogMemory.
+	Backlog int
+	// Each entry lets in Least commands, which cost less than the entry itself.
+	Least int
+}
+
+var usualPacing = Pacing{Delay: 10 * time.Millisecond, Backlog: 1024, Least: 16}
+
+// SetPacing is for the simulator, whose loads would not reach the usual one.
+func (p *Partition) SetPacing(pacing Pacing) { p.pacing = pacing }
+
+// Paced counts the commands that the intake holds back: those that add work, and signals.
+func (p *Partition) Paced() (work, signals int) {
+	if p.leader == nil {
+		return 0, 0
+	}
+	return p.leader.intake.work.held.len, p.leader.intake.signals.held.len
+}
+
 const (
-	// A partition is saturated while its entries take saturationDelay longer than the quickest.
-	saturationDelay = 10 * time.Millisecond
-	// A poll that leaves deepBacklog jobs or runs behind paces their intake for backlogMemory.
-	deepBacklog   = 1024
 	backlogMemory = 500 * time.Millisecond
 	// backlogLooks bounds the backlogs that are measured after one entry.
 	backlogLooks = 8
-	// Each entry lets in leastIntake commands, which cost less than the entry itself.
-	leastIntake = 16
 	// One paced signal is let in for each stepsPerSignal, which is about what a woken run takes.
 	stepsPerSignal = 2
 	// A command that has been held for intakeTimeout is refused, well before its client would suspect the link.
@@ -100,15 +117,15 @@ func (l *leader) admitIntake() {
 func (l *leader) reviewIntake(b *batch, replies [][]byte, now time.Duration) {
 	in := &l.intake
 	// One stall must not pass for saturation.
-	in.delay += (min(now-b.proposedAt-l.pacer.quickest, 4*saturationDelay) - in.delay) / pacerMemory
-	if in.delay >= saturationDelay {
+	in.delay += (min(now-b.proposedAt-l.pacer.quickest, 4*usualPacing.Delay) - in.delay) / pacerMemory
+	if in.delay >= l.pacing.Delay {
 		l.creditTakers(b, replies, now)
 	}
 	if len(in.pacedUntil)+in.held() == 0 {
 		return
 	}
 	maps.DeleteFunc(in.pacedUntil, func(_ backlogName, until time.Duration) bool { return until <= now })
-	open := in.delay < saturationDelay || len(in.pacedUntil) == 0
+	open := in.delay < l.pacing.Delay || len(in.pacedUntil) == 0
 	l.reviewGate(&in.work, open, now)
 	steps := 0
 	for _, r := range b.commands {
@@ -134,11 +151,11 @@ func (l *leader) creditTakers(b *batch, replies [][]byte, now time.Duration) {
 			continue
 		}
 		if at < 0 {
-			at, looks = len(looks), append(looks, look{r, l.views.EstimateWork(r.command) >= deepBacklog})
+			at, looks = len(looks), append(looks, look{r, l.views.EstimateWork(r.command) >= l.pacing.Backlog})
 			if looks[at].deep {
 				l.intake.paceSourcesOf(r.command, now+backlogMemory)
 			}
-			if looks[at].deep && l.views.CountWoken(r.command) >= deepBacklog {
+			if looks[at].deep && l.views.CountWoken(r.command) >= l.pacing.Backlog {
 				// The next claim waits for its place in an entry, and then for that entry.
 				l.intake.pacedUntil[backlogName{namespace: r.command.Namespace}] = now + backlogMemory + 2*(now-b.proposedAt)
 			}

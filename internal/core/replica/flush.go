@@ -42,6 +42,9 @@ func (r *Replica) putsOffFlush() bool {
 		r.ticks < r.flusher.dueTick+smallFlushTicks && r.log.BytesAfter(r.flusher.flushed) < smallReplayBytes
 }
 
+// Flushing is true from when a flush has frozen the state until it has ended.
+func (r *Replica) Flushing() bool { return r.flusher.running }
+
 // flushIsBehind is the back-pressure that bounds the store's memory.
 func (r *Replica) flushIsBehind() bool {
 	return r.store.Dirty() > 2*r.cfg.FlushBytes || r.flusher.running && r.store.Dirty() > r.limits.HoldAt

@@ -49,6 +49,10 @@ type shape struct {
 	wander float64
 	// window, unless it is nil, takes the place of the leaders' own.
 	window *partition.Window
+	// pacing does the same for their intakes.
+	pacing *partition.Pacing
+	// lingeringFlushes are still running when a split comes.
+	lingeringFlushes bool
 }
 
 // cluster is one run: the servers, and what is known to be true about them.

@@ -29,6 +29,8 @@ type hosted struct {
 	wakeAt  time.Duration
 	working int // Go's works that have not finished
 	leading bool
+	// lingering is set while the end of a flush is put off.
+	lingering bool
 	// answered is set by its first reply since it was opened.
 	answered bool
 	decoder  partition.Decoder
@@ -72,8 +74,13 @@ func (h *hosted) open() {
 	if err != nil {
 		h.note("cannot open: %v", err)
 		h.After(reopenDelay, h.open)
-	} else if window := h.s.c.window; window != nil {
+		return
+	}
+	if window := h.s.c.window; window != nil {
 		p.SetWindow(*window)
+	}
+	if pacing := h.s.c.pacing; pacing != nil {
+		p.SetPacing(*pacing)
 	}
 }
 
@@ -104,6 +111,7 @@ func (h *hosted) advance() {
 		return
 	}
 	h.checkWindow()
+	h.countPaced()
 	if c, strike := h.s.c, h.s.c.onFork; strike != nil && h.partition.Forking() {
 		c.onFork = nil
 		c.After(c.upTo(5*time.Millisecond), func() { strike(h.s.id) })
@@ -121,12 +129,28 @@ func (h *hosted) Go(work, done func()) {
 		if !h.stopped {
 			work()
 		}
-	}, func() {
+	}, h.linger(func() {
 		h.working--
 		h.s.events++
 		h.touched = true
 		done()
-	})
+	}))
+}
+
+// linger puts off the end of the first work that follows a flush's beginning, which is nearly always the flush.
+// A fork then finds frozen rows, as it does where flushes are large.
+func (h *hosted) linger(done func()) func() {
+	c := h.s.c
+	if !c.lingeringFlushes || h.lingering || h.partition == nil || !h.partition.Flushing() || !c.layout.Partition(h.Group).GetSplitting() {
+		return done
+	}
+	h.lingering = true
+	return func() {
+		h.After(c.upTo(500*time.Millisecond), func() {
+			h.lingering = false
+			done()
+		})
+	}
 }
 
 func (h *hosted) Send(to uint32, m *replicapb.Message) {

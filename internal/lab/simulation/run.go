@@ -24,7 +24,8 @@ type Result struct {
 func Run(w *virtual.World, seed uint64, log io.Writer, verbose bool) (Result, error) {
 	s := drawShape(w)
 	s.olderFormat = olderFormatOf(seed)
-	s.window = windowOf(seed)
+	s.window, s.pacing = windowOf(seed), pacingOf(seed)
+	s.lingeringFlushes = seed/3%2 == 0
 	s.filePerTable = seed%8 == 0 // Those cost half as much again.
 	s.catalogBytes = []int{1 << 20, 1 << 10, 1 << 20, 0, 256}[seed%5]
 	s.aheadRows = []int{0, 1, 4}[seed/2%3]

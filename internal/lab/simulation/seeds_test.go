@@ -105,7 +105,7 @@ func TestSeeds(t *testing.T) {
 			"visits asked for", "waits for a message", "visible effects", "moves", "splits", "folders deleted", "cuts", "cuts refused", "marks", "replays checked", "limits reached",
 			"calls that carry a wait", "waits in memory", "signals read", "undelivered signals", "replaced runs",
 			"updates answered", "updates unanswered", "races", "shared syncs before a crash", "calls opened", "compensations that a terminate left owed",
-			"claims held back", "waits checked", "counts that found jobs"} {
+			"claims held back", "waits of paced signals", "waits checked", "counts that found jobs"} {
 			if total[name] == 0 {
 				t.Errorf("there were no %s to check", name)
 			}

@@ -78,7 +78,8 @@ func (d *disk) newFilter(table byte) *filter {
 	return f
 }
 
-// loadFilters works beside the loop. A repeatable store loads each filter when it first uses its table.
+// loadFilters works beside the loop. A repeatable store loads each filter when it first uses its table,
+// or a borrowed one when it first flushes that.
 func (d *disk) loadFilters() {
 	if d.repeatable {
 		return

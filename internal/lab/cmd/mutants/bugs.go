@@ -53,6 +53,12 @@ var bugs = []bug{
 	{"filter-of-a-clone-lacks-its-last-rows", []edit{
 		{"internal/storage/store/filter_rows.go", "f.noteUnloaded(p.rows, &out)", ""},
 	}},
+	{"borrowed-filter-lacks-the-last-rows", []edit{
+		{"internal/storage/store/inherit.go", "if !b.unflushed.place(mark).lacks() {", "if false {"},
+	}},
+	{"clone-caches-a-replaced-row", []edit{
+		{"internal/storage/store/inherit.go", "\t}\n\tfor _, f := range c.unflushed {", "\t}\n\tfor _, f := range c.unflushed[:1] {"},
+	}},
 	{"read-without-read-index", []edit{
 		{"internal/core/partition/reads.go", "case consistency == api.Consistency_CONSISTENCY_HINT", "case r.query.GetGet() != nil, consistency == api.Consistency_CONSISTENCY_HINT"},
 	}},
