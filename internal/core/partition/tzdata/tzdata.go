@@ -1,9 +1,10 @@
 // Package tzdata gives a leader the offsets of time zones, for it to log. It lies above the views, so that they cannot consult it.
 //
-// The data is the IANA's, which is in the public domain, as Go ships it. A machine's own is not used, since that may be years old.
+// The data is the IANA's, which is in the public domain. A machine's own is not used, since that may be years old, nor Go's,
+// which stays as it was at a major release.
 package tzdata
 
-//go:generate sh -c "cat \"$(go env GOROOT)/lib/time/zoneinfo.zip\" > zoneinfo.zip"
+//go:generate go run generate.go
 
 import (
 	"archive/zip"

@@ -53,9 +53,10 @@ func walk(t *testing.T, text string, location *time.Location, from, end time.Tim
 
 func TestAYearAgreesWithAWalkThroughEveryMinute(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"America/Chicago", "Australia/Lord_Howe", "America/Santiago", "Africa/Casablanca"} {
+	for name, year := range map[string]int{"America/Chicago": 2027, "Australia/Lord_Howe": 2027, "America/Santiago": 2027, "Africa/Casablanca": 2025} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			newYear := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
 			var atlas Atlas
 			zone, end, dice := atlas.Zone(name, newYear), newYear.AddDate(1, 0, 0), rand.New(rand.NewPCG(1, 2))
 			for _, text := range []string{
@@ -113,6 +114,16 @@ func TestTheNightsOnWhichTheClocksChange(t *testing.T) {
 		}
 		if fmt.Sprint(got) != test.want {
 			t.Errorf("%v: got %v", test, got)
+		}
+	}
+}
+
+func TestTheLawsOf2026AreKnown(t *testing.T) {
+	t.Parallel()
+	var atlas Atlas
+	for zone, want := range map[string]int{"America/Vancouver": 19, "America/Edmonton": 18, "Africa/Casablanca": 12} {
+		if got, _ := parse(t, "0 12 * * *").NextIn(atlas.Zone(zone, newYear), newYear); got.Hour() != want {
+			t.Errorf("noon in %s is at %v", zone, got)
 		}
 	}
 }
