@@ -237,6 +237,9 @@ func (g *globals) scheduleSet() *cobra.Command {
 			if args[1] == "" {
 				return errors.New("the cron expression is empty: `schedule rm` removes a schedule")
 			}
+			if schedule.Zone == "" && s.cmd.Flags().Changed("zone") { // An unset shell variable must not move a schedule to UTC.
+				return errors.New("--zone is empty: give it a value, or leave it out")
+			}
 			schedule.Name, schedule.Cron, schedule.Workflow, schedule.Input = args[0], args[1], args[2], input
 			return s.perform(&api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}})
 		})

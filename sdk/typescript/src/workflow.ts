@@ -203,7 +203,9 @@ export class Workflow<In, Out> {
   async schedule(client: Client, name: string, cron: string, input: In, options: ScheduleOptions = {}): Promise<void> {
     checkOptions(options, "zone", "onlyLatest");
     if (!cron) throw invalid(`the schedule "${name}" has no cron expression: to remove it, use client.runs.unschedule`);
-    const { zone, onlyLatest, ...rest } = options;
+    const { zone, onlyLatest = false, ...rest } = options;
+    if (typeof onlyLatest !== "boolean")
+      throw invalid(`the option "onlyLatest" must be true or false, and is of the type ${typeof onlyLatest}`);
     if (zone === "") throw invalid('the option "zone" is empty: give it a value, or leave it out');
     const schedule = { name, cron, zone, onlyLatest, workflow: this.name };
     await client.write(() => ({ case: "schedule", value: { ...schedule, input: encode(this.input, input) } }), rest);

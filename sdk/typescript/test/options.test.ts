@@ -195,3 +195,9 @@ test("an empty uid, and a bound that is no date, treat no run", async (t) => {
   }
   assert.equal((await client.runs.describe("r")).status, "ready");
 });
+
+test('a schedule does not take the text "false" for a yes, and so drop its missed times', async (t) => {
+  const client = await open(t);
+  await assert.rejects(workflow("w").schedule(client, "nightly", "@daily", undefined, { onlyLatest: "false" as never }), refusal);
+  for await (const schedule of client.runs.schedules()) assert.fail(`${schedule.name} was set`);
+});
