@@ -52,7 +52,8 @@ type calendar struct {
 
 func (c calendar) clone() calendar { return calendar{slices.Clone(c.schedules), slices.Clone(c.runs)} }
 
-// The weeks in which the clocks change pass in leaps of minutes or days, among crashes, splits, restores and programs that set their schedules again.
+// The weeks in which the clocks change pass in leaps of minutes or days, among crashes, splits, restores, frozen workers, cancels
+// and programs that set their schedules again.
 func TestSchedulesInZones(t *testing.T) {
 	t.Parallel()
 	for seed := *first; seed < *first+*seeds; seed++ {
@@ -66,7 +67,8 @@ func TestSchedulesInZones(t *testing.T) {
 				}
 			}()
 			w.keepSchedules(generate.Pick(w.Dice, "2027-03-12", "2027-03-30", "2027-09-02", "2027-09-30", "2027-11-03"))
-			if t.Log(w.tally); w.tally["restarts"] == 0 || w.tally["splits"] == 0 || w.tally["restores"] == 0 {
+			if t.Log(w.tally); w.tally["restarts"] == 0 || w.tally["splits"] == 0 || w.tally["restores"] == 0 ||
+				w.tally["runs of frozen workers"] == 0 || w.tally["canceled runs"] == 0 {
 				t.Error("the schedules have not met every fault")
 			}
 		})
@@ -79,6 +81,7 @@ func (w *trial) keepSchedules(fromDate string) {
 	w.now = from.UnixMilli()
 	w.newPart(1, 0, api.Slots, nil)
 	c := calendar{schedules: w.setNightlies(from)}
+	dice := generate.NewDice(uint64(from.Unix()), 6)
 	var backedUp calendar
 	var backup map[*partition][][2]string
 	for round := range 60 {
@@ -112,7 +115,23 @@ func (w *trial) keepSchedules(fromDate string) {
 			c.runs = append(c.runs, c.schedules[i].due(time.UnixMilli(w.now))...)
 		}
 		w.checkScheduled(c.runs)
+		w.disturbScheduled(dice, p, c.runs)
 	}
+}
+
+// disturbScheduled has a worker claim some runs and freeze, and cancels one. Neither may start a time again, or hold up the next.
+func (w *trial) disturbScheduled(dice generate.Dice, p *partition, runs []string) {
+	if len(runs) == 0 {
+		return
+	}
+	lease := w.do(p, &api.Renew{LeaseMs: 20_000}).Results[0].GetRenew().GetLease()
+	claim := &api.Claim{Lease: lease, Limit: 4, Sources: []*api.Claim_Source{{Workflow: "x"}}}
+	w.tally["runs of frozen workers"] += len(w.do(p, claim).Results[0].GetClaim().GetRuns())
+	id := generate.Pick(dice, runs[max(len(runs)-4, 0):]...)
+	if refusal := w.do(p, &api.Control{RunId: id, Action: api.Control_ACTION_CANCEL}).Error; refusal != nil {
+		w.fail("schedule", "the cancel of %s: %v", id, refusal)
+	}
+	w.tally["canceled runs"]++
 }
 
 func (w *trial) setNightlies(now time.Time) (all []nightly) {
@@ -161,7 +180,9 @@ func (w *trial) checkScheduled(want []string) {
 	got := map[string]bool{}
 	for _, p := range w.parts {
 		for _, r := range p.Runs() {
-			got[r.ID] = true
+			if got[r.ID] = true; r.RepeatedStarts > 0 {
+				w.fail("schedule", "%s has been started again", r.ID)
+			}
 		}
 	}
 	for _, id := range want {
