@@ -34,7 +34,7 @@ func (wf Workflow[In, Out]) Schedule(ctx context.Context, c *Client, name, cron 
 }
 
 // ScheduledAt is the time for which a schedule has started the run, in UTC, however late it runs. It is no step, but reads
-// the run's id, such as "{nightly}@2027-03-14T08:00:00Z". So it reports false for a fork or any other run without such an id.
+// the run's id, such as "{nightly}@2027-03-14T08:00:00Z". So it reports false for any run without such an id, even a fork of one.
 func (r *Run) ScheduledAt() (time.Time, bool) { return api.ScheduledAt(r.ID()) }
 
 // ScheduleInfo is what [Workflow.Schedule] has set up.

@@ -160,7 +160,7 @@ class Run:
     def scheduled_at(self) -> datetime | None:
         """Is the time for which a schedule has started the run, in UTC, however late it runs.
 
-        It is no step, but reads the run's id, such as "{nightly}@2027-03-14T08:00:00Z". So a fork, or any run with another id, has None.
+        It is no step, but reads the run's id, such as "{nightly}@2027-03-14T08:00:00Z". So any run with another id has None, even a fork.
         """
         return scheduled_at(self.id)
 
