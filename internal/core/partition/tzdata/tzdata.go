@@ -4,7 +4,7 @@
 // which stays as it was at a major release.
 package tzdata
 
-//go:generate go run generate.go
+//go:generate go run keelson.dev/keelson/tools/tzdata
 
 import (
 	"archive/zip"

@@ -1,6 +1,4 @@
-//go:build ignore
-
-// This writes zoneinfo.zip from the zones in the folder $TZDIR, or from the machine's. The file's comment is the IANA's version.
+// Command tzdata rewrites zoneinfo.zip from the zones in the folder $TZDIR, or from the machine's. Its comment is the IANA's version.
 package main
 
 import (
