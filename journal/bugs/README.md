@@ -705,3 +705,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [deleting-under-test](deleting-under-test.md) | A run that a deletion missed, a cost that went by other runs, and how to remove the bytes |
 | [nulls-under-test](nulls-under-test.md) | Nulls and long numbers in all SDKs: two refusals that gained nothing |
 | [wake-ups-under-test](wake-ups-under-test.md) | Consumers, watches, crowds and staying parents on real processes, and listings that were in no budget |
+| [zones-under-test](zones-under-test.md) | Time zones that were a year old, and two options that took bad values |

@@ -142,6 +142,7 @@ In about the order of the work.
 | [generator](generator.md) | The benchmark's generator: its freeze, its lateness and its CPU |
 | [manual](manual.md) | The manual: where each kind of fact lives |
 | [schedules-in-zones](schedules-in-zones.md) | Schedules in a time zone, and making up only the latest time |
+| [cost-of-checkpoints-deletions-and-zones](cost-of-checkpoints-deletions-and-zones.md) | CPU time through each of the five interfaces, at two sizes |
 | [missed-starts](missed-starts.md) | What a schedule does about the starts that it has missed |
 | [platform-assumptions](platform-assumptions.md) | Where the code disagreed with its libraries and platforms |
 | [review-of-tests-for-format-6](review-of-tests-for-format-6.md) | A review of the tests that changed with format 6 |

@@ -13,9 +13,9 @@ Replicas must agree, and their builds' zone data need not. So the leader looks t
 | In the command, as first proposed | The leader would have to encode the command again. An idempotency key's fingerprint covers the effects, so a retry at a leader with other data would be another request. A client could send offsets of its own, and a listing would have to strip them. |
 | In the entry, once for each zone that its commands name | Chosen. The command stays the client's bytes. A zone that the entry lacks is refused by the views as unknown. |
 
-The data is Go's `zoneinfo.zip`, embedded in `partition/tzdata`, which the views cannot import. `time/tzdata` would need no copy of the file, but
+The data is the IANA's, embedded in `partition/tzdata`, which the views cannot import. `time/tzdata` would need no copy of the file, but
 `LoadLocation` prefers the machine's files. Those may be years old, may differ from leader to leader, and know names such as `localtime`.
-The price is 400 kB in the repository, which must be generated again with each new Go.
+The price is 400 kB in the repository, which must be generated again for each release. It was first Go's copy, [which was a year old](../bugs/zones-under-test.md).
 
 ## A small row
 
