@@ -188,6 +188,7 @@ In about the order of the work.
 | [A window of steps](window-of-steps.md) | A saturated leader finishes runs before it starts others. |
 | [What bounds a burst](bursts.md) | The worker's line of code starved its oldest runs, and the window saw only a part of the steps under way. |
 | [The plain cost of a step](cost-of-a-step.md) | Profiles of nodes, workers and the harness are flat, and small changes take 2 to 9% off. |
+| [What limits a cluster that is behind](behind.md) | A near worker that looked late got no work for seconds. A backlog doubles the flushes, and its claims push out the rows that were read ahead. |
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
 | [deleting](deleting.md) | Deleting runs, and erasing records |

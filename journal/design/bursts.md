@@ -96,6 +96,8 @@ It is kept as [a patch](../alternatives/window-remembers-its-peak.patch). The pr
 With a tighter window, a worker could have a gap of 9 to 20 s. The workers in the leader's zone stand first in its line, and took all of the room.
 A far one now goes first once in 750 ms, and the gaps were 0.4 to 4 s, against 1 to 4 s before the window was tightened.
 
+The gaps that remained were [those of near workers](behind.md).
+
 ## Wrong guesses
 
 | the guess | what we counted |
