@@ -10,7 +10,7 @@ It had five cores of a machine with a load of 40 to 150.
 | Real nodes, each killed up to twice, or four times, within one entry | The partition served after 7 s, and after 14 s, and the entry applied once. After `kill -QUIT` it stayed closed until it was reopened. |
 | An overload of six partitions, three times with this build and twice with `c0b31c01` | No election in either, and no lane rested. So this bounds neither build's rate of elections. |
 
-The simulator's stores are repeatable, and so never borrow a filter or work while a clone is made. `TestClonesOfBusyStoresAnswerRightly` does that against a model.
+The simulator's stores are repeatable, and so have no goroutines that could race with a clone. `TestClonesOfBusyStoresAnswerRightly` has them, and a model.
 It passed 150 seeds, and 20 with the race detector. It notices a planted bug in each of the filter, the gaps, the excerpts and the row cache, but not one
 in the rule for a catalog that is being purged, which has its own test.
 

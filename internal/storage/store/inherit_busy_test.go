@@ -149,7 +149,7 @@ func (b *busyStore) split(fs vfs.FS, dir string, opts Options) *busyStore {
 	return child
 }
 
-// A repeatable store, such as the simulator's, never borrows a filter, and does nothing while its clone is being made.
+// A repeatable store, such as the simulator's, has no goroutines of its own, and so meets none of these races.
 func TestClonesOfBusyStoresAnswerRightly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
