@@ -27,6 +27,8 @@ const (
 	linePatience              = time.Second
 	// claimAfterLine bounds a claim that has waited for the line, since all partitions' claims go on at that moment.
 	claimAfterLine = 32
+	// While the processors are behind, those few are one for each piecesPerClaim that have returned. So the line can still end.
+	piecesPerClaim = 32
 )
 
 // pace keeps steps that compute from starving the worker's renewals. Go has no priorities, and nothing tells code that computes from
@@ -49,6 +51,8 @@ type pace struct {
 	// drained is made at a bad measurement or when the line is long, and closed once that is empty. wasBehind says that it was the first.
 	drained   chan struct{}
 	wasBehind bool
+	// returned counts the code that has returned since the first bad measurement, less what claims have used up.
+	returned int
 }
 
 func (p *pace) init() { p.batch = batchPerProcessor * runtime.GOMAXPROCS(0) }
@@ -98,7 +102,9 @@ func (p *pace) end(turn chan struct{}, batches uint32) {
 	if i < 0 && batches == p.batches.Load() && p.recent > 0 {
 		p.recent--
 	}
-	p.running--
+	if p.running--; p.wasBehind {
+		p.returned++
+	}
 	if p.recent = min(p.recent, p.running); i >= 0 {
 		p.singles = slices.Delete(p.singles, i, i+1)
 		p.admitSingleLocked()
@@ -148,7 +154,7 @@ func (p *pace) noteDelay(delay time.Duration) (waiting bool) {
 	p.admitLocked()
 	if p.measuring = len(p.line) > 0; !p.measuring && p.drained != nil {
 		close(p.drained)
-		p.drained, p.wasBehind = nil, false
+		p.drained, p.wasBehind, p.returned = nil, false, 0
 	}
 	return p.measuring
 }
@@ -159,35 +165,46 @@ func (p *pace) holdClaimsLocked() {
 	}
 }
 
-// hold gives a nil channel unless claims must wait for the line.
-func (p *pace) hold() (drained <-chan struct{}, wasBehind bool) {
+// hold gives nil unless claims must wait for the line.
+func (p *pace) hold() (drained <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.drained, p.wasBehind
+	return p.drained
 }
 
-func (p *pace) holdsClaims() bool {
-	drained, _ := p.hold()
-	return drained != nil
-}
+func (p *pace) holdsClaims() bool { return p.hold() != nil }
 
 // awaitRoom returns once the worker may take in more runs, or ctx has ended. It tells how many, up to most.
 func (p *pace) awaitRoom(ctx context.Context, most int) int {
-	drained, _ := p.hold()
+	drained := p.hold()
 	if drained == nil {
 		return most
 	}
-	for waits := true; waits; {
+	most = min(most, claimAfterLine)
+	for {
 		select {
 		case <-drained:
-			waits = false
+			return most
 		case <-ctx.Done():
-			waits = false
+			return most
 		case <-time.After(linePatience):
-			_, waits = p.hold()
+			if runs := p.takeRoomBesideLine(most); runs > 0 {
+				return runs
+			}
 		}
 	}
-	return min(most, claimAfterLine)
+}
+
+// takeRoomBesideLine tells how many runs a claim may take though the line has not ended.
+func (p *pace) takeRoomBesideLine(most int) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.wasBehind {
+		return most
+	}
+	runs := min(most, p.returned/piecesPerClaim)
+	p.returned -= runs * piecesPerClaim
+	return runs
 }
 
 // executeInTurn is execute at the worker's pace. The attempt is late if its code may not begin after all.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +45,34 @@ func TestALineThatNeverEndsLetsAFewRunsInUnlessTheProcessorsAreBehind(t *testing
 		go func() { room <- p.awaitRoom(t.Context(), claimLimit) }()
 		if time.Sleep(time.Minute); len(room) > 0 {
 			t.Error("runs are claimed while the processors are behind")
+		}
+	})
+}
+
+// Otherwise runs of many steps that compute would keep out all others, and the cancels and updates of those that sleep.
+func TestAWorkerThatStaysBehindTakesRunsAsItsCodeReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := paceWithLine(new(pace), longLine)
+		p.noteDelay(2 * maxSchedulingDelay)
+		takeSteps := func(n int) {
+			for range n {
+				p.end(nil, p.batches.Load())
+				p.join()
+			}
+		}
+		roomWithinAMinute := func() int {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if runs := p.awaitRoom(ctx, claimLimit); ctx.Err() == nil {
+				return runs
+			}
+			return 0
+		}
+		for _, next := range []struct{ steps, runs int }{{31, 0}, {1, 1}, {0, 0}, {100, 3}, {10_000, claimAfterLine}} {
+			takeSteps(next.steps)
+			if got := roomWithinAMinute(); got != next.runs {
+				t.Errorf("after %d more steps there is room for %d runs, and not %d", next.steps, got, next.runs)
+			}
 		}
 	})
 }
