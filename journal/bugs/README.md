@@ -696,6 +696,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [converted-values-in-typescript](converted-values-in-typescript.md) | What a TypeScript schema converts, or moves within a list |
 | [backlog-under-test](backlog-under-test.md) | Lone signals and reading ahead, tried on real processes |
 | [overload-under-test](overload-under-test.md) | Overload and silent leaders: a window that slowed an idle leader, and where a gap goes |
+| [bursts-under-test](bursts-under-test.md) | A worker that stayed behind and took no run, and what held in a cluster that is behind |
 | [checkpoints-under-test](checkpoints-under-test.md) | What an independent test of checkpoints and converted values found |
 | [filters-under-test](filters-under-test.md) | Budgets of memory that did not add up, and a saved filter that was read whole |
 | [shelf-under-test](shelf-under-test.md) | Sleeping runs on real processes, and a backlog whose fetched rows pushed each other out |

@@ -57,7 +57,7 @@ A memory of 2 s in place of 500 ms halved the turns that ran out, but did 33.7 a
 ## Not built
 
 - Counting held runs. A slow outside call would fill the window.
-- Pacing signals, since their timers would win.
+- Pacing signals by the window, since their timers would win. [A narrower rule](paced-signals.md) came later.
 - Leaving out the steps of entries that have been in flight for long, to tell a slow disk from a lack of cores. That is a floor of steps a second, and the leaders that need the window most are below any useful one.
 
 ## What is left
