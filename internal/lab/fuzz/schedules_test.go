@@ -9,9 +9,6 @@ import (
 	_ "time/tzdata" // for a machine without any
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/core/view"
-	"keelson.dev/keelson/internal/core/view/state"
-	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 )
@@ -96,10 +93,7 @@ func (w *trial) keepSchedules(fromDate string) {
 		case 5:
 			w.split(p)
 		case 10:
-			backedUp, backup = c.clone(), map[*partition][][2]string{}
-			for _, p := range w.parts {
-				backup[p] = allRows(p.Store)
-			}
+			backedUp, backup = c.clone(), w.backUp()
 		case 19:
 			c = backedUp
 			w.restore(backup)
@@ -155,25 +149,6 @@ func (w *trial) setNightlies(now time.Time) (all []nightly) {
 		}
 	}
 	return all
-}
-
-// restore makes another cluster of all partitions' rows.
-func (w *trial) restore(backup map[*partition][][2]string) {
-	w.tally["restores"]++
-	w.recovered++
-	for _, p := range w.parts {
-		p.close()
-		w.load(p, backup[p])
-		for _, m := range []view.StateMachine{p.machine, p.twin} {
-			m.Leap(w.recovered*state.RecoveryLeap, w.now, w.now)
-		}
-		p.flush()
-		p.term++
-		w.apply(p, &viewpb.Entry{Config: &viewpb.Config{
-			LayoutVersion: 1 + w.recovered, Recovered: w.recovered, Partition: p.id, Settings: p.machine.Config().Settings,
-			ClusterId: fmt.Sprint("restored-", w.recovered), RestoredMs: w.now,
-		}})
-	}
 }
 
 func (w *trial) checkScheduled(want []string) {

@@ -74,11 +74,7 @@ func (w *trial) loseEntries(p *partition) {
 func (w *trial) recoverFrom(p *partition, copied [][2]string) {
 	w.note("recover %d", p.id)
 	w.recovered++
-	had := p.tokensIn(generate.SiteStream)
-	p.close()
-	w.load(p, copied)
-	kept := p.tokensIn(generate.SiteStream)
-	w.lostWrites = append(w.lostWrites, slices.DeleteFunc(had, func(token string) bool { return slices.Contains(kept, token) })...)
+	w.goBack(p, copied)
 	w.pass(1000) // A leap passes the lost numbers by the time.
 	for _, m := range []view.StateMachine{p.machine, p.twin} {
 		m.Leap(w.recovered*state.RecoveryLeap, 0, w.now)
@@ -86,6 +82,14 @@ func (w *trial) recoverFrom(p *partition, copied [][2]string) {
 	p.flush()
 	p.copied, p.term = nil, p.term+1
 	w.tell(p)
+}
+
+func (w *trial) goBack(p *partition, copied [][2]string) {
+	had := p.tokensIn(generate.SiteStream)
+	p.close()
+	w.load(p, copied)
+	kept := p.tokensIn(generate.SiteStream)
+	w.lostWrites = append(w.lostWrites, slices.DeleteFunc(had, func(token string) bool { return slices.Contains(kept, token) })...)
 }
 
 func (w *trial) tell(p *partition) {

@@ -24,6 +24,8 @@ type trial struct {
 	commands       *generate.Generator
 	open, openTwin func(*store.Store) view.StateMachine
 	losesEntries   bool
+	restores       bool
+	backup         map[*partition][][2]string
 	// disputedUpTo is the latest time that a clock has shown while the clocks disagreed.
 	disputedUpTo int64
 	// raiseAt is the round, from 1, with which the newest format begins, if the trial began in another.
@@ -131,7 +133,9 @@ func (w *trial) run() {
 		if w.OneIn(200) && len(w.parts) < 5 {
 			w.split(p)
 		}
-		if w.losesEntries {
+		if w.restores {
+			w.backUpOrRestore(i)
+		} else if w.losesEntries {
 			w.loseEntries(p)
 		}
 		w.submit(p, w.drawEntry(p)...)
