@@ -42,8 +42,10 @@ Python's own tests have one more.
 ## With nothing that shows it
 
 - KN55\*: A node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
-- In [one run](../runs/peak-and-sleepers.md) of `failover.json`, format 13 stalled for up to 755 ms outside any fault, and its p99 was 1.8 times that of `c0b31c01`. The cause is unknown
-- The backlog of `overload.json` ends in a trickle, and its p99 is worse than that of `c0b31c01`. With `--follower-rows never` it also lasted longer, in one run
+- In [one run](../runs/stalls-of-failover.md) of `failover.json`, format 13 stalled for up to 755 ms outside any fault. The cause is unknown, and three shorter runs had no gap over 487 ms
+- A cold partition that is [far behind](../design/behind.md) can stall for 1 to 3 s after a split
+- Runs that read a dead partition [take room in the window](bursts-under-test.md) for up to 500 ms
+- Among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees blocked runs more slowly than in `c0b31c01`
 - Six hundred waits hold up their HTTP/2 connection, where 250 did
 - A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`
 

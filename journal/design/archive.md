@@ -61,6 +61,13 @@ extra CPU is below the noise. At 250,000 steps/s that would be
 `tidewell disaster`, at 500 bookings a second, with a split, a move and 20 s of a frozen store, lost 2.9 s and 1,480 acknowledged bookings, of which
 792 had been charged. The new cluster took its first step 6.5 s after the loss, and had ended all 17,094 bookings after 9.5 s.
 
+At the full rate of `sprint.json`, on a quiet machine, 835 MB of log took 444 MB in the store, and cost the shipper 10.6 s of CPU and 200 MB of memory. That is 4 µs a step.
+
+**The first shipper raised the p99 by 17%.** It read five seconds of log from all nodes at once, just after each mark, and compressed and synced that
+as fast as it could. It now spreads those reads over two thirds of the time until the next mark, though never slower than 16 MiB/s, and does not wait if it is late.
+So a mark is stored up to 3.3 s later. [The p99](../runs/peak-and-sleepers.md#the-archive-again) is then within the noise of runs without an archive.
+Marks every ten seconds would only have halved the bursts' number. Shipping between marks would need packs that belong to no mark yet. Neither was built.
+
 ## How it is checked
 
 The simulator makes marks amid its faults, holds them to the check for cuts, and replays each partition from a cut's copy through entries of any

@@ -8,6 +8,8 @@ Times to reserve and gaps are in ms. CPU is in µs a step, for the nodes + the w
 
 ## The targets
 
+[Later runs](#later-runs) replace some of these verdicts.
+
 | target | measured | verdict |
 |---|---|---|
 | A burst does 1.35 times the old steps | 1.12 | missed |
@@ -146,3 +148,46 @@ The whole `cold.json` is short of CPU rather than of reads: 41,292 slow entries 
 
 `bin/tidewell bench workloads/cold-stall.json --nodes 3 --partitions 1 --drain 5m`, at `a83a2a4b`, with 0.04% stolen. The p99 was 33 ms before the workers' pause of 12 s.
 After it the cluster did up to 28,000 steps a second against a load of 16,200, and no second had a p99 over 100 ms from 19 s on. The worst loop read 11 times a second, averaged over that phase's 80 s.
+
+## Later runs
+
+These came after the worker's line, the warm split and the cheaper step. The machine and the method are the same, and every run passed its audit.
+
+### The burst again
+
+New is `3fb44eae`, in turn.
+
+| | steps/s in the burst | backlog gone, s | steps/s over the episode | CPU | p99 | gap | stolen |
+|---|---|---|---|---|---|---|---|
+| old | 53,276 | 64.6 | 69,877 | 279 + 151 | 51,380 | 1,583 | 2.22% |
+| new | 106,100 | 32.6 | 123,357 | 123 + 83 | 24,773 | 627 | **3.19%** |
+| old | 78,277 | 51.7 | 85,845 | 198 + 114 | 36,438 | 886 | 0.61% |
+| new | 106,477 | 32.3 | 123,875 | 126 + 84 | 26,083 | 1,000 | 1.13% |
+| old | 81,046 | 48.3 | 91,743 | 189 + 113 | 34,603 | 1,104 | 0.37% |
+| new | 116,932 | 28.5 | 138,679 | 117 + 78 | 21,234 | 702 | 0.07% |
+
+By the medians, the burst does 1.36 times the old steps, which only just meets 1.35. Its backlog is gone in 0.62 of the time, which misses a half.
+The machine is still full, and a step costs the nodes and the workers two thirds of what it did.
+
+### The archive again
+
+`sprint.json`, without and with `--archive file:///some/empty/folder`, in turn. Each cell is a run's p99, with its stolen time. All kept their rate.
+
+| commit | without | with | ratio of the medians |
+|---|---|---|---|
+| `d76c81d4` | 426 (**5.0%**), 45 (**3.9%**), 52 (**3.5%**) | 63 (2.5%), 46 (1.3%), 50 (2.9%) | spoiled, and repeated |
+| `d76c81d4` | 22.1 (0.9%), 24.7 (0.3%), 26.4 (0.5%) | 28.9 (0.1%), 38.1 (1.8%), 27.1 (0.1%) | 1.17 |
+| `847444fb`, whose shipper [paces its reads](../design/archive.md) | 32.6 (**3.1%**), 25.9 (0.7%), 27.3 (0.2%) | 26.1 (0.5%), 23.8 (0.3%), 24.2 (0.1%) | 0.89, or 0.91 without the spoiled run |
+
+An archive makes nothing faster, so the last ratio is noise: the cost is below what three runs can show. Other changes lie between those two commits.
+In the last row the generator ran up to 9 ms late, on both sides, where it had been 1 to 3.
+
+### Many clients
+
+One run each of `bin/stress` at `847444fb`, with at most 0.1% stolen. [The manual](../../docs/benchmarks.md#many-clients) has the commands.
+
+| load | result |
+|---|---|
+| 1,000 consumers | 3.03 commands a job, and delivery at a p50 of 6.0 and a p99 of 10.6 |
+| 10,000 watches | delivery at a p99 of 4.8. A put cost the nodes 698 µs before any watch, 706 unwatched, and 1,033 watched |
+| 1,000 workers on 150 partitions | 0.83 cores idle. At 500 runs a second, a p50 of 5.3 and a p99 of 10.7, with 4.6 cores. No run failed, and the same held during a restart of all workers |
