@@ -43,7 +43,7 @@ func States(out io.Writer, fs vfs.FS, path string, opts Options) error {
 }
 
 func (p *printer) state(dir string) error {
-	s, err := store.OpenSurvey(p.fs, dir)
+	s, err := store.OpenSurvey(p.fs, dir, nil)
 	if err != nil {
 		return err
 	}

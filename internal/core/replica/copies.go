@@ -139,7 +139,7 @@ func VerifyCopy(fs vfs.FS, dir string, index uint64) error {
 	if err := store.Verify(fs, dir); err != nil {
 		return err
 	}
-	return useStore(fs, dir, func(s *store.Store) error {
+	return useStore(fs, dir, nil, func(s *store.Store) error {
 		state, err := getState(s, format.Newest)
 		return cmp.Or(err, checkCopyIndex(state, index))
 	})
@@ -147,7 +147,7 @@ func VerifyCopy(fs vfs.FS, dir string, index uint64) error {
 
 // VerifyCopyIndex is VerifyCopy for one whose files have each been checked. It reads only a few rows, and writes nothing.
 func VerifyCopyIndex(fs vfs.FS, dir string, index uint64) error {
-	s, err := store.OpenSurvey(fs, dir)
+	s, err := store.OpenSurvey(fs, dir, nil)
 	if err != nil {
 		return err
 	}

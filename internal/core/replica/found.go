@@ -51,7 +51,7 @@ func (f folder) found(h home, state *replicapb.State) error {
 	state.Applied = start.proto()
 	// Pebble makes dozens of syncs for a new store, and nothing counts on this one before it is moved.
 	var syncs durable.Batch
-	err := useStore(syncs.FS(f.fs), stateDir, func(s *store.Store) error { return saveState(s, state) })
+	err := useStore(syncs.FS(f.fs), stateDir, nil, func(s *store.Store) error { return saveState(s, state) })
 	if err := errors.Join(err, syncs.Sync()); err != nil {
 		return err
 	}

@@ -24,13 +24,13 @@ type Served struct {
 }
 
 // holds is true if no override separates the group from a member's folder, and both have their era from the same vouch.
-func (s Served) holds(f folder, name string) bool {
+func (s Served) holds(f folder, name string, files *store.FileCache) bool {
 	terms, index := raftlog.KnownTerms(f.fs, f.path(name, logName))
 	end := position{terms[len(terms)-1], index}
 	if covered := s.covers(end); !covered || s.EraStart == 0 {
 		return covered
 	}
-	state := f.peekState(name)
+	state := f.peekState(name, files)
 	if state == nil {
 		return end.term >= s.EraStart
 	} else if eraOf(state.Applied.GetTerm()) == eraOf(end.term) {
@@ -40,12 +40,12 @@ func (s Served) holds(f folder, name string) bool {
 }
 
 // peekState reads the state of a member's folder and changes nothing. It is nil if that fails, as in a damaged one.
-func (f folder) peekState(name string) (state *replicapb.State) {
+func (f folder) peekState(name string, files *store.FileCache) (state *replicapb.State) {
 	names, _ := f.fs.List(f.path(name))
 	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, statePrefix) }); len(names) == 0 {
 		return nil
 	}
-	if survey, err := store.OpenSurvey(f.fs, f.path(name, slices.Max(names))); err == nil {
+	if survey, err := store.OpenSurvey(f.fs, f.path(name, slices.Max(names)), files); err == nil {
 		state, _ = ReadState(survey)
 		_ = survey.Close() // Nothing was written.
 	}
@@ -64,7 +64,7 @@ func (s Served) covers(end position) bool {
 // keepUnlessCovered judges one member's folder. One whose log cannot be read is covered only by a group that was never overridden.
 func (cfg *Config) keepUnlessCovered(name string, group Served) (kept bool, _ error) {
 	f := folder{cfg.FS, cfg.Dir}
-	if group.holds(f, name) {
+	if group.holds(f, name, cfg.Store.FileCache) {
 		return false, nil
 	}
 	aside := f.path(fmt.Sprintf("%s%s-%x", divergedPrefix, name, group.Index))
@@ -108,7 +108,7 @@ func KeepUncovered(cfg Config, group Served) error {
 	f := folder{cfg.FS, cfg.Dir}
 	homes, names, err := f.members()
 	for i, h := range homes {
-		if i == len(homes)-1 && !group.holds(f, h.name()) {
+		if i == len(homes)-1 && !group.holds(f, h.name(), cfg.Store.FileCache) {
 			err = Detach(cfg)
 		}
 		names = append(names, h.name())

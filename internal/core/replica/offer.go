@@ -79,7 +79,7 @@ func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {
 	var files []*replicapb.File
 	fs, live, later := r.cfg.FS, r.store, state.Format >= checksAsItSendsSince
 	r.background(func() error {
-		if err := useStore(fs, s.dir, func(*store.Store) error { return nil }); err != nil {
+		if err := useStore(fs, s.dir, r.cfg.Store.FileCache, func(*store.Store) error { return nil }); err != nil {
 			return err
 		}
 		names, err := fs.List(s.dir)

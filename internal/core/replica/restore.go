@@ -29,7 +29,7 @@ func Restore(fs vfs.FS, dir string, node NodeID, founders []NodeID, from Backup)
 	}
 	var state *replicapb.State
 	stateDir := f.path(scratchName, "founding")
-	err = useStore(fs, from.Dir, func(copied *store.Store) error {
+	err = useStore(fs, from.Dir, nil, func(copied *store.Store) error {
 		value, _ := copied.Get(stateKey)
 		if state, err = decodeState(value, format.CheckBackup); err != nil {
 			return err
@@ -39,7 +39,7 @@ func Restore(fs vfs.FS, dir string, node NodeID, founders []NodeID, from Backup)
 			return err
 		}
 		// The copy keeps its rows and its format, so that a crash leaves all of this to be repeated.
-		return useStore(fs, stateDir, func(s *store.Store) error {
+		return useStore(fs, stateDir, nil, func(s *store.Store) error {
 			if err := from.Migrate(state.Format, copied, s); err != nil {
 				return err
 			}

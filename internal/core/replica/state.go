@@ -69,9 +69,9 @@ func saveState(s *store.Store, state *replicapb.State) error {
 	return err
 }
 
-// useStore opens a store that no replica runs on, for a moment.
-func useStore(fs vfs.FS, dir string, use func(*store.Store) error) (err error) {
-	s, err := store.Open(fs, dir, store.Options{Repeatable: true}) // so that it does not begin to compact
+// useStore opens a store that no replica runs on, for a moment. files may be nil.
+func useStore(fs vfs.FS, dir string, files *store.FileCache, use func(*store.Store) error) (err error) {
+	s, err := store.Open(fs, dir, store.Options{Repeatable: true, FileCache: files}) // so that it does not begin to compact
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,13 @@ func (h *Hosted) SumRows(ctx context.Context) (*api.RowSums, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go h.holdCopy(ctx, id)
-	copied, err := store.OpenSurvey(h.cfg.Replica.FS, dir)
+	files := h.cfg.Replica.Store.FileCache
+	endTurn, err := files.ScanTurn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endTurn()
+	copied, err := store.OpenSurvey(h.cfg.Replica.FS, dir, files)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,6 +14,8 @@ const (
 	maxCachedFiles = 1 << 15
 	// filesPerShard keeps a shard large enough for all files of a compaction. Each has a goroutine.
 	filesPerShard = 2048
+	// filesPerScan is the share of the bound that allows one more scan of a whole survey. That pins a file of each level.
+	filesPerScan = 128
 )
 
 // FileCache bounds the files that stores keep open for reading, all together.
@@ -26,17 +30,54 @@ type FileCache struct {
 	maxPinned int64
 	// shelved counts those of the open files that directories keep.
 	shelved atomic.Int64
+	// scans holds a token for each ScanTurn that has not ended.
+	scans chan struct{}
+
+	mu     sync.Mutex
+	closed bool
 }
 
 // NewFileCache gives a third of the files to Pebble's cache, and the rest to iterators. The reads and compactions
 // that are under way may open some more.
 func NewFileCache(files int64) *FileCache {
 	cached := min(max(files/3, 1), maxCachedFiles)
-	return &FileCache{readers: pebble.NewFileCache(int(max(cached/filesPerShard, 1)), int(cached)), maxPinned: 2 * cached}
+	return &FileCache{
+		readers: pebble.NewFileCache(int(max(cached/filesPerShard, 1)), int(cached)), maxPinned: 2 * cached,
+		scans: make(chan struct{}, max(files/filesPerScan, 1)),
+	}
+}
+
+// ScanTurn waits until there is room to open a survey and read all of it. Such a scan cannot give its files back while
+// the cache is crowded. A nil cache has room for all.
+func (c *FileCache) ScanTurn(ctx context.Context) (end func(), _ error) {
+	if c == nil {
+		return func() {}, nil
+	}
+	select {
+	case c.scans <- struct{}{}:
+		return func() { <-c.scans }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Close lets the cache end with the last store that uses it. No store may be opened with it afterwards.
-func (c *FileCache) Close() { c.readers.Unref() }
+func (c *FileCache) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	c.readers.Unref()
+}
+
+// hold takes a reference to Pebble's cache, unless it is too late for that.
+func (c *FileCache) hold() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.readers.Ref()
+	}
+	return !c.closed
+}
 
 // crowded is never true of a nil cache.
 func (c *FileCache) crowded() bool { return c != nil && c.open.Load() > c.maxPinned }

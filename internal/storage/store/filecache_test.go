@@ -2,9 +2,13 @@ package store
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -45,4 +49,80 @@ func TestStoresShareABoundOnOpenFiles(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSurveysShareTheBoundOnOpenFiles(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const bound, surveys, tables = 60, 4, 30
+		fs := countingFS{vfs.NewMem(), new(atomic.Int64)}
+		s, err := Open(fs, "store", Options{Repeatable: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for table := range byte(tables) {
+			s.Insert([]byte{1 + table, 0}, []byte("value"))
+		}
+		mustFlush(t, s)
+		want := s.Sums()
+		if err := s.Close(); err != nil {
+			t.Fatal(err)
+		}
+
+		cache := NewFileCache(bound)
+		var opened [surveys]*Survey
+		for i := range opened {
+			if opened[i], err = OpenSurvey(fs, "store", cache); err != nil {
+				t.Fatal(err)
+			}
+			defer opened[i].Close()
+		}
+		cache.Close() // as when a node stops during a request
+		for _, survey := range opened {
+			if got, err := survey.Sums(t.Context()); err != nil || !slices.Equal(got, want) {
+				t.Errorf("the sums are %v, %v, want %v", got, err, want)
+			}
+		}
+		synctest.Wait()
+		if open, counted := fs.open.Load(), cache.open.Load(); open > bound || counted != open {
+			t.Errorf("%d files are open and %d are counted, want all counted and at most %d", open, counted, bound)
+		}
+	})
+}
+
+func TestScansOfSurveysTakeTurns(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewFileCache(filesPerScan / 2)
+		defer cache.Close()
+		end, err := cache.ScanTurn(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := cache.ScanTurn(brief); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a second scan got %v, want it to wait", err)
+		}
+		end()
+		if _, err := cache.ScanTurn(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAClosedFileCacheRefusesASurvey(t *testing.T) {
+	t.Parallel()
+	fs, cache := vfs.NewMem(), NewFileCache(60)
+	s, err := Open(fs, "store", Options{FileCache: cache})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	cache.Close()
+	if _, err := OpenSurvey(fs, "store", cache); err == nil || IsDamage(err) {
+		t.Errorf("got %v, want an error that is no damage", err)
+	}
 }

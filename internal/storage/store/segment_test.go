@@ -310,7 +310,7 @@ func TestDamageToASegmentIsFoundAndSurveyedAround(t *testing.T) {
 	}
 	want, path := contents(s), fs.PathJoin(dir, segmentNames(t, s)[0])
 	survey := func() (got rows, errors int) {
-		opened, err := OpenSurvey(fs, dir)
+		opened, err := OpenSurvey(fs, dir, nil)
 		succeed(t, err)
 		defer opened.Close()
 		got = rows{}

@@ -279,7 +279,7 @@ func TestASurveyShowsTheShelf(t *testing.T) {
 	mustFlush(t, s)
 	sums := s.Sums()
 	succeed(t, s.Close())
-	survey, err := OpenSurvey(fs, dir)
+	survey, err := OpenSurvey(fs, dir, nil)
 	succeed(t, err)
 	defer survey.Close()
 	if got, err := survey.Sums(t.Context()); err != nil || !slices.Equal(got, sums) {

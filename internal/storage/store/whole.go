@@ -44,12 +44,12 @@ func isLeftover(name string) bool {
 	return strings.HasPrefix(name, "OPTIONS-") || strings.HasPrefix(name, draftPrefix)
 }
 
-// openToRead does not look for the files that the manifest names.
-func openToRead(fs vfs.FS, dir string) (_ *disk, err error) {
+// openToRead does not look for the files that the manifest names. If there is a FileCache, fs must count for it.
+func openToRead(fs vfs.FS, dir string, files *FileCache) (_ *disk, err error) {
 	g := newGuard(slog.New(slog.DiscardHandler))
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g, nil)}
 	d.fs = newGuardedFS(untouched{fs}, d.scheduler, &d.paces, &d.late)
-	opts := pebbleOptions(d, Options{Repeatable: true})
+	opts := pebbleOptions(d, Options{Repeatable: true, FileCache: files})
 	opts.ReadOnly, opts.DisableConsistencyCheck = true, true
 	if d.db, err = pebble.Open(dir, opts); err != nil {
 		return nil, cmp.Or(g.err(), markDamage(err))
@@ -59,8 +59,8 @@ func openToRead(fs vfs.FS, dir string) (_ *disk, err error) {
 
 // checkWhole makes sure that a store's manifest has so many flushes, and that its blob files are there. It writes nothing.
 // Pebble looks for the tables itself before it writes.
-func checkWhole(fs vfs.FS, dir string, flushes uint64) error {
-	d, err := openToRead(fs, dir)
+func checkWhole(fs vfs.FS, dir string, flushes uint64, files *FileCache) error {
+	d, err := openToRead(fs, dir, files)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func checkWhole(fs vfs.FS, dir string, flushes uint64) error {
 }
 
 // checkBeforeOpening is checkWhole for a folder that may be new. It gives the marked flushes.
-func checkBeforeOpening(fs vfs.FS, dir string) (flushes uint64, err error) {
+func checkBeforeOpening(fs vfs.FS, dir string, files *FileCache) (flushes uint64, err error) {
 	names, err := fs.List(dir)
 	if err == nil {
 		flushes, err = markedFlushes(fs, dir)
@@ -77,7 +77,7 @@ func checkBeforeOpening(fs vfs.FS, dir string) (flushes uint64, err error) {
 	if err != nil || flushes == 0 && !slices.ContainsFunc(names, func(name string) bool { return HoldsRows(name) && !isLeftover(name) }) {
 		return 0, err
 	}
-	return flushes, checkWhole(fs, dir, flushes)
+	return flushes, checkWhole(files.counting(fs), dir, flushes, files)
 }
 
 // errShortManifest is damage that no read of rows would show.

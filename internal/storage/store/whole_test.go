@@ -72,7 +72,7 @@ func TestAStoreWithABadManifestIsRefusedAndLeftAsItWas(t *testing.T) {
 			}
 		}
 		before := filesOf(t, fs)
-		if _, err := OpenSurvey(fs, dir); !IsDamage(err) {
+		if _, err := OpenSurvey(fs, dir, nil); !IsDamage(err) {
 			t.Errorf("with %s, the survey gave %v", damage, err)
 		}
 		if _, err := Open(fs, dir, Options{}); !IsDamage(err) {

@@ -54,7 +54,7 @@ func stateIn(data string, partition uint32) (string, error) {
 }
 
 func appliedIn(dir string) (uint64, error) {
-	survey, err := store.OpenSurvey(vfs.Default, dir)
+	survey, err := store.OpenSurvey(vfs.Default, dir, nil)
 	if err != nil {
 		return 0, err
 	}
