@@ -14,12 +14,30 @@ The simulator's stores are repeatable, and so have no goroutines that could race
 It passed 150 seeds, and 20 with the race detector. It notices a planted bug in each of the filter, the gaps, the excerpts and the row cache, but not one
 in the rule for a catalog that is being purged, which has its own test.
 
-## Open
+## Running out of open files
 
-**Summing the rows of many partitions at once can use up a node's open files.** With a limit of 1,024 and 17 replicas, 14 splits beside backups went well,
-and the audit's `SumRows` then stopped live replicas with "too many open files". A `Survey` has its own cache of files, outside the node's budget,
-which is the likely cause. A backup's copy is opened the same way. With 4,096 all passed. With 512, the splits and backups themselves ran out of files,
-and all splits still ended. The audit's other checks passed there. It was not compared with `c0b31c01`.
+**Summing the rows of many partitions at once used up a node's open files, and stopped live replicas.** Each `Survey` had its own cache of files, outside
+the node's budget. The case is three nodes with 17 replicas each, 14 splits beside backups, and then the audit's `SumRows`. A node's descriptors were
+sampled by name. Each row is one run, and none was compared with `c0b31c01`.
+
+| build | limit | most files seen | "too many open files" in the three logs |
+|---|---|---|---|
+| before | 1,024 | 1,024, of which 452 in the copies that were summed | 35 |
+| surveys share the `FileCache` | 1,024 | 834, of which 374 in those copies | 0 |
+| and sums take turns, one for each 128 files of the budget (kept) | 1,024 | 785, during the splits | 0 |
+| the same | 512 | 512, during the splits | 295, and the audit's sums failed |
+| and a clone's prereaders are bounded like the sums (not kept) | 512 | 512, during the splits | 172 |
+
+Sharing alone leaves the peak growing with the number of sums, since a scan pins a file of each level and its store five handles of its folder.
+The check before a store opens or is cloned, the check of an outgoing snapshot, and the look at a leftover member share the cache too.
+`TestSurveysShareTheBoundOnOpenFiles` finds 124 files open without the fix, with a bound of 60.
+
+It was a wrong guess that backups do the same. A node only sends a copy's files, and the command that fetches them opens the store.
+
+**Open: with a limit of 512, splits still run out of files.** Each store holds eight descriptors that the cache does not count: five of its folder, its lock,
+its manifest and an unused log. `TestTheBoundOnOpenFilesCoversAllFilesOfStores` shows that part. The tables also overshoot while clones are made, to 506 with
+a budget of 384, and what pins them was not found. Founding an empty replica and restoring a backup open their stores without the cache, one or two at a time
+for a partition. A restore that migrates a large store under a low limit was not tried.
 
 ## Leads
 
