@@ -169,6 +169,21 @@ New is `3fb44eae`, in turn.
 By the medians, the burst does 1.36 times the old steps, which only just meets 1.35. Its backlog is gone in 0.62 of the time, which misses a half.
 The machine is still full, and a step costs the nodes and the workers two thirds of what it did.
 
+### The steady peak again
+
+New is `1a6232ab`, in turn. The first pair lost too much to the host, and there was no time to repeat it. The generator was on time again, with 0.9 ms in the quiet runs.
+
+| | p50 | p99 | gap | CPU | stolen |
+|---|---|---|---|---|---|
+| old | 20.2 | 86.5 | 77 | 124 + 108 | **5.83%** |
+| new | 17.3 | 45.1 | 71 | 126 + 98 | **5.01%** |
+| old | 14.9 | 36.6 | 213 | 118 + 106 | 0.53% |
+| new | 14.2 | 28.7 | 29 | 123 + 97 | 0.78% |
+| old | 13.5 | 31.9 | 33 | 116 + 104 | 0.16% |
+| new | 13.8 | 24.1 | 25 | 121 + 98 | 0.35% |
+
+The p99 is 0.78 times the old. At this load the nodes still cost 4% more than the old ones, and the workers 8% less.
+
 ### The archive again
 
 `sprint.json`, without and with `--archive file:///some/empty/folder`, in turn. Each cell is a run's p99, with its stolen time. All kept their rate.
