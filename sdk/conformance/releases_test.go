@@ -229,7 +229,7 @@ func TestSearchesAreRefusedUntilTheRaiseAndThenFindTheRunsOfFormat5(t *testing.T
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		user.begin(`start {"run": "old", "steps": []}`).value()
 		for _, request := range []string{`search {"tags": {"a": "b"}}`, `countRuns {}`, `bulk {"name": "b", "action": "cancel", "prefix": "o"}`,
-			`bulk {"name": "d", "action": "delete", "prefix": "o"}`, `erase {"name": "s", "offset": 0}`} {
+			`bulk {"name": "d", "action": "delete", "prefix": "o"}`, `erase {"name": "s", "offset": 0, "epoch": 0}`} {
 			user.begin("%s", request).want(`error {"code": "invalid"}`)
 		}
 		places[sdk] = user.options
