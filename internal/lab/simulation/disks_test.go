@@ -12,8 +12,9 @@ import (
 )
 
 // A process is killed just before a sync. The next one finds the write in the page cache and acts on it, and then the power goes.
+// In most seeds a later sync comes first, so this plays more of them.
 func TestAPowerCutAfterAKillBreaksNoPromise(t *testing.T) {
-	playStory(t, 3, func(n *nemesis) {
+	playStorySeeds(t, 3**stories, 3, func(n *nemesis) {
 		for range 12 {
 			if n.Chance(0.3) {
 				n.split()

@@ -17,7 +17,11 @@ var stories = flag.Uint64("stories", 2, "how many seeds, from the first, each te
 
 // playStory has every promise checked across faults that random seeds seldom line up. Each partition is on all the nodes.
 func playStory(t *testing.T, nodes int, story func(n *nemesis), prepare ...func(*virtual.Node)) {
-	for seed := *first; seed < *first+*stories; seed++ {
+	playStorySeeds(t, *stories, nodes, story, prepare...)
+}
+
+func playStorySeeds(t *testing.T, count uint64, nodes int, story func(n *nemesis), prepare ...func(*virtual.Node)) {
+	for seed := *first; seed < *first+count; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
 		log := io.Discard
 		if *stories == 1 {
