@@ -14,7 +14,6 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/internal/node/folder"
-	"keelson.dev/keelson/internal/storage/store"
 )
 
 // replicaStates are the folders of the stores of a partition's replicas, whose nodes are down.
@@ -54,7 +53,7 @@ func stateIn(data string, partition uint32) (string, error) {
 }
 
 func appliedIn(dir string) (uint64, error) {
-	survey, err := store.OpenSurvey(vfs.Default, dir, nil)
+	survey, err := openSurvey(dir)
 	if err != nil {
 		return 0, err
 	}

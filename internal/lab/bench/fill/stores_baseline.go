@@ -1,0 +1,14 @@
+//go:build baseline
+
+package fill
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// shelveRuns does nothing under tools/baseline, since the last release has no shelf.
+func shelveRuns(*store.Store) {}
+
+func openSurvey(dir string) (*store.Survey, error) { return store.OpenSurvey(vfs.Default, dir) }
