@@ -38,7 +38,7 @@ In all three complaints the checker was wrong.
 | it demanded | it now demands |
 |---|---|
 | A version that ends in a number | The same, or with "(unreleased)". |
-| D51: only a run that has dropped compensations is listed | A terminated run may be listed once, under its uid, and not before the raise. Its history, program and controls must fit a row of [the guide's table](../../docs/guides/signals.md#compensations-that-are-owed) (259 judged). It must be listed if it had begun to undo, or was surely canceled first, and has left something (94). Each run's mark must agree with its message (25,132). |
+| D51: only a run that has dropped compensations is listed | A terminated run may be listed once, under its uid, and not before the raise. Its history, program and controls must fit a row of [the guide's table](../../docs/guides/stopping.md#compensations-that-are-owed) (259 judged). It must be listed if it had begun to undo, or was surely canceled first, and has left something (94). Each run's mark must agree with its message (25,132). |
 | D116: no row of a scope once all work has ended | A call's row ends at most 20 s after it was made and after its run's end, plus the second that log time may lag. It is gone 2 s after its own time, which is the calm that the audit always gave (37 judged). Every other row of a scope must lead to such a call (53, with early looks that demand nothing of them). When the last call is over, the rows are counted again, by the old rule. |
 
 An [earlier test](../bugs/overload-under-test.md) saw such rows 6 s after their time. The recorder had stamped them when it printed them, and now stamps the backup's start.
