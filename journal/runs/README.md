@@ -15,6 +15,7 @@
 | [verification-of-format-8](verification-of-format-8.md) | The check from outside learns format 8 |
 | [bookings-at-format-8](bookings-at-format-8.md) | Bookings with one log and one link for a node |
 | [six-machines](six-machines.md) | Six machines |
+| [the-target](the-target.md) | The target, on six machines |
 | [following-the-manual](following-the-manual.md) | Following the manual as a newcomer |
 | [workloads-at-format-8](workloads-at-format-8.md) | The long workloads at format 8 |
 | [bookings-at-format-9](bookings-at-format-9.md) | Bookings at format 9 |
