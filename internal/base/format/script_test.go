@@ -156,6 +156,7 @@ func (s *script) workflows() {
 	h.step(`kind: STEP_KIND_COMMIT result: "remote"`, `effects {append {stream: "{there}/log" records: "three"}}`)
 	h.stepAt("number: 2", `kind: STEP_KIND_CALL retry {error: "later" after_ms: 1}`, "")
 	s.send(`step {hold {%v} place {number: 2} name: "step" kind: STEP_KIND_CALL retry {postponed: true}}`, h.hold)
+	s.send(`step {hold {%v} place {number: 2} name: "step" kind: STEP_KIND_CALL retry {postponed: true overdue: true error: "slow"}}`, h.hold)
 	s.send(`conditions {attempt: "%d:1:2:@{here}/run"} effects {put {key: "{here}/progress"}}`, h.hold.Epoch)
 	s.refused(fmt.Sprintf(`conditions {attempt: "%d:0:2:@{here}/run"} effects {put {key: "{here}/stale"}}`, h.hold.Epoch))
 	h.step(`kind: STEP_KIND_CALL result: "called"`, "")
@@ -208,6 +209,8 @@ func (s *script) workflows() {
 	s.do(`bulk {id: "stopped" filter {id_prefix: "none"} action: ACTION_CANCEL reason: "why"}`)
 	s.do(`stop_bulk {id: "stopped"}`)
 	s.do(`schedule {name: "yearly" cron: "0 0 1 1 *" workflow: "other"}`)
+	s.do(`schedule {name: "zoned" cron: "30 2 25 3 *" workflow: "other" zone: "Europe/Berlin" only_latest: true}`)
+	s.do(`bulk {id: "deleted" filter {id_prefix: "{here}/fork"} action: ACTION_DELETE}`)
 }
 
 // facts are what a cluster with the script's data must say, however much time has passed.
