@@ -25,3 +25,35 @@ figure for splits, backups or the TypeScript SDK.
 
 Each new guide opens with commands that a reader can type. `TestCommandsPrintWhatThePagesSay` types them too, so the test of a
 guide's program is the guide itself.
+
+## The guides, at format 13
+
+The README, the guides and the pages for newcomers had grown to about 32,100 words, of 82,437 in the manual. Each fix of a bug had added its
+case to a guide, so a rule and its tenth exception had the same weight. They now have under 24,000, counted by `wc -w`.
+
+Each paragraph was put to three questions. Does another page, or `go doc`, say it? Then it became a link. Is it one case of a rule? Then the
+rule stands for it. Would a reader act differently for knowing it? If not, it is mechanism, and went. Exceptions that can lose data,
+repeat an effect or hang a run were kept, or merged with their kin.
+
+| what | where it went |
+|---|---|
+| the guarantees' exceptions about clocks | [clocks.md](../../docs/guides/clocks.md), as one table |
+| those about recoveries, vouches, restores and old disks, which stood under five promises | [lost-writes.md](../../docs/guides/lost-writes.md) |
+| those about cancels, pauses and terminates, with the owed compensations from the guide to signals | [stopping.md](../../docs/guides/stopping.md) |
+| those about pops and leases | [queues.md](../../docs/guides/queues.md#leases) |
+| `finally` during a bug, and what a type can know | [changing-code.md](../../docs/guides/changing-code.md) |
+| what old formats and SDKs do | [upgrades.md](../../docs/upgrades.md) |
+| the list of what `make verify` leaves out | [that program's page](../../verify/README.md#not-checked), since it is for whoever reads a verdict |
+| the latest verdict | nowhere: [runs/](../runs/README.md) had each one already |
+| the glossary's words that only one guide uses | nowhere: that guide defines them |
+
+The guarantees fell from 4,171 words to about 1,550, but the three new guides took back 1,400 of those. Moving exceptions makes the rules
+readable, and saves little. The saving came from the mechanism: the pacing of probations, of jobs that nobody pops and of blocked runs'
+retries, the list of slow searches, and the tables that gave each path to one outcome. Those were the five pauses after lost entries, and the
+eight ways to owe a compensation. `git show 0e9c1ae0:docs/guarantees.md` and `git show 0e9c1ae0:docs/guides/signals.md` have them,
+for a checker that needs each row.
+
+A guide can no longer be read as a full specification. The tests and [the frozen promises](../../verify/promises.md) hold the finer cases.
+
+The recipe for rehearsing a deploy is `ExampleWorker_Replay`, so the tests run it. A prototype of it checked 30,700 runs in 2 s, and found
+exactly the 29,700 that were on an old path.
