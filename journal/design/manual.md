@@ -55,5 +55,6 @@ for a checker that needs each row.
 
 A guide can no longer be read as a full specification. The tests and [the frozen promises](../../verify/promises.md) hold the finer cases.
 
-The recipe for rehearsing a deploy is `ExampleWorker_Replay`, so the tests run it. A prototype of it checked 30,700 runs in 2 s, and found
+The recipe for rehearsing a deploy is `ExampleWorker_Replay`, so the tests run it. On three nodes that shared three busy cores, one run of it checked
+3,000 sleeping runs in 1.3 s. It passed all with the versioned code, and named just the 2,000 on the old path once that path was removed. A prototype checked 30,700 runs in 2 s, and found
 exactly the 29,700 that were on an old path.
