@@ -68,10 +68,8 @@ func (g *globals) archiveRun() *cobra.Command {
 		})
 	cmd.Long = cmd.Short + `.
 
-Every few seconds it makes a mark, which is one instant of the whole cluster, and stores the entries up to it.
-"keelson restore" replays them onto a base, which is a backup. This takes the bases too, and deletes what is too old.
-
-It needs no disk, and is safe to kill. The cluster never waits for it. Run one for each store: a second one fails.`
+It stores marks, which are instants that can be restored, and bases, which are backups. It deletes what is too old.
+Run one for each store. It is safe to kill, and the cluster never waits for it. See docs/archive.md.`
 	flags := cmd.Flags()
 	flags.DurationVar(&how.Keep, "keep", 7*24*time.Hour, "how far back instants can be restored; older backups in the store are deleted too")
 	flags.DurationVar(&how.MarkEvery, "mark-every", 5*time.Second, "the time between marks, each of which pauses writes for about one round trip")

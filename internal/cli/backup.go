@@ -64,11 +64,8 @@ func (g *globals) backupCommand() *cobra.Command {
 		})
 	cmd.Long = `Copy the whole cluster, as it is at one instant, to a new folder on this machine, or add that copy to a store.
 
-Writes pause for about one round trip. The copies are then fetched from followers, at the addresses
-that they advertise, and checked here. Nothing passes for a backup before it is whole.
-
-Files that an earlier backup in STORE, or beside FOLDER, already has are not fetched again.
-Folders share them by hard links, so each is complete, and any of them can be deleted.`
+Writes pause for about one round trip. This machine must reach every node at its advertised address.
+Backups share files, but each folder is complete, and any of them can be deleted. See docs/backup.md.`
 	cmd.Flags().BoolVar(&full, "full", false, "fetch every file, and share none with earlier backups")
 	cmd.Flags().Float64Var(&rate, "rate", 50, "the most MiB a second to read from each node")
 	cmd.Flags().IntVar(&pruning.Keep, "keep", 0, "after a success, prune the store to this many backups (default: delete none)")

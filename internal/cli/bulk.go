@@ -25,9 +25,9 @@ func (g *globals) bulkCommand() *cobra.Command {
 		g.bulkVerb("stop", "End a bulk action early, which undoes nothing", 0, (*driver.Driver).StopBulk), g.bulkList())
 	cmd.Long = cmd.Short + `.
 
-The cluster carries the action out by itself, and treats no run twice. A run must still match when its turn comes, and
-runs that are started later are left out. ID is your name for the action, and makes the command safe to repeat. An age
-in --since or --before means another time at each repeat, which is then refused.`
+The cluster treats each run once, if it still matches then, and leaves out runs that are started later.
+ID is your name for the action, and makes the command safe to repeat. An age in --since or --before
+means another time at each repeat, which is then refused.`
 	return cmd
 }
 

@@ -62,13 +62,10 @@ The streams are added to the group if it lacks them. Each line has a stream, an 
 and the data. The group moves past a record once it is printed to a terminal or a file.
 A pipe or a socket can lose what was printed, so those need --exec or --commit-on-print.
 
-With --exec, sh runs the command for one record at a time, and the group moves past the record
-when it exits with 0. Its standard input is the record's data, or with --json the line that would
-be printed. It also gets $KEELSON_STREAM, $KEELSON_OFFSET and $KEELSON_TIME. If it fails or is
-killed, consume fails too, and the group stays at that record. It may take any time, and cannot
-read from the terminal. After Ctrl-C or SIGTERM, or if its stream is to move to another member,
-it has 25s to finish. Then, or as soon as the lease is lost or consume dies, it is ended with all
-that it has started, and the record stays.
+With --exec, sh runs the command for one record at a time. Its standard input is the data, or with --json
+the whole line, and it gets $KEELSON_STREAM, $KEELSON_OFFSET and $KEELSON_TIME. If it fails, so does consume.
+It may take any time, but has 25s to finish after Ctrl-C or SIGTERM, or if its stream is to move. Then, or
+once the lease is lost or consume dies, it is ended with all that it has started, and the record stays.
 
 Positions are saved every second, so some records come again if consume is killed.`
 	cmd.Flags().StringVar(&command, "exec", "", "run this `command` for each record, and move the group only if it exits with 0")

@@ -12,8 +12,7 @@ import (
 
 const operationHelp = `
 
-The cluster does this by itself once it has been asked. The command only shows the progress, so it
-can be interrupted at no cost, and "keelson cluster status" shows the same.`
+The cluster does the work, and the command only shows the progress, so you can interrupt it.`
 
 // operationVerb makes a verb that begins a long operation.
 func (g *globals) operationVerb(use, short, long, example string, run func(s *session, arg string) error) *cobra.Command {

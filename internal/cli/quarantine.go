@@ -10,12 +10,10 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 )
 
-const refuseHelp = `A node that has died twice while it applied one log entry keeps that replica closed, and
-"keelson cluster status" names the entry. This command has all of the partition's replicas answer
-the offending command with an error, apply the rest of the entry, and go on.
+const refuseHelp = `Have a partition answer the command that has killed its nodes with an error, and apply the rest of that entry.
 
-It first makes sure that no replica has ever applied the entry, so that nothing which was acknowledged
-is lost. If that cannot be shown, it says why and changes nothing, unless --force is given.`
+"keelson cluster status" names the entry. If a replica may have applied it, this says why and changes nothing,
+unless --force is given. See docs/recovery.md.`
 
 func (g *globals) clusterRefuse() *cobra.Command {
 	var wish api.Refuse

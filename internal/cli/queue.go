@@ -225,7 +225,7 @@ func (g *globals) queueEndLease() *cobra.Command {
 			}
 			return s.perform(&api.Effect{Kind: &api.Effect_EndLease{EndLease: &api.EndLease{Queue: args[0], JobId: args[1]}}})
 		})
-	cmd.Long = `A holder that is still at work is not stopped, but it can no longer ack, extend or release.
+	cmd.Long = `End a job's lease. A holder that is still at work is not stopped, but it can no longer ack, extend or release.
 The attempt counts, so a job that was on its last one becomes a dead letter.`
 	cmd.Flags().BoolVar(&all, "all", false, "every leased job of the queue")
 	return cmd

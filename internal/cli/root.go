@@ -107,7 +107,8 @@ func newRoot() *cobra.Command {
 		Long: `Keys, streams, work queues and durable workflows, over one connection.
 
 The exit code is 1 for a request that was not applied, and 3 for one whose outcome is unknown.
-It is also 3 if a command fails after it has made a change, or stops waiting for a run that may go on.`,
+It is also 3 if a command fails after it has made a change, or stops waiting for a run that may go on.
+Each command's --help has all of its flags, and examples.`,
 		Example: `  keelson dev &
   keelson kv put greeting hello
   keelson kv get greeting`,

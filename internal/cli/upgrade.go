@@ -2,18 +2,20 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/base/format"
 )
 
 func (g *globals) clusterUpgrade() *cobra.Command {
 	var force bool
 	cmd := g.bareVerb("upgrade FORMAT", cobra.ExactArgs(1), "Go on to a newer format, once every node runs a build that knows it",
-		"  keelson cluster upgrade 12 --force",
+		fmt.Sprintf("  keelson cluster upgrade %d --force", format.Newest),
 		func(s *session, args []string) error {
 			to, err := parseNumber("format", args[0])
 			if err != nil {
@@ -32,8 +34,8 @@ func (g *globals) clusterUpgrade() *cobra.Command {
 			}
 			return s.print(layout, "the cluster has format %d", to)
 		})
-	cmd.Long = `A new build keeps to the cluster's format, so it can be tried on some nodes or on all, and taken back.
-This ends that time. It is refused unless every node answers and knows the format.`
+	cmd.Long = `Go on to a newer format, after which no node can go back to an older build.
+It is refused unless every node answers and knows the format. Follow docs/upgrades.md.`
 	cmd.Flags().BoolVar(&force, "force", false, "confirm")
 	return cmd
 }

@@ -170,15 +170,11 @@ func (g *globals) workflowRelease() *cobra.Command {
 	cmd.Long = `Resume all runs of a namespace whose idempotency keys a restore, a recovery or a vouch has put in doubt.
 
 Such a run is paused before a call, since it may have taken another path than the one that was lost. Once it is
-released, its calls have the keys that they had then. That is right for a workflow in which a call of one name always
-asks for the same thing, such as the one charge of a booking. It is wrong for one that charges for each signal,
-unless the signals have come again in their old order. Runs that are paused for other reasons stay so.
+released, its calls have their old keys. That is right if a call of one name always asks for the same thing, such as a
+booking's one charge. It is wrong for a charge for each signal, unless the signals have come again in their old order.
 
-The release also covers the runs that have yet to come to such a call, or to start. It covers no later loss.
-It leaves the runs whose keys may be new, as they are after a run has next continued as new. Resume those yourself.
-
-If some partitions do not answer within --timeout, it releases the runs of all others, names those partitions and
-exits with 3. Run it again when they are back. Until then a run anywhere can still be paused over a loss of theirs.`
+Runs whose keys may be new stay paused: see docs/backup.md. If some partitions do not answer within --timeout,
+it names them and exits with 3. Run it again when they are back.`
 	cmd.Flags().StringVar(&workflow, "workflow", "", "only runs of this workflow")
 	return cmd
 }
