@@ -1,4 +1,4 @@
-# Prometheus for one secured cluster. Paths are relative to this file. docs/monitoring.md has the steps.
+# Prometheus for one secured cluster. Paths are relative to this file. docs/operations.md has the steps.
 # Give each further cluster a job of its own, with "keelson" in its name.
 global:
   scrape_interval: 15s
