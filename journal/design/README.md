@@ -141,6 +141,7 @@ In about the order of the work.
 | [cold-workload](cold-workload.md) | Measuring state that is larger than memory, and comparing with an earlier commit |
 | [generator](generator.md) | The benchmark's generator: its freeze, its lateness and its CPU |
 | [manual](manual.md) | The manual: where each kind of fact lives |
+| [The reference pages](reference-pages.md) | They keep what a reader acts on, and say it once. What commands share is printed once. |
 | [schedules-in-zones](schedules-in-zones.md) | Schedules in a time zone, and making up only the latest time |
 | [cost-of-checkpoints-deletions-and-zones](cost-of-checkpoints-deletions-and-zones.md) | CPU time through each of the five interfaces, at two sizes |
 | [missed-starts](missed-starts.md) | What a schedule does about the starts that it has missed |
