@@ -42,3 +42,12 @@ Seeds 1 to 48 pass, and 1, 4, 32 and 34 have such a letter. No seed, limit or lo
 | `140b91f7`, the wait for terminated children | Gated: both callers ask for format 13. No mistake found. Only eight earlier scopes are passed on, so a longer chain waits for the rest only as for calls. |
 | `9ffd678f`, a job that is popped twice | It changes no view. Go and TypeScript agree. No mistake found. |
 | `0b312a59`, a pause of a blocked run | Gated in `troubleToKeep`. A description still gives the pause's reason. No mistake found. |
+
+## Two more, by another reader
+
+A model that wrote neither change read these, and ran them at `0e9c1ae0`.
+
+| change | verdict |
+|---|---|
+| `TestAPowerCutAfterAKillBreaksNoPromise` plays seeds 1 to 6, and not 1 and 2 | Stricter. The first two seeds, the story and the audit are the same, and every other story keeps its two. It passes. With `restart-trusts-the-cache` planted, seeds 1 to 3 pass and seed 4 fails, so a change of the product may move the catch out of the six again. Only a hunt would show that. |
+| `TestPythonTakesACertificateWithAByteOrderMark` left in `621cd9e1` | Stricter. The next commit, `57e0ba33`, has it as the form `marked` of `TestEverySDKTakesACAFileAsItWasIssuedAndSaved`, with the same cluster, bytes, request and expected message. That adds five forms and two SDKs, and passes. |
