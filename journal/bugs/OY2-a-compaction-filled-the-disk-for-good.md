@@ -9,6 +9,11 @@ To remove all unnamed files before an open was rejected, since the manifest's la
 
 **Cost.** Small values under scattered names fill less of a small disk. That disk now refuses puts with 345 MiB free.
 
-**Not counted.** Large values that a compaction copies, and the tidying of lower levels after deletes. If one of those does not fit, the replica stops and opens again. That was not run.
+**Large values** were not counted at first, and a node that overwrote 780 MiB of them on a disk of 3,600 MiB stopped its replica twice in two minutes.
+They count now from when 30% of the blob files is dead, or a table nears its bound on those files. Compactions copy from 40% on, but room cannot be made once one is due.
+To count them always would cost that room where nothing is copied. Pebble tells their size only by level, so the estimate is too high where several tables have large values.
+`TestTurnsCountTheLargeValuesThatACompactionCopies` expected 35 kB of 1.6 MB before.
+
+**Not counted.** The tidying of lower levels after deletes. If that does not fit, the replica stops and opens again. That was not run.
 
 **Tests.** `TestAStoreServesAgainAfterACompactionHasFilledItsDisk`, `TestTurnsKnowHowMuchTheNextCompactionWrites` and `TestADiskIsNearlyFullIfItsNextCompactionWouldFillIt`.

@@ -20,27 +20,50 @@ const (
 	maxBaseBytes = 2 * baseBytes
 )
 
+// input is what one table has in a level.
+type input struct {
+	bytes int64
+	// The files point into so many blob files: all together, and the one that has most.
+	blobFiles, mostBlobFiles int
+}
+
+func inputsOf(level []pebble.SSTableInfo) (tables [ownTable + 1]input) {
+	for _, file := range level {
+		in, blobFiles := &tables[file.Smallest.UserKey[0]], len(file.GetBlobReferenceFiles())
+		in.bytes, in.blobFiles, in.mostBlobFiles = in.bytes+int64(file.Size), in.blobFiles+blobFiles, max(in.mostBlobFiles, blobFiles)
+	}
+	return tables
+}
+
 // compactionBytes estimates the output of the next compaction of level 0. Those of other levels are small.
 func (d *disk) compactionBytes() (most int64) {
 	levels, _ := d.db.SSTables(pebble.WithKeyRangeFilter(tableStart(0), tableStart(ownTable))) // It reads no file.
 	if len(levels) == 0 {
 		return 0
 	}
-	var top, base [ownTable + 1]int64
-	for _, file := range levels[0] {
-		top[file.Smallest.UserKey[0]] += int64(file.Size)
-	}
-	if i := slices.IndexFunc(levels[1:], func(files []pebble.SSTableInfo) bool { return len(files) > 0 }); i >= 0 {
-		for _, file := range levels[1+i] {
-			base[file.Smallest.UserKey[0]] += int64(file.Size)
+	baseLevel := 1 + max(slices.IndexFunc(levels[1:], func(files []pebble.SSTableInfo) bool { return len(files) > 0 }), 0)
+	top, base, metrics := inputsOf(levels[0]), inputsOf(levels[baseLevel]), sync.OnceValue(d.db.Metrics)
+	for table, upper := range top {
+		if upper.bytes == 0 {
+			continue
 		}
-	}
-	for table, bytes := range top {
-		if bytes > 0 {
-			most = max(most, bytes+min(base[table], maxBaseBytes))
+		lower := base[table]
+		if depth := upper.blobFiles + lower.mostBlobFiles; depth > 0 && maySoonCopyValues(depth, metrics()) {
+			// Pebble tells their size only for a whole level, so those of other tables count too.
+			upper.bytes += int64(metrics().Levels[0].EstimatedReferencesSize)
+			if lower.blobFiles > 0 {
+				lower.bytes += int64(metrics().Levels[baseLevel].EstimatedReferencesSize)
+			}
 		}
+		most = max(most, upper.bytes+min(lower.bytes, maxBaseBytes))
 	}
 	return most
+}
+
+// maySoonCopyValues tells what blobPolicy will have a compaction do whose input points into so many blob files. It errs
+// on the early side, since room cannot be made once the compaction is due.
+func maySoonCopyValues(blobFiles int, m *pebble.Metrics) bool {
+	return blobFiles+compactionDepth > blobFilesPerTable || wastesOver(maxBlobWaste*3/4, m)
 }
 
 // CompactionBytes is how much the largest compactions that may run at once have yet to write.

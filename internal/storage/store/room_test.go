@@ -109,3 +109,39 @@ func TestTurnsKnowHowMuchTheNextCompactionWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestTurnsCountTheLargeValuesThatACompactionCopies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const keys, valueBytes, rounds = 400, 4 << 10, 6
+		turns, random := NewTurns(1, 1), rand.NewChaCha8([32]byte{})
+		s, err := Open(vfs.NewMem(), dir, Options{Turns: turns})
+		succeed(t, err)
+		defer s.Close()
+		copies := 0
+		for round := range rounds {
+			turns.take(nil)
+			for range enoughToCompact {
+				for range keys / 10 {
+					value, n := make([]byte, valueBytes), random.Uint64()%keys
+					_, _ = random.Read(value) // never fails
+					s.Put([]byte{1, byte(n), byte(n >> 8)}, value)
+				}
+				mustFlush(t, s)
+			}
+			expected, before := turns.CompactionBytes(), s.disk.db.Metrics().Total().BlobBytesCompacted
+			turns.giveBack()
+			time.Sleep(time.Second)
+			copied := int64(s.disk.db.Metrics().Total().BlobBytesCompacted - before)
+			if copied > expected || round == 0 && expected > keys*valueBytes/10 {
+				t.Errorf("in round %d they expected %d bytes, and the compaction copied %d", round, expected, copied)
+			}
+			if copied > 0 {
+				copies++
+			}
+		}
+		if copies == 0 {
+			t.Error("no compaction has copied values")
+		}
+	})
+}
