@@ -34,7 +34,6 @@ sentence of its line.
 - OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. Its test passes now and then. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops or signals its child hangs with that child. The signal is new in format 13, as the price of PR4's fix
-- Stores hold more files than the node's budget for them. With a limit of 512 and 17 replicas, [splits run out of files](splits-under-test.md#running-out-of-open-files) and stop replicas until they reopen
 
 Python's own tests have one more.
 

@@ -34,16 +34,42 @@ The check before a store opens or is cloned, the check of an outgoing snapshot, 
 
 It was a wrong guess that backups do the same. A node only sends a copy's files, and the command that fetches them opens the store.
 
-**Open: with a limit of 512, splits still run out of files.** Each store holds eight descriptors that the cache does not count: five of its folder, its lock,
-its manifest and an unused log. `TestTheBoundOnOpenFilesCoversAllFilesOfStores` shows that part. The tables also overshoot while clones are made, to 506 with
-a budget of 384, and what pins them was not found. Founding an empty replica and restoring a backup open their stores without the cache, one or two at a time
-for a partition. A restore that migrates a large store under a low limit was not tried.
+**With a limit of 512, splits still ran out of files.** Each store held eight descriptors that the cache did not count: five of its folder, its lock,
+its manifest and an unused log. And the tables overshot, since the cache was asked only between reads. One read opens a file for each flush that awaits
+compaction, and a clone begins 32 at once. At the peaks, the stores that had just been cloned had 50 to 70 tables open each.
+
+Now the bound is on descriptors, below Pebble (`descriptors.go`). All that a store opens is counted. A table or blob file keeps its descriptor only while there
+is room, and otherwise each read opens it for a moment, in the last eighth of the budget. A store gives back its folder's handles once it has opened, and
+takes one again when it syncs. Each row is one run on three cores: a limit of 512, three nodes, 60,000 sleepers and 200 bookings a second, with no backups. All audits passed.
+
+| splits | build | most files seen | of them tables, and stores' folders | "too many open files" | p99, s | stolen |
+|---|---|---|---|---|---|---|
+| 14, up to six at once | before | 512 | 260, 95 | 288 | 13.2 | 0.04% |
+| | after | 385 | 164, 27 | 0 | 15.3 | 0.01% |
+| one by one, fewer than 14 | before | 490 | 274, 81 | 0 | 2.4 | 2.3% |
+| | after | 315 | 161, 21 | 0 | 1.1 | 0.05% |
+
+The cores were full, so the latencies say little. What a read costs that must open its file was not measured. Only a node that is past its budget makes those.
+The tests are `TestTheBoundOnOpenFilesCoversAllFilesOfStores` and `TestReadsUnderWayStayWithinTheBoundOnOpenFiles`.
+
+| option | why not |
+|---|---|
+| Take the descriptor from the table that was read least lately | Every read would take a lock, also on the many nodes that have room. |
+| Open the folder for each sync | A fork's batch would keep a descriptor, and make a sync, for each of them. |
+| One handle of the folder for all five uses | A failed sync is reported once for each descriptor, so one user could take another's error. |
+
+The first try rationed nothing, since the guard's fence dropped the options with which Pebble opens a table. That had also made every read count
+as `scattered` in the metrics. So `scattered_file_reads_per_s` of earlier runs includes compactions.
+
+Files that are written are counted, and never wait: a store needs four, and a fork some more for a moment. Founding an empty replica and restoring a backup open their
+stores without the node's cache, one or two at a time for a partition. A restore that migrates a large store under a low limit was not tried.
+
+`TestSurveysShareTheBoundOnOpenFiles` compared the files that were open with Pebble's handles. Those may now be more, so it compares them with the descriptors, as exactly.
 
 ## Leads
 
 - A clone's collector may run before its unflushed rows are written, while the inherited catalog is one flush ahead of the locators or behind them. A strict
   store asserts then. It takes an `Open` that outlasts the tidier's wait, and only rows that are about to be replaced are misjudged. Half of the new test's seeds force it.
-- `prefetchLevel0` opens up to 32 files for each clone, without asking whether the `FileCache` is crowded.
 - Rows on a really narrow link, and quick pings to a quiet client, were only read.
 
 ## Replaced tests

@@ -18,14 +18,15 @@ const (
 	filesPerScan = 128
 )
 
-// FileCache bounds the files that stores keep open for reading, all together.
+// FileCache bounds the files that stores keep open, all together.
 //
 // Pebble's own cache cannot do that alone. A file that it evicts stays open for as long as an iterator uses it, and
-// a store keeps its iterators from one flush to the next. So this also counts the files that are really open, and
-// while those are too many, a read closes its iterator.
+// a store keeps its iterators from one flush to the next. So this also counts the files that are open for reading, and
+// while those are too many, a read closes its iterator. Those that are still too many go without a descriptor.
 type FileCache struct {
-	readers *pebble.FileCache
-	open    atomic.Int64
+	readers     *pebble.FileCache
+	open        atomic.Int64
+	descriptors *descriptors
 	// maxPinned is the count of open files from which no iterator is kept.
 	maxPinned int64
 	// shelved counts those of the open files that directories keep.
@@ -37,13 +38,12 @@ type FileCache struct {
 	closed bool
 }
 
-// NewFileCache gives a third of the files to Pebble's cache, and the rest to iterators. The reads and compactions
-// that are under way may open some more.
+// NewFileCache gives a third of the files to Pebble's cache, and the rest to iterators.
 func NewFileCache(files int64) *FileCache {
 	cached := min(max(files/3, 1), maxCachedFiles)
 	return &FileCache{
 		readers: pebble.NewFileCache(int(max(cached/filesPerShard, 1)), int(cached)), maxPinned: 2 * cached,
-		scans: make(chan struct{}, max(files/filesPerScan, 1)),
+		scans: make(chan struct{}, max(files/filesPerScan, 1)), descriptors: newDescriptors(files),
 	}
 }
 
@@ -97,12 +97,12 @@ func (c *FileCache) dropShelved() {
 	}
 }
 
-// counting has the cache count the files that are opened for reading through fs.
+// counting has the cache count the files that are opened through fs.
 func (c *FileCache) counting(fs vfs.FS) vfs.FS {
 	if c == nil {
 		return fs
 	}
-	return countingFS{fs, &c.open}
+	return countingFS{rationedFS{fs, c.descriptors}, &c.open}
 }
 
 type countingFS struct {

@@ -84,7 +84,8 @@ func TestSurveysShareTheBoundOnOpenFiles(t *testing.T) {
 			}
 		}
 		synctest.Wait()
-		if open, counted := fs.open.Load(), cache.open.Load(); open > bound || counted != open {
+		const folders = 5 * surveys // In memory, their handles stay open.
+		if open, counted := fs.open.Load()+folders, cache.descriptors.held.Load(); open > bound || counted != open {
 			t.Errorf("%d files are open and %d are counted, want all counted and at most %d", open, counted, bound)
 		}
 	})

@@ -25,9 +25,11 @@ const compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 // and works around faults of Pebble v2.1 that the tests in fault_test.go found.
 type guardedFS struct {
 	vfs.FS
-	guard *guard
-	paces *paces // of its bulk files
-	late  *lateSyncs
+	// unfenced is for reading, since the fence would keep the options of Open from the layers below it.
+	unfenced vfs.FS
+	guard    *guard
+	paces    *paces // of its bulk files
+	late     *lateSyncs
 	// scheduler hears of the files that compactions write.
 	scheduler *scheduler
 }
@@ -89,7 +91,7 @@ func newGuardedFS(fs vfs.FS, s *scheduler, paces *paces, late *lateSyncs) guarde
 		}
 		return nil
 	})
-	return guardedFS{errorfs.Wrap(fs, fence), g, paces, late, s}
+	return guardedFS{errorfs.Wrap(fs, fence), fs, g, paces, late, s}
 }
 
 // Create hides the failures of the files that Pebble cannot survive: it panics if it cannot finish
@@ -132,7 +134,7 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 // Open checks a blob file's footer, because Pebble panics if it finds one missing or damaged. The
 // error must not look like either to Pebble, so it wraps nothing but ErrDamaged.
 func (fs guardedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	f, err := fs.FS.Open(name, opts...)
+	f, err := fs.unfenced.Open(name, opts...)
 	if !strings.HasSuffix(name, blobSuffix) {
 		return f, err
 	}

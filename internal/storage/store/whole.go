@@ -48,7 +48,9 @@ func isLeftover(name string) bool {
 func openToRead(fs vfs.FS, dir string, files *FileCache) (_ *disk, err error) {
 	g := newGuard(slog.New(slog.DiscardHandler))
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g, nil)}
-	d.fs = newGuardedFS(untouched{fs}, d.scheduler, &d.paces, &d.late)
+	folder := &folderHandles{FS: fs}
+	defer folder.release()
+	d.fs = newGuardedFS(untouched{folder}, d.scheduler, &d.paces, &d.late)
 	opts := pebbleOptions(d, Options{Repeatable: true, FileCache: files})
 	opts.ReadOnly, opts.DisableConsistencyCheck = true, true
 	if d.db, err = pebble.Open(dir, opts); err != nil {
