@@ -142,6 +142,7 @@ In about the order of the work.
 | [generator](generator.md) | The benchmark's generator: its freeze, its lateness and its CPU |
 | [manual](manual.md) | The manual: where each kind of fact lives |
 | [The reference pages](reference-pages.md) | They keep what a reader acts on, and say it once. What commands share is printed once. |
+| [Finer rules](finer-rules.md) | The cases and mechanisms that the manual no longer spells out. |
 | [schedules-in-zones](schedules-in-zones.md) | Schedules in a time zone, and making up only the latest time |
 | [cost-of-checkpoints-deletions-and-zones](cost-of-checkpoints-deletions-and-zones.md) | CPU time through each of the five interfaces, at two sizes |
 | [missed-starts](missed-starts.md) | What a schedule does about the starts that it has missed |

@@ -50,8 +50,7 @@ repeat an effect or hang a run were kept, or merged with their kin.
 The guarantees fell from 4,171 words to about 1,550, but the three new guides took back 1,400 of those. Moving exceptions makes the rules
 readable, and saves little. The saving came from the mechanism: the pacing of probations, of jobs that nobody pops and of blocked runs'
 retries, the list of slow searches, and the tables that gave each path to one outcome. Those were the five pauses after lost entries, and the
-eight ways to owe a compensation. `git show 0e9c1ae0:docs/guarantees.md` and `git show 0e9c1ae0:docs/guides/signals.md` have them,
-for a checker that needs each row.
+eight ways to owe a compensation. [The finer rules](finer-rules.md) have them, for a checker that needs each row.
 
 A guide can no longer be read as a full specification. The tests and [the frozen promises](../../verify/promises.md) hold the finer cases.
 

@@ -38,7 +38,8 @@ The setup in `operations.md` has been tried on Debian 12, apart from SSH, the br
 
 ## What the manual no longer says
 
-No step of a runbook was dropped, and no warning against losing data. These facts are still true, and the code has them:
+No step of a runbook was dropped, and no warning against losing data. These facts are still true. The code has them, and most are among
+[the finer rules](finer-rules.md) or [the other bounds](../../docs/limits.md#other-bounds):
 
 - When a node stops being short of cores, how soon rows are tried again, and the outcomes of `keelson_stretches_total`.
 - The waits after which a quarantined replica tries again, and how much of a damaged shared log costs which replicas.
