@@ -32,12 +32,13 @@ var errBadLength = errors.New("peer sent a malformed message length")
 // It reads into one buffer again and again, and copies each batch out at its
 // exact size, so a caller who keeps a few bytes does not pin a large buffer.
 // The buffer doubles only when it has been filled: a peer must send bytes, not
-// just announce them, to make us spend memory. On a metered connection the meter
-// decides that instead.
+// just announce them, to make us spend memory. A large message that it has sent
+// counts toward the next. On a metered connection the meter decides instead.
 type reader struct {
 	buf     []byte // read, and not yet delivered
 	large   []byte // all of buf's memory, if that is over LargeBytes
 	awaited int    // the size, with its prefix, of the message that buf starts with, if known
+	proven  int    // the size of the last batch that was over maxReadBytes
 	metered int    // the size of buf that the Conn's meter knows of
 	filled  bool   // the last read filled buf
 	resting bool   // the last that came was restBytes
@@ -71,6 +72,9 @@ func newReader(early []byte) reader { return reader{buf: bytes.Clone(early)} }
 // wantedSize is how large the buffer should be for the next read.
 func (r *reader) wantedSize() int {
 	size := max(cap(r.buf), minReadBytes)
+	if size < r.awaited && r.awaited <= 2*r.proven {
+		return r.awaited
+	}
 	if r.filled || len(r.buf) == size {
 		size = max(size, min(2*size, max(maxReadBytes, r.awaited)))
 	}
@@ -101,6 +105,9 @@ func (r *reader) split(borrow bool) (msgs [][]byte, err error) {
 		return nil, err
 	}
 	batch := r.buf[:end]
+	if end > maxReadBytes {
+		r.proven = end
+	}
 	r.progressAt, r.begunAt, r.headway = time.Time{}, time.Time{}, 0
 	switch {
 	case count == 0:

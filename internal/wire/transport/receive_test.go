@@ -16,10 +16,11 @@ type recording struct {
 	stream      []byte
 	piece       int
 	largestRead int
+	reads       int
 }
 
 func (r *recording) Read(buf []byte) (int, error) {
-	r.largestRead = max(r.largestRead, len(buf))
+	r.largestRead, r.reads = max(r.largestRead, len(buf)), r.reads+1
 	n := copy(buf, r.stream[:min(r.piece, len(r.stream))])
 	r.stream = r.stream[n:]
 	if len(r.stream) == 0 {
@@ -46,6 +47,27 @@ func TestAnnouncingAMessageCostsNoMemory(t *testing.T) {
 	wantErr(t, err, io.ErrUnexpectedEOF)
 	if r.largestRead > sent {
 		t.Fatalf("%d bytes from the peer bought room for %d more", sent, r.largestRead)
+	}
+}
+
+func TestALargeMessageBuysRoomForTheNextOfItsSize(t *testing.T) {
+	const size, more = 4 * LargeBytes, 10
+	stream, _ := appendMessage(nil, make(blob, size))
+	first := &recording{stream: stream, piece: size}
+	all := &recording{stream: bytes.Repeat(stream, 1+more), piece: size}
+	for _, r := range []*recording{first, all} {
+		_, err := receiveAll(r)
+		wantErr(t, err, io.EOF)
+	}
+	if reads := all.reads - first.reads; reads > 2*more {
+		t.Errorf("%d more messages took %d reads, want one for the length and one for the rest", more, reads)
+	}
+
+	greedy := &recording{stream: append(binary.AppendUvarint(stream, 3*size), make([]byte, 2*minReadBytes)...), piece: size}
+	_, err := receiveAll(greedy)
+	wantErr(t, err, io.ErrUnexpectedEOF)
+	if greedy.largestRead > size {
+		t.Errorf("a message of %d bytes bought room for %d", size, greedy.largestRead)
 	}
 }
 
