@@ -25,8 +25,11 @@ type StoreSeries struct {
 	Loop string
 }
 
-// turnsRunOut is none of those, but is read with them.
-var turnsRunOut = StoreSeries{Name: "keelson_turns_run_out_total"}
+// These are none of those, but are read with them.
+var (
+	turnsRunOut = StoreSeries{Name: "keelson_turns_run_out_total"}
+	commands    = StoreSeries{Name: "keelson_commands_total"}
+)
 
 const loopBusy = "keelson_loop_busy_seconds_total"
 
@@ -38,8 +41,8 @@ func StoreSeriesOf(metric, node string, labels map[string]string) (StoreSeries, 
 	if metric == loopBusy {
 		return StoreSeries{Name: loopBusy, Loop: node + "/" + labels["partition"]}, labels["partition"] != "0"
 	}
-	if metric == turnsRunOut.Name {
-		return turnsRunOut, true
+	if metric == turnsRunOut.Name || metric == commands.Name {
+		return StoreSeries{Name: metric}, true
 	}
 	name, ok := strings.CutPrefix(strings.TrimSuffix(metric, "_total"), "keelson_store_")
 	return StoreSeries{Name: name, Table: labels["table"], Place: labels["place"], Outcome: labels["outcome"], Pattern: labels["pattern"]}, ok

@@ -66,6 +66,7 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 	line("stolen_share", f.StolenShare)
 	line("longest_gap_ms", f.LongestGap)
 	optional("turns_run_out", f.TurnsRunOut)
+	optional("commands_per_step", f.CommandsPerStep)
 	line("generator_lag_p99_ms", f.GeneratorLag.P99)
 	if f.GeneratorLate {
 		fmt.Fprintln(w, "WARNING: the generator was late, and the latencies include that. It lacked CPU, or a partition was far behind.")

@@ -80,6 +80,8 @@ type Figures struct {
 	StoredBytesPerBooking *float64 `json:"stored_bytes_per_booking"`
 	// TurnsRunOut is null if the nodes do not count them, or one did not answer at the edge of a phase.
 	TurnsRunOut *float64 `json:"turns_run_out"`
+	// CommandsPerStep counts all that the leaders applied, with lost swaps, claims and signals. It is null as TurnsRunOut is.
+	CommandsPerStep *float64 `json:"commands_per_step"`
 	// Disk is null if the nodes do not count their reads, or one did not answer at the edge of a phase.
 	Disk *Disk `json:"disk"`
 	// StolenShare is the part of the benchmark's machine that its host took.

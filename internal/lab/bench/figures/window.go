@@ -104,6 +104,9 @@ func (w *window) figures() *Figures {
 	if count, ok := w.stores[turnsRunOut]; ok && !w.uncounted {
 		f.TurnsRunOut = &count
 	}
+	if count, ok := w.stores[commands]; ok && !w.uncounted {
+		f.CommandsPerStep = new(ratio(count, float64(w.steps)))
+	}
 	if w.folderMB > 0 {
 		f.NodeFolderMax = new(float64(w.folderMB))
 	}
