@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Recover is about the groups that have lost their majority. See docs/operations.md.
+// Recover is about the groups that have lost their majority. See docs/recovery.md.
 type Recover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that are gone for good. They are taken out of the cluster.
