@@ -65,7 +65,7 @@ At the full rate of `sprint.json`, on a quiet machine, 835 MB of log took 444 MB
 
 **The first shipper raised the p99 by 17%.** It read five seconds of log from all nodes at once, just after each mark, and compressed and synced that
 as fast as it could. It now spreads those reads over two thirds of the time until the next mark, though never slower than 16 MiB/s, and does not wait if it is late.
-So a mark is stored up to 3.3 s later. [The p99](../runs/peak-and-sleepers.md#the-archive-again) is then within the noise of runs without an archive.
+So a mark is stored up to 3.3 s later. [The p99](../runs/peak-and-sleepers-first-runs.md#the-archive-again) is then within the noise of runs without an archive.
 Marks every ten seconds would only have halved the bursts' number. Shipping between marks would need packs that belong to no mark yet. Neither was built.
 
 ## How it is checked

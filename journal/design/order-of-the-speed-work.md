@@ -6,7 +6,7 @@ workers' headroom and the quicker pings were drafted a few minutes too early, an
 
 **What went badly.** All pieces were built at once on one machine, whose load was 50 to 180, with up to half of its time stolen. So their own figures
 are counts, or single noisy runs, and most lack a quiet figure for their gain by itself. The quiet machine takes 5 to 20 minutes for a comparison, which left
-room for only [a few](../runs/peak-and-sleepers.md), most of them single runs of all changes together.
+room for only [a few](../runs/peak-and-sleepers-first-runs.md), most of them single runs of all changes together.
 
 **What the first full test of them all found.**
 

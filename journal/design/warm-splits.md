@@ -1,6 +1,6 @@
 # A split's new half begins warm
 
-At full size a split stalled its partition for 0.4 to 4.4 s, and one loop then read 354 rows a second ([the runs](../runs/peak-and-sleepers.md#five-million-sleepers)).
+At full size a split stalled its partition for 0.4 to 4.4 s, and one loop then read 354 rows a second ([the runs](../runs/peak-and-sleepers-first-runs.md#five-million-sleepers)).
 A [fork](splits.md) copies no file, so the floor is three syncs in a row and the writing of what was not flushed: about 30 ms.
 
 ## Where the time went
@@ -59,7 +59,7 @@ So inheriting is the gain. The old runs differ as much as the fewer flushes gain
 ## At full size
 
 One run each at `df7ec6f9`, on 32 quiet cores, with five million cloned sleepers. **They were shortened and had no wipe**: the split's phase lasted 40 and 30 s, and 30 s of `cold.json` were undisturbed. Both passed their audits.
-The old figures are of [the whole files](../runs/peak-and-sleepers.md#five-million-sleepers) on other machines, and were not run in turn with these.
+The old figures are of [the whole files](../runs/peak-and-sleepers-first-runs.md#five-million-sleepers) on other machines, and were not run in turn with these.
 
 | | `cold-62k.json`, old | new | `cold.json` at 4,096 MB, old | new |
 |---|---|---|---|---|

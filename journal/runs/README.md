@@ -42,6 +42,7 @@
 | [tests-replaced-for-format-13-fuzzer](tests-replaced-for-format-13-fuzzer.md) | The changes to the fuzzer and the simulator for format 13 |
 | [promises-with-rows-and-shelf](promises-with-rows-and-shelf.md) | The promises, with followers' rows, the shelf and the archive |
 | [peak-and-sleepers](peak-and-sleepers.md) | The peak and the sleepers, at full size |
+| [peak-and-sleepers-first-runs](peak-and-sleepers-first-runs.md) | The same, while format 13 was being built |
 | [stalls-of-failover](stalls-of-failover.md) | The stalls of `failover.json`, and half of a large frame |
 | [fifty-million](fifty-million.md) | Fifty million sleepers, and twenty million ended runs |
 | [promises-after-the-last-change](promises-after-the-last-change.md) | The promises, after the last change of format 13 |

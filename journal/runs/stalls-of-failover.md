@@ -1,7 +1,7 @@
 # The stalls of `failover.json`
 
-[Its first full run](peak-and-sleepers.md#faults) of format 13 had stalls that belonged to no fault, between seconds 80 and 89 and from 190 on. **No cause was found in the
-product, and the full file has not been run again.** What follows points to a machine that was short of cores, and does not prove it.
+[Its first full run](peak-and-sleepers-first-runs.md#faults) of format 13 had stalls that belonged to no fault, between seconds 80 and 89 and from 190 on. **No cause was found in the
+product.** [Later runs](peak-and-sleepers.md#faults) have the full file again. What follows points to a machine that was short of cores, and does not prove it.
 
 The benchmark now lists its stalls, by partition and with what the nodes logged. It also probes the machine's cores and disk.
 
