@@ -69,6 +69,8 @@ type Options struct {
 	Dir string
 	// Profiles is a folder for CPU profiles of the first measured phase.
 	Profiles string
+	// Traces is a file for figures.Run.WriteTraces.
+	Traces string
 	// Progress hears what happens, a line at a time.
 	Progress io.Writer
 }
@@ -271,15 +273,30 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	result := &figures.Result{Audit: r.audit.Verdict(), Faults: r.faults}
 	if result.Passed() {
 		home := func(truck int) uint32 { return r.homes[truck] }
-		result = figures.Compute(figures.Run{
+		passed := figures.Run{
 			Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Faults: r.faults, Workers: r.crew.workerNames(),
 			Events: append(r.events(), r.machineEvents...),
 			Costs:  r.costs, Stored: r.stored, Stores: r.stores, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
-		})
+		}
+		if err := r.saveTraces(passed); err != nil {
+			return nil, err
+		}
+		result = figures.Compute(passed)
 	}
 	result.Partitions, result.Logs, result.Slow = len(r.source.Driver.Layout().DataPartitions()), r.logs, r.slow
 	result.Fill, result.Skew = r.filled, skew.Seconds()*1000
 	return result, nil
+}
+
+func (r *run) saveTraces(passed figures.Run) error {
+	if r.Traces == "" {
+		return nil
+	}
+	file, err := os.Create(r.Traces)
+	if err != nil {
+		return err
+	}
+	return errors.Join(passed.WriteTraces(file), file.Close())
 }
 
 // close ends every process. Data is always removed, since it can be very large.

@@ -97,6 +97,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&opts.Listen, "listen", "", "start no workers, generator or gateway, and wait for them at this address")
 	flags.StringVar(&opts.Dir, "dir", "", "a folder on the disk that the nodes should use (default: the one for temporary files)")
 	flags.StringVar(&opts.Profiles, "profiles", "", "a folder for CPU profiles of every process, from the first measured phase")
+	flags.StringVar(&opts.Traces, "traces", "", "a CSV file for the partition, the worker and each hop's time of up to 250,000 bookings")
 	flags.StringVar(&out, "json", "", "a file for the full result")
 	flags.Float64Var(&rate, "rate", 0, "bookings a second in every phase, in place of the file's")
 	flags.IntVar(&workers, "workers", 0, "worker processes, in place of the file's")
