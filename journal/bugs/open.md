@@ -9,6 +9,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-checks` shows each of these on real processes. It needs root, and CI does not run it.
 
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
+- FZ1: A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
@@ -30,24 +31,19 @@ sentence of its line.
 - KN45: A stolen operator's certificate is an admin for two years. A fix would be a new kind of revocation
 - KN46: Tokens that a stolen admin token has made survive its revocation. A fix would be a new kind of revocation
 - KN47: A payload codec accepts values that were never encoded. A strict mode would be a feature
+- KN55\*: A node that freezes late in a long transfer holds up a backup for 30 s
+- KN55\*: A branch's wait can lose its span
 - PR3\*: Under a full limit, a parent's time-out on its child may not strike if another branch has come to a sleep. So it is with a timed wait, a value, a child's start or a new branch, and with a call that a lost worker has left open
 - OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. Its test passes now and then. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops or signals its child hangs with that child. The signal is new in format 13, as the price of PR4's fix
+- In a backlog, claims push the rows of signals out before their entry is applied. So a cold partition that is [far behind](../design/behind.md) can stall for 1 to 3 s after a split
+- A leader turns away a visitor whose code has not tried its blocked runs. So among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees those more slowly than in `c0b31c01`
+- Six hundred waits hold up their HTTP/2 connection, where 250 did
 
-Python's own tests have one more.
+[Why the last ones to get a test were not mended](last-without-a-test.md). Python's own tests have one more.
 
 - PT5\*: On Python 3.11, a worker can lose leases to threads that the user's code starts. On any version it can to a thousand calls that compute at one instant (`test_pings_go_on_while_many_threads_compute`)
-
-## With nothing that shows it
-
-- KN55\*: A node that freezes late in a long transfer holds up a backup for 30 s, and a branch's wait can lose its span
-- In [one run](../runs/stalls-of-failover.md) of `failover.json`, format 13 stalled for up to 755 ms outside any fault. The cause is unknown, and three shorter runs had no gap over 487 ms
-- A cold partition that is [far behind](../design/behind.md) can stall for 1 to 3 s after a split
-- Runs that read a dead partition [take room in the window](bursts-under-test.md) for up to 500 ms
-- Among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees blocked runs more slowly than in `c0b31c01`
-- Six hundred waits hold up their HTTP/2 connection, where 250 did
-- A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`
 
 ## What left this list with format 13
 

@@ -12,10 +12,10 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | | fixed | refuted | no fix | a feature | open | not tried | all |
 |---|---|---|---|---|---|---|---|
 | known items | 22 | 6 | 14 | 7 | 43 | 0 | 92 |
-| leads | 93 | 25 | 4 | 5 | 31 | 2 | 160 |
+| leads | 94 | 25 | 4 | 5 | 30 | 2 | 160 |
 | from a review | 1 | 0 | 0 | 0 | 1 | 0 | 2 |
 | caveats | 7 | 1 | 7 | 5 | 8 | 0 | 28 |
-| all | 123 | 32 | 25 | 17 | 83 | 2 | 282 |
+| all | 124 | 32 | 25 | 17 | 82 | 2 | 282 |
 
 | item | what | verdict | evidence |
 |---|---|---|---|
@@ -172,7 +172,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | LD 5 | Leads of the other tests | not tried | Each has its own row. |
 | LG 1 | A start under a container's limit | open | No container's limit was set. With the default memory, LG4's node took 1,029 MiB under load, and at most 806 at each of three starts. |
 | LG 2 | LG1 spreads to other replicas | fixed | By LG1's fix. After its check, two nodes were wiped and rebuilt in turn, and a backup was restored. None lacked a key. |
-| LG 3 | State takes too many open files | open | With a limit of 1,024 and 40 partitions, no replica stopped in two runs of 100 s. But the node held 814 files with hardly any client, and clients may take 512. |
+| LG 3 | State takes too many open files | fixed | [Stores keep to their share](splits-under-test.md#running-out-of-open-files). Its own case, of 814 files for 40 partitions under a limit of 1,024, was not run again. |
 | LG 4 | Two passing read errors | fixed | It showed as OT6. |
 | LG 5 | A stray name replaces the state | fixed | It showed as LD9. |
 | LG 6 | Partial segments pile up | fixed | `TestSegmentsThatAFullDiskCutShortDoNotPileUp`. |
@@ -301,3 +301,12 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | caveat | Others can see `--token`, and Prometheus has no password | a feature | See KN48. `$KEELSON_TOKEN` shows nowhere. |
 | caveat | Dependencies were never checked | open | KN43. |
 | caveat | Memory and disk have no stated bound | open | KN32 and KN42. |
+
+## From format 13
+
+These are not in the counts above.
+
+| what | verdict | evidence |
+|---|---|---|
+| In [one run](../runs/stalls-of-failover.md) of `failover.json`, partitions stalled for up to 755 ms outside any fault | open, as a measurement | No cause was found in the product, so there is nothing to test. Three shorter runs had no gap over 487 ms, and `c0b31c01` has stalls outside faults too. The signs point to a machine that was short of cores, and do not prove it. |
+| Runs that read a dead partition [take room in the window](bursts-under-test.md) for up to 500 ms | a limit, which the manual states | The leader hears of no read, so such a run looks like one whose step is about to come. Those must take room (`TestRunsTakeRoomWhileTheirWorkersAreOnTheirWayBack`), and lose it in time (`TestRunsThatDoNotComeBackLoseTheirRoom`). To tell them apart, workers would need a new message. |

@@ -49,3 +49,14 @@ func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
 	parent.step("0.1/1", win())
 	c.wantFate(kid, "cancel")
 }
+
+func TestABranchsWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace(t *testing.T) {
+	c, w, h := story(t)
+	h.step("0.0/0", signalOr("b", minute))
+	wait := signalOr("a", minute)
+	wait.Trace = &api.Trace{Traceparent: "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"}
+	seen := h.step("0.1/0", wait).News
+	c.signal(h.id(), "a", "")
+	h.yield(seen)
+	want(t, "events that were seen", w.take().Seen, 0)
+}
