@@ -9,15 +9,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 func must[T any](value T, err error) T {
@@ -123,5 +127,27 @@ func TestWhatCannotBeClonedIsRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("with %s: got %v, want an error with %q", fields, err, want)
 		}
+	}
+}
+
+// The patterns of a large fill begin in many seconds, each of which has a row that counts its runs.
+func TestReplicasThatCloneByThemselvesHaveOneDigest(t *testing.T) {
+	t.Parallel()
+	const patterns = 50
+	sleepers := &kind{runs: 64 * patterns, patterns: make([]pattern, patterns)}
+	for i := range sleepers.patterns {
+		sleepers.patterns[i] = pattern{rows: make([]row, 1), createdAtMs: int64(i) * 1000}
+	}
+	digest := func() uint64 {
+		s := must(store.Open(vfs.NewMem(), "state", store.Options{}))
+		defer s.Close()
+		for second := range uint64(patterns) {
+			s.Put(tableNamed("cohorts").Uint(second).In(state.WholePartition), state.Key(nil).Uint(1).Uint(0))
+		}
+		countCopies(s, sleepers)
+		return s.Digest()
+	}
+	if first, second := digest(), digest(); first != second {
+		t.Errorf("the digests are %x and %x", first, second)
 	}
 }
