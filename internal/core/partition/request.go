@@ -78,8 +78,6 @@ type Request struct {
 	limit                int
 	sourceHash, bodyHash uint64
 	takers               *takers
-	// expected is how many runs a claim in flight will probably take.
-	expected int
 	// lease is that of a claim, and 0 for a pop.
 	lease uint64
 	// withdrawn is set for a poll whose caller went away while it was on its way through the log.

@@ -14,6 +14,8 @@ import (
 const (
 	testWindow, runsPerClaim, parkedClaims = 32, 4, 16
 	forEver                                = 1 << 30
+	// In slowRounds one entry is in flight while the next is made, and each has a window.
+	underWay = 2 * testWindow
 )
 
 var deskWindow = partition.Window{
@@ -169,7 +171,7 @@ func TestASaturatedLeaderFinishesRunsBeforeItStartsOthers(t *testing.T) {
 	d := newWindowDesk(t)
 	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 4}, 300)
 	d.saturate()
-	if most := d.slowRounds(150, f); most < testWindow || most > testWindow+runsPerClaim {
+	if most := d.slowRounds(150, f); most < underWay || most > underWay+runsPerClaim {
 		t.Errorf("%d steps were unanswered at once, with a window of %d", most, testWindow)
 	}
 	want(t, "runs claimed", f.runs, 300)
@@ -217,12 +219,12 @@ func TestRunsThatWaitForOthersTakeNoRoomInTheWindow(t *testing.T) {
 
 func TestANamespaceThatFillsTheWindowLeavesOthersTheirShare(t *testing.T) {
 	d := newWindowDesk(t)
-	hog, other := d.join(fleet{namespace: "hog", workflow: "w", stepsPerRun: forEver}, 300), d.join(fleet{namespace: "other", workflow: "w", stepsPerRun: 1}, 100)
+	hog, other := d.join(fleet{namespace: "hog", workflow: "w", stepsPerRun: forEver}, 300), d.join(fleet{namespace: "other", workflow: "w", stepsPerRun: 1}, 300)
 	d.saturate()
 	d.slowRounds(8, hog)
 	before := hog.runs
 	d.slowRounds(20, hog, other)
-	want(t, "runs of the other namespace", other.runs, 20/4*testWindow/2) // half a window in four rounds
+	want(t, "runs of the other namespace", other.runs, 20/4*underWay/2) // half of the room in four rounds
 	want(t, "further runs of the one that fills the window", hog.runs-before, 0)
 }
 
@@ -251,10 +253,10 @@ func TestRunsTakeRoomWhileTheirWorkersAreOnTheirWayBack(t *testing.T) {
 	d := newWindowDesk(t)
 	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 3, lag: 6}, 300)
 	d.saturate()
-	if most := d.slowRounds(100, f); most < testWindow || most > testWindow+runsPerClaim {
+	if most := d.slowRounds(100, f); most < underWay || most > underWay+runsPerClaim {
 		t.Errorf("%d runs were under way at once, with a window of %d", most, testWindow)
 	}
-	want(t, "further runs have followed them", f.runs > 2*testWindow, true)
+	want(t, "further runs have followed them", f.runs > 2*underWay, true)
 }
 
 func TestRunsThatDoNotComeBackLoseTheirRoom(t *testing.T) {
@@ -265,9 +267,9 @@ func TestRunsThatDoNotComeBackLoseTheirRoom(t *testing.T) {
 	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 1, lag: forEver}, 300)
 	d.saturate()
 	d.busyRounds(12, f)
-	want(t, "runs within half of the memory", f.runs, testWindow)
+	want(t, "runs within half of the memory", f.runs, underWay)
 	d.busyRounds(30, f)
-	want(t, "runs after the memory", f.runs, 2*testWindow)
+	want(t, "runs after the memory", f.runs, 2*underWay)
 }
 
 // busyRounds is slowRounds with other commands, which keep the leader saturated.
@@ -292,7 +294,7 @@ func TestAWindowThatNoLongerHoldsOpensByDegrees(t *testing.T) {
 	d.saturate()
 	d.slowRounds(8, f)
 	d.p.SetTimeToSpare(true)
-	if d.slowRounds(9, f); f.runs <= testWindow+runsPerClaim || f.runs > 3*testWindow {
+	if d.slowRounds(9, f); f.runs <= underWay+runsPerClaim || f.runs > 3*underWay {
 		t.Errorf("%d runs are under way after about one doubling of a window of %d", f.runs, testWindow)
 	}
 	d.slowRounds(40, f)
@@ -336,4 +338,20 @@ func TestANearWorkerThatIsBehindGetsATurnAtAWindowThatFarOnesWouldFill(t *testin
 	if got := near.runs - before; got == 0 || got > far.runs/4 {
 		t.Errorf("the near worker got %d runs, and the far one %d", got, far.runs)
 	}
+}
+
+func TestSlowCommitsDoNotCutWhatEachEntryMayTake(t *testing.T) {
+	d := newWindowDesk(t)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 1, claimLimit: testWindow}, 600)
+	d.saturate()
+	for range 8 { // No entry is committed meanwhile.
+		f.turn()
+		d.now += partition.EntryInterval
+		d.advance()
+	}
+	d.slowEntry()
+	d.slowEntry()
+	d.slowEntry()
+	f.turn()
+	want(t, "runs of the four entries that were in flight", f.runs, 4*testWindow)
 }
