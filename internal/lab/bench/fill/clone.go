@@ -29,7 +29,7 @@ func clone(ctx context.Context, dir string, s *workload.Schedule, p *api.Partiti
 		return 0, err
 	}
 	shelveRuns(opened)
-	w := &writer{Store: opened}
+	w, digest := &writer{Store: opened}, opened.Digest()
 	defer func() {
 		if err = errors.Join(store.Recovered(recover()), err, w.awaitFlush(), w.Close()); err != nil {
 			err = fmt.Errorf("fill partition %d: %w", p.Id, err)
@@ -43,7 +43,7 @@ func clone(ctx context.Context, dir string, s *workload.Schedule, p *api.Partiti
 		return 0, err
 	}
 	countCopies(w.Store, sleepers)
-	if err := errors.Join(w.flush(), w.awaitFlush()); err != nil {
+	if err := errors.Join(restoreDigest(w.Store, digest), w.flush(), w.awaitFlush()); err != nil {
 		return 0, err
 	}
 	for wait.For(ctx, settleTime); w.Compacting() && ctx.Err() == nil; { // The node would otherwise begin with the debt of hours.

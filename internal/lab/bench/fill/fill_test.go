@@ -9,19 +9,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/internal/client/driver"
-	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
-	"keelson.dev/keelson/internal/storage/store"
 )
 
 func must[T any](value T, err error) T {
@@ -130,24 +126,21 @@ func TestWhatCannotBeClonedIsRefused(t *testing.T) {
 	}
 }
 
-// The patterns of a large fill begin in many seconds, each of which has a row that counts its runs.
-func TestReplicasThatCloneByThemselvesHaveOneDigest(t *testing.T) {
+func TestCloningLeavesTheDigestAlone(t *testing.T) {
 	t.Parallel()
-	const patterns = 50
-	sleepers := &kind{runs: 64 * patterns, patterns: make([]pattern, patterns)}
-	for i := range sleepers.patterns {
-		sleepers.patterns[i] = pattern{rows: make([]row, 1), createdAtMs: int64(i) * 1000}
-	}
+	ctx, s := t.Context(), schedule(`"sleeping": {"count": 1000, "cloned": true}`)
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	must(0, prepare(ctx, c, s))
+	p := c.Layout.DataPartitions()[0]
+	dir := must(stateIn(c.Nodes[0].Dir, p.Id))
 	digest := func() uint64 {
-		s := must(store.Open(vfs.NewMem(), "state", store.Options{}))
-		defer s.Close()
-		for second := range uint64(patterns) {
-			s.Put(tableNamed("cohorts").Uint(second).In(state.WholePartition), state.Key(nil).Uint(1).Uint(0))
-		}
-		countCopies(s, sleepers)
-		return s.Digest()
+		survey := must(openSurvey(dir))
+		defer survey.Close()
+		return must(survey.Digest())
 	}
-	if first, second := digest(), digest(); first != second {
-		t.Errorf("the digests are %x and %x", first, second)
+	before := digest()
+	must(clone(ctx, dir, s, p))
+	if after := digest(); after != before {
+		t.Errorf("the digest has changed from %x to %x", before, after)
 	}
 }

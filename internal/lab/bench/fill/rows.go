@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"regexp"
@@ -194,13 +193,13 @@ func countCopies(s *store.Store, sleepers *kind) {
 	}
 	s.Put(census, counts)
 
-	for _, second := range slices.Sorted(maps.Keys(bySecond)) { // Each replica may clone by itself, and a digest depends on the order of writes.
+	for second, copies := range bySecond {
 		key := tableNamed("cohorts").Uint(second).In(state.WholePartition)
 		before, _ := s.Get(key)
 		numbers := state.Parts(before)
 		live, liveAfterMs := numbers.Uint(), numbers.Uint()
 		uncounted := bytes.Repeat([]byte{math.MaxUint8}, len(numbers)) // are all parts of the second
-		s.Put(key, state.Key(nil).Uint(live+bySecond[second]).Uint(liveAfterMs).Bytes(uncounted...))
+		s.Put(key, state.Key(nil).Uint(live+copies).Uint(liveAfterMs).Bytes(uncounted...))
 	}
 }
 

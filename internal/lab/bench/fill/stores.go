@@ -13,3 +13,7 @@ import (
 func shelveRuns(s *store.Store) { s.Shelve(byte(workflow.Runs)) }
 
 func openSurvey(dir string) (*store.Survey, error) { return store.OpenSurvey(vfs.Default, dir, nil) }
+
+// restoreDigest leaves the clones out of the digest. That depends on the order of all writes, and replicas that clone by themselves
+// may have flushed at different entries.
+func restoreDigest(s *store.Store, digest uint64) error { return s.TakeNotes(nil, digest) }

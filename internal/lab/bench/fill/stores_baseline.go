@@ -12,3 +12,6 @@ import (
 func shelveRuns(*store.Store) {}
 
 func openSurvey(dir string) (*store.Survey, error) { return store.OpenSurvey(vfs.Default, dir) }
+
+// restoreDigest is not needed where all replicas get copies of one store.
+func restoreDigest(*store.Store, uint64) error { return nil }
