@@ -13,6 +13,9 @@ To remove all unnamed files before an open was rejected, since the manifest's la
 They count now from when 30% of the blob files is dead, or a table nears its bound on those files. Compactions copy from 40% on, but room cannot be made once one is due.
 To count them always would cost that room where nothing is copied. Pebble tells their size only by level, so the estimate is too high where several tables have large values.
 `TestTurnsCountTheLargeValuesThatACompactionCopies` expected 35 kB of 1.6 MB before.
+On a real node with that disk, 3,000 puts a second and a watch window of 2 s, the least free room was 61 MiB before and 236 MiB after, in one run of two minutes each.
+Both aim at 360 MiB or more, so some writes still come uncounted. Neither run filled the disk, so the first finding was not repeated. Three pairs of runs with the usual window
+showed nothing: the watches' history had both builds refuse puts, with over 350 MiB free.
 
 **Not counted.** The tidying of lower levels after deletes. If that does not fit, the replica stops and opens again. That was not run.
 
