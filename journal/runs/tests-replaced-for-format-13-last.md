@@ -50,4 +50,4 @@ A model that wrote neither change read these, and ran them at `0e9c1ae0`.
 | change | verdict |
 |---|---|
 | `TestAPowerCutAfterAKillBreaksNoPromise` plays seeds 1 to 6, and not 1 and 2 | Stricter. The first two seeds, the story and the audit are the same, and every other story keeps its two. It passes. With `restart-trusts-the-cache` planted, seeds 1 to 3 pass and seed 4 fails, so a change of the product may move the catch out of the six again. Only a hunt would show that. |
-| `TestPythonTakesACertificateWithAByteOrderMark` left in `621cd9e1` | Stricter. The next commit, `57e0ba33`, has it as the form `marked` of `TestEverySDKTakesACAFileAsItWasIssuedAndSaved`, with the same cluster, bytes, request and expected message. That adds five forms and two SDKs, and passes. |
+| Python's test of a certificate with a byte order mark left in `621cd9e1` | Stricter. The next commit, `57e0ba33`, has it as the form `marked` of `TestEverySDKTakesACAFileAsItWasIssuedAndSaved`, with the same cluster, bytes, request and expected message. That adds five forms and two SDKs, and passes. |

@@ -1,5 +1,7 @@
 package partition
 
+import "keelson.dev/keelson/internal/core/view"
+
 // ViewsWork is the work that the views have done so far, for entries and for queries.
 func (p *Partition) ViewsWork() int { return p.views.Work() }
 
@@ -13,3 +15,8 @@ const EntriesInFlight, SmallEntriesInFlight = entriesInFlight, smallEntriesInFli
 
 // Skip is what the replica calls once it has taken the rows of a stretch.
 func (p *Partition) Skip(term, index uint64, recap []byte) { (*machine)(p).Skip(term, index, recap) }
+
+// WrapViews puts something between the partition and its views.
+func (p *Partition) WrapViews(wrap func(view.StateMachine) view.StateMachine) {
+	p.views = wrap(p.views)
+}

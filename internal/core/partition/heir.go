@@ -26,6 +26,7 @@ const (
 
 // HeardAfter looks, in this replica's state and its log, for messages that show other partitions to have gone on from standpoints.
 func (p *Partition) HeardAfter(asked view.Standpoints) (view.Overtaken, Recollection) {
+	defer p.failOnBadRead()
 	found := view.Overtaken{}
 	p.views.HeardAfter(asked, found)
 	switch {

@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"errors"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -8,6 +9,7 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 func TestAMessageTellsOfALaterLeaderBeforeItIsApplied(t *testing.T) {
@@ -35,6 +37,34 @@ func TestAMessageTellsOfALaterLeaderBeforeItIsApplied(t *testing.T) {
 				}
 				d.commit()
 			}
+		})
+	}
+}
+
+// unreadable views fail as a store does that meets a damaged block.
+type unreadable struct{ view.StateMachine }
+
+func (unreadable) HeardAfter(view.Standpoints, view.Overtaken) {
+	panic(store.Failure{Err: store.ErrDamaged})
+}
+func (unreadable) NextTimer(_, _ string) int64 { panic(store.Failure{Err: store.ErrDamaged}) }
+
+func TestABadReadForAQuestionOfTheNodeStopsOnlyItsReplica(t *testing.T) {
+	for name, ask := range map[string]func(*testing.T, *partition.Partition){
+		"later leaders": func(t *testing.T, p *partition.Partition) {
+			_, told := p.HeardAfter(view.Standpoints{})
+			want(t, "the answer", told, partition.CannotTell)
+		},
+		"the next timer": func(t *testing.T, p *partition.Partition) { want(t, "the timer", p.NextTimer("test", "jobs"), 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.p.WrapViews(func(views view.StateMachine) view.StateMachine { return unreadable{views} })
+			ask(t, d.p)
+			if _, err := d.p.Advance(); !errors.Is(err, store.ErrDamaged) {
+				t.Errorf("the replica has ended with %v", err)
+			}
+			d.leading = false
 		})
 	}
 }

@@ -100,5 +100,6 @@ func (p *Partition) TakeCensus(c *view.Census) (more bool) {
 
 // NextTimer is the log time at which the first delay of a job in a queue ends, and 0 if there is none.
 func (p *Partition) NextTimer(namespace, queue string) int64 {
+	defer p.failOnBadRead()
 	return p.views.NextTimer(namespace, queue)
 }
