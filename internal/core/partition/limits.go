@@ -149,7 +149,7 @@ const (
 	maxZonedWorkers    = 4096
 	forgetUnfollowed   = 5 * time.Second
 
-	// farTurn is how long a worker that is far, busy or behind is passed over while the window holds.
+	// farTurn is how long a worker that is far, busy or behind is passed over while the window holds claims back.
 	farTurn = 750 * time.Millisecond
 
 	// After a late claim it stays behind for lateFactor * lateness² / patience, and longestBehind at most.

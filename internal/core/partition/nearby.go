@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"time"
 
 	"keelson.dev/keelson/internal/core/view/state"
@@ -15,6 +16,7 @@ import (
 // overloaded, paused, out of credit or behind a bad link.
 //
 // While the window holds claims back, those in front would take all of its room. So each other worker then goes first once in farTurn.
+// A window that has room is no reason for that: a few dozen far workers would then take nearly all runs, and share every busy key.
 
 // pollRank orders a line of polls, from the first to be served to the last.
 type pollRank int
@@ -120,7 +122,7 @@ func (l *leader) sortPolls(topic state.Topic) {
 	if l.zone == "" || !l.polls.mayOrder(topic, l.host.Mono()) {
 		return
 	}
-	now, patience, crowded := l.host.Mono(), l.claimPatience(), l.hasWindow()
+	now, patience, crowded := l.host.Mono(), l.claimPatience(), slices.Contains(l.held, topic)
 	rank := func(r *Request) pollRank {
 		w := r.worker
 		behind := w != nil && !r.far && (now < w.behindUntil || w.lateness(now, patience) > 0)

@@ -156,3 +156,23 @@ func TestAJobThatIsGivenBackGoesToTheNewestPopEvenIfThatIsFar(t *testing.T) {
 	d.commit()
 	want(t, "jobs of the newest", d.jobs(newest), 1)
 }
+
+// With enough far workers, one of them has always been passed over for long.
+func TestFarWorkersGetNoTurnAtAWindowThatHasRoom(t *testing.T) {
+	d := newWindowDesk(t)
+	fleets := []*fleet{d.join(fleet{namespace: "test", workflow: "w", zone: "a", stepsPerRun: 1}, 0)}
+	for range 3 {
+		fleets = append(fleets, d.join(fleet{namespace: "test", workflow: "w", zone: "b", stepsPerRun: 1}, 0))
+	}
+	d.saturate()
+	d.slowRounds(4, fleets...)
+	const runs = 60
+	for id, next, n := "", 0, 0; n < runs; n++ {
+		id, next = nameIn(0, "test", "w", next)
+		d.send(only(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: id, Workflow: "w"}}}))
+		d.slowRounds(1, fleets...)
+	}
+	d.slowRounds(4, fleets...)
+	want(t, "entries that held claims back", d.p.Work().ClaimsHeld, 0)
+	want(t, "runs of the near worker", fleets[0].runs, runs)
+}
