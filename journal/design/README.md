@@ -188,6 +188,7 @@ In about the order of the work.
 | [overload](overload.md) | Working off an overload |
 | [The collector's share](collector-share.md) | A node that would collect often lets more garbage gather, as far as its memory has room. |
 | [A window of steps](window-of-steps.md) | A saturated leader finishes runs before it starts others. |
+| [The window leaves out entries in flight](window-and-commits.md) | Slow commits cut a cold leader's rate. Where the time of `cold.json` goes. |
 | [What bounds a burst](bursts.md) | The worker's line of code starved its oldest runs, and the window saw only a part of the steps under way. |
 | [The plain cost of a step](cost-of-a-step.md) | Profiles of nodes, workers and the harness are flat, and small changes take 2 to 9% off. |
 | [What limits a cluster that is behind](behind.md) | A near worker that looked late got no work for seconds. A backlog doubles the flushes, and its claims push out the rows that were read ahead. |

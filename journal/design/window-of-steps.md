@@ -54,6 +54,8 @@ So it saves waste in the workers, and pays for that with more entries. At full s
 
 A memory of 2 s in place of 500 ms halved the turns that ran out, but did 33.7 and 30.7 against 32.4 and 34.8. It would also let slow code keep more room.
 
+Later, [the entries in flight were left out](window-and-commits.md), since slow commits cut the rate.
+
 ## Not built
 
 - Counting held runs. A slow outside call would fill the window.
