@@ -46,3 +46,4 @@
 | [stalls-of-failover](stalls-of-failover.md) | The stalls of `failover.json`, and half of a large frame |
 | [fifty-million](fifty-million.md) | Fifty million sleepers, and twenty million ended runs |
 | [promises-after-the-last-change](promises-after-the-last-change.md) | The promises, after the last change of format 13 |
+| [hard-traffic](hard-traffic.md) | Traffic that the booking handles badly |
