@@ -702,6 +702,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [shelf-under-test](shelf-under-test.md) | Sleeping runs on real processes, and a backlog whose fetched rows pushed each other out |
 | [rows-under-test](rows-under-test.md) | Followers' rows: a copy that outvoted the sound replica, and a link that they fill |
 | [splits-under-test](splits-under-test.md) | Warm splits, elections and quarantines on real processes, and copies outside the budget of open files |
+| [descriptors-under-test](descriptors-under-test.md) | Low limits on open files and full disks on real processes, and an eighth that is too small for many replicas |
 | [last-without-a-test](last-without-a-test.md) | Why the last open bugs to get a test were not mended |
 | [archive-under-test](archive-under-test.md) | A stranger's prune, a lost pin, and two histories with one term |
 | [a-wait-that-passed-down-a-busy-id](a-wait-that-passed-down-a-busy-id.md) | One terminated call delayed all later refunds under its id |
