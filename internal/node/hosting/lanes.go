@@ -53,6 +53,7 @@ func (l *loop) dialLane(node uint32, way *lane) {
 		conn, err := l.cfg.DialLane(ctx, node)
 		cancel()
 		if err == nil {
+			conn.ReuseUpTo(maxLaneBytes) // The stretches of a leader that is behind are just over the usual bound.
 			l.post(func() { way.conn, way.dialing = conn, false })
 			l.readLane(node, conn)
 		}

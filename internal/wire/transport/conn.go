@@ -64,6 +64,7 @@ type Conn struct {
 	mu          sync.Mutex
 	out         []byte        // encoded, and not yet claimed
 	spare       []byte        // the buffer that was written last, to be the next out
+	reusedBytes int           // set by ReuseUpTo
 	queued      int           // bytes of messages in out, or being written
 	calls       int           // how many sends are in out
 	hurry       bool          // one of them was a SendNow
