@@ -3,6 +3,7 @@ package replica
 import (
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,6 +24,8 @@ const (
 	maxStretchLogBytes = 1 << 20
 	maxStretchBytes    = 2 << 20
 	maxRowsBytes       = 8 << 20
+	// The memory of its notes serves a next that begins within spareLife, unless it is over spareSlack times what they have needed.
+	spareSlack, spareLife = 4, time.Second
 
 	// A follower waits for rows until an entry has been committed for rowsWaitTicks.
 	rowsWaitTicks = second * 3 / 10

@@ -17,7 +17,8 @@ type giver struct {
 	began    time.Duration
 	logBytes int
 	count    uint64
-	lastSize int // of the last notes
+	// spare had the last notes, and takes the next.
+	spare []byte
 }
 
 // asker is what a leader keeps about rows for each peer.
@@ -43,6 +44,9 @@ func (r *Replica) tickGiving() {
 			p.rows.laggardUntil = r.ticks + laggardTicks
 		}
 	}
+	if g := &r.giver; g.open == nil && r.host.Mono()-g.began > spareLife {
+		g.spare = nil
+	}
 	r.endStretchIfDue()
 }
 
@@ -66,7 +70,8 @@ func (r *Replica) beginStretch() {
 	g.count++
 	g.began, g.logBytes = r.host.Mono(), 0
 	if g.noting = g.count%cmp.Or(r.cfg.Rows.CheckEvery, defaultCheckEvery) != 0 && r.limits.Rows > 0; g.noting {
-		r.store.BeginNotes(min(g.lastSize*5/4, maxRowsBytes, r.limits.Rows))
+		r.store.BeginNotes(g.spare)
+		g.spare = nil
 	}
 	g.open = &replicapb.Stretch{Term: r.applied.term, From: r.applied.index, Before: r.store.Digest()}
 }
@@ -88,7 +93,10 @@ func (r *Replica) endStretch() {
 	if g.noting {
 		rows, ok := r.store.EndNotes()
 		recap := r.machine.Recap()
-		if g.lastSize = len(rows); ok && len(rows)+len(recap) <= maxRowsBytes {
+		if cap(rows) <= min(spareSlack*len(rows), maxRowsBytes, r.limits.Rows) {
+			g.spare = rows
+		}
+		if ok && len(rows)+len(recap) <= maxRowsBytes {
 			s.HasRows, s.Rows, s.Recap = true, rows, recap
 			counts.Given++
 		} else {

@@ -62,12 +62,12 @@ type notes struct {
 	kept    *[ownTable]Slots
 }
 
-// BeginNotes ends all savepoints, and notes every later write outside table 0. It makes room for so many bytes.
-func (s *Store) BeginNotes(expected int) {
+// BeginNotes ends all savepoints, and notes every later write outside table 0. The notes overwrite the buffer, which may be nil.
+func (s *Store) BeginNotes(buffer []byte) {
 	s.DropNotes()
 	s.Forget()
 	s.writeBackAll()
-	s.notes = notes{on: true, data: make([]byte, 0, expected), changes: s.countChanges(), kept: new(s.kept)}
+	s.notes = notes{on: true, data: buffer[:0], changes: s.countChanges(), kept: new(s.kept)}
 }
 
 // EndNotes ends all savepoints, and gives the notes, with all that the overlays have changed. They are of no use unless ok.

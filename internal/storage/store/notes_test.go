@@ -108,7 +108,7 @@ func (p *pair) Take(t *rapid.T) {
 	if got := contents(p.taker); !maps.Equal(got, want) || p.taker.Digest() != p.giver.Digest() {
 		t.Fatalf("the taker holds %q, want %q", got, want)
 	}
-	p.giver.BeginNotes(0)
+	p.giver.BeginNotes(nil)
 	p.savepoints, p.removed = nil, map[string]Removed{}
 }
 
@@ -117,7 +117,7 @@ func TestTakenNotesGiveTheSameRows(t *testing.T) {
 		p := &pair{giver: NewMemory(), taker: NewMemory(), removed: map[string]Removed{}}
 		defer p.giver.Close()
 		defer p.taker.Close()
-		p.giver.BeginNotes(0)
+		p.giver.BeginNotes(nil)
 		t.Repeat(rapid.StateMachineActions(p))
 		p.Take(t)
 	})
@@ -138,13 +138,13 @@ func TestNotesAreVoidAfterAChangeThatTheyLack(t *testing.T) {
 		},
 	} {
 		s := NewMemory()
-		s.BeginNotes(0)
+		s.BeginNotes(nil)
 		s.Put([]byte{1, 0}, []byte("noted"))
 		change(s)
 		if _, ok := s.EndNotes(); ok {
 			t.Errorf("%s: the notes are not void", name)
 		}
-		s.BeginNotes(0)
+		s.BeginNotes(nil)
 		if _, ok := s.EndNotes(); !ok {
 			t.Errorf("%s: the next notes are void too", name)
 		}
@@ -158,7 +158,7 @@ func TestTakenRowsKeepTheirHints(t *testing.T) {
 	defer taker.Close()
 	kept, archived := []byte{1, 1}, []byte{2, 1}
 	giver.Shelve(2)
-	giver.BeginNotes(0)
+	giver.BeginNotes(nil)
 	giver.Put(kept, nil)
 	giver.Put(archived, nil)
 	giver.Archive(archived)
@@ -179,7 +179,7 @@ func TestTakenRowsKeepTheirHints(t *testing.T) {
 
 func FuzzCheckNotes(f *testing.F) {
 	s := NewMemory()
-	s.BeginNotes(0)
+	s.BeginNotes(nil)
 	s.Put([]byte{1, 1}, []byte("value"))
 	s.Delete([]byte{1, 2})
 	s.Append([]byte{4, 'a', 0, 1}, []byte("record"), 1)
