@@ -25,6 +25,8 @@ const (
 	// The heap is given room for what the process allocates in collectEvery.
 	collectEvery = 2 * time.Second
 	lookEvery    = time.Second
+	// Stacks are the dearest to scan, and a worker that is behind has thousands. So each of their bytes adds roomPerStackByte.
+	roomPerStackByte = 16
 	// A worker is busy if it has begun busySteps since the last look, and idle if it has not for idleLooks in a row.
 	busySteps = 100
 	idleLooks = 5
@@ -42,6 +44,8 @@ var process struct {
 type reading struct {
 	// allocated is all that ever was, live is as of the last collection, and mapped is what the runtime has of the system.
 	allocated, live, mapped int64
+	// stacks is how much of the goroutines' stacks the last collection has scanned.
+	stacks int64
 	// tuned says that the user has set GOGC or GOMEMLIMIT.
 	tuned bool
 }
@@ -50,12 +54,12 @@ func read() reading {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
-		{Name: "/gc/gogc:percent"}, {Name: "/gc/gomemlimit:bytes"},
+		{Name: "/gc/gogc:percent"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/scan/stack:bytes"},
 	}
 	metrics.Read(samples)
 	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	return reading{
-		allocated: value(0), live: value(1), mapped: value(2) - value(3),
+		allocated: value(0), live: value(1), mapped: value(2) - value(3), stacks: value(6),
 		tuned: value(4) != 100 || value(5) != math.MaxInt64 || os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "",
 	}
 }
@@ -115,7 +119,7 @@ func (k *keeper) look(busy, stopping bool) int {
 	n := len(k.blocks)
 	if busy {
 		// It shrinks only gradually, since the load may be back at once.
-		needed := (now.allocated-k.allocated)*int64(collectEvery/lookEvery) - max(now.live-held, 0)
+		needed := (now.allocated-k.allocated)*int64(collectEvery/lookEvery) + now.stacks*roomPerStackByte - max(now.live-held, 0)
 		n = max(int(needed/blockBytes)-others, n-1, 0)
 	}
 	if now.tuned || stopping || k.calmLooks >= idleLooks {

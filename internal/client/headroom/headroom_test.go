@@ -12,8 +12,8 @@ const mib = 1 << 20
 
 // app is a process that allocates at a steady rate, beside its workers' blocks.
 type app struct {
-	perSecond, live, limit int64
-	tuned                  bool
+	perSecond, live, stacks, limit int64
+	tuned                          bool
 }
 
 func held() int64 {
@@ -27,7 +27,7 @@ func (a app) startWorker(t *testing.T, steps func() int64) (stop func()) {
 	k.read = func() reading {
 		live := a.live + held()
 		allocated := a.perSecond*int64(time.Since(began)/time.Second) + int64(len(k.blocks))*blockBytes
-		return reading{allocated: allocated, live: live, mapped: 2 * live, tuned: a.tuned}
+		return reading{allocated: allocated, live: live, mapped: 2 * live, stacks: a.stacks, tuned: a.tuned}
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	go k.keep(ctx, steps)
@@ -53,6 +53,7 @@ func TestTheRoomGoesByTheRateTheHeapAndTheLimit(t *testing.T) {
 		"a fast worker":       {app{perSecond: 500 * mib, live: 8 * mib, limit: 8000 * mib}, most},
 		"a slower one":        {app{perSecond: 20 * mib, live: 8 * mib, limit: 8000 * mib}, 32 * mib},
 		"a slow one":          {app{perSecond: 5 * mib, live: 8 * mib, limit: 8000 * mib}, 0},
+		"one that is behind":  {app{perSecond: 20 * mib, live: 40 * mib, stacks: 3 * mib, limit: 8000 * mib}, 48 * mib},
 		"a large heap":        {app{perSecond: 100 * mib, live: 200 * mib, limit: 8000 * mib}, 0},
 		"a small container":   {app{perSecond: 500 * mib, live: 16 * mib, limit: 128 * mib}, 32 * mib / costOfBlock * blockBytes},
 		"a container in need": {app{perSecond: 500 * mib, live: 150 * mib, limit: 512 * mib}, 0},
