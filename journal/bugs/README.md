@@ -711,3 +711,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [wake-ups-under-test](wake-ups-under-test.md) | Consumers, watches, crowds and staying parents on real processes, and listings that were in no budget |
 | [zones-under-test](zones-under-test.md) | Time zones that were a year old, and two options that took bad values |
 | [a-bad-read-after-a-reboot](a-bad-read-after-a-reboot.md) | A damaged inbox ended its whole node when peers asked about it |
+| [a-power-cut-waits-for-the-slowest-follower](a-power-cut-waits-for-the-slowest-follower.md) | Open: after a power cut of all nodes, a sound majority waits until a slow follower has applied its log |

@@ -40,6 +40,8 @@ sentence of its line.
 - In a backlog, claims push the rows of signals out before their entry is applied. So a cold partition that is [far behind](../design/behind.md) can stall for 1 to 3 s after a split
 - A leader turns away a visitor whose code has not tried its blocked runs. So among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees those more slowly than in `c0b31c01`
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`
+- After a power cut of all nodes, a group [waits until its slowest follower has applied its log](a-power-cut-waits-for-the-slowest-follower.md). A fix would change the proof for old disks
+- A replica that is behind and has no leader [reads its unapplied log again at each campaign](a-power-cut-waits-for-the-slowest-follower.md)
 - Six hundred waits hold up their HTTP/2 connection, where 250 did
 
 [Why the last ones to get a test were not mended](last-without-a-test.md). Python's own tests have one more.
