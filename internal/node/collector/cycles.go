@@ -28,8 +28,21 @@ func collect() {
 	runtime.GC()
 }
 
+// ending has the looks on either side of the end of the last cycle.
+type ending struct{ before, after heap }
+
+// isNextDue tells whether to start a cycle. Near its limit the runtime comes first, and what that cycle frees
+// counts as garbage until it has been swept. A cycle that was asked for meanwhile would follow it, and find next to nothing.
+func (e ending) isNextDue(now heap, s share) bool {
+	if now.pauses != e.after.pauses {
+		return false // The runtime is marking.
+	}
+	now.garbage = min(now.garbage, now.allocated-e.before.allocated)
+	return s.isDue(now, now.at.Sub(e.after.at))
+}
+
 // RanWithin tells whether garbage was being collected in the time that has just passed. It misses a cycle that the
-// runtime has begun by itself and not yet ended, since the runtime tells of none. It takes some microseconds.
+// runtime has begun by itself and not yet ended. It takes some microseconds.
 func RanWithin(past time.Duration) bool {
 	if collecting.Load() {
 		return true
