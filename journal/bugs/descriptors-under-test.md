@@ -8,7 +8,7 @@ Each row below is one run. The six cores were shared and overfull, and about 2% 
 ## Open: the last eighth is too small for many replicas
 
 Clients get half of the limit and stores three eighths. Each replica takes about five descriptors of the rest, for links between nodes and for its log.
-So once clients use their half, a node needs a limit of about 40 for each replica. The manual gives no number, and the node does not warn.
+So once clients use their half, a node needs a limit of about 40 for each replica. The manual now gives that number, but the node does not warn.
 The stores kept to their bound, with 354 of 384 at the fullest moments. Three nodes had 32 partitions at first, and took 4 MiB of puts a second.
 
 | build | limit | idle connections to each node | faults | replicas that stopped for want of files |
@@ -20,6 +20,7 @@ The stores kept to their bound, with 354 of 384 at the fullest moments. Three no
 | | 2,048 | 1,400 | splits | 0 |
 
 With the bound, every one of them opened again. A fix would take what the replicas need out of the clients' half.
+The check FD1 of `make open-checks` shows it with 33 replicas, a limit of 512 and 300 idle connections: replicas stopped 8 times. Its control has no such connections, and ended with 272 files open and no stop.
 
 ## What held
 

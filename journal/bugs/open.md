@@ -9,6 +9,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-checks` shows each of these on real processes. It needs root, and CI does not run it.
 
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
+- FD1: With a limit of under about 40 open files for each replica, [idle clients make replicas stop](descriptors-under-test.md#open-the-last-eighth-is-too-small-for-many-replicas) and open again
 - FZ1: A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
