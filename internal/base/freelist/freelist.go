@@ -11,38 +11,53 @@ import "sync"
 const maxKept = 512
 
 // List is safe for concurrent use. Its zero value is empty.
+//
+// Nobody waits for its mutex. On full cores thousands would stand in that line, and Go's collector takes time by the square of its length.
 type List[T any] struct {
 	mu   sync.Mutex
 	kept []*T
-	// overflow has the values beyond maxKept, which the collector takes back after a burst.
+	// overflow has the values beyond maxKept, and those that found the mutex taken. The collector takes them back after a burst.
 	overflow sync.Pool
 }
 
 // Get returns a value that was put earlier, or else a new zero value.
 func (l *List[T]) Get() *T {
-	l.mu.Lock()
-	if last := len(l.kept) - 1; last >= 0 {
-		v := l.kept[last]
-		l.kept[last], l.kept = nil, l.kept[:last]
-		l.mu.Unlock()
+	if v := l.takeKept(); v != nil {
 		return v
 	}
-	l.mu.Unlock()
 	if v, ok := l.overflow.Get().(*T); ok {
 		return v
 	}
 	return new(T)
 }
 
+func (l *List[T]) takeKept() (v *T) {
+	if !l.mu.TryLock() {
+		return nil
+	}
+	defer l.mu.Unlock()
+	if last := len(l.kept) - 1; last >= 0 {
+		v = l.kept[last]
+		l.kept[last], l.kept = nil, l.kept[:last]
+	}
+	return v
+}
+
 // Put takes a value that the caller will not use again.
 func (l *List[T]) Put(v *T) {
-	l.mu.Lock()
+	if !l.keep(v) {
+		l.overflow.Put(v)
+	}
+}
+
+func (l *List[T]) keep(v *T) bool {
+	if !l.mu.TryLock() {
+		return false
+	}
+	defer l.mu.Unlock()
 	hasRoom := len(l.kept) < maxKept
 	if hasRoom {
 		l.kept = append(l.kept, v)
 	}
-	l.mu.Unlock()
-	if !hasRoom {
-		l.overflow.Put(v)
-	}
+	return hasRoom
 }

@@ -18,3 +18,19 @@ func TestOnlySoManyValuesOutlastCollections(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyWaitsForTheMutex(t *testing.T) {
+	var l List[int]
+	kept := new(int)
+	l.Put(kept)
+	l.mu.Lock()
+	v := l.Get()
+	if v == nil || v == kept {
+		t.Errorf("it gave %p while the list that holds %p was in use", v, kept)
+	}
+	l.Put(v)
+	l.mu.Unlock()
+	if l.Get() != kept {
+		t.Error("the list has changed meanwhile")
+	}
+}
