@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,3 +89,26 @@ func TestALongLineEndsTheExtraClaims(t *testing.T) {
 		t.Error("the loop is still counted")
 	}
 }
+
+// requireAMeasurement keeps the pace busy for a lease's time with pieces of code of 4 ms, so many at once.
+func requireAMeasurement(t *testing.T, atOnce int) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := pace{batch: batchPerProcessor}, time.Now()
+		var all sync.WaitGroup
+		for range atOnce {
+			all.Go(func() {
+				for time.Since(began) < leaseTime {
+					turn, _ := p.begin(nil, nil)
+					batches := p.batches.Load()
+					time.Sleep(4 * time.Millisecond)
+					p.end(turn, batches)
+				}
+			})
+		}
+		if all.Wait(); p.batches.Load() == 0 {
+			t.Errorf("code has run for %v without a break, and the wait for a processor was never measured", leaseTime)
+		}
+	})
+}
+
+func TestCodeThatOverlapsIsPaced(t *testing.T) { requireAMeasurement(t, 2*batchPerProcessor) }
