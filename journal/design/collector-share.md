@@ -69,7 +69,8 @@ Near the limit the runtime begins a cycle before ours is due. Ours then came due
 Now none is started while the runtime marks, which its count of pauses shows, and no more counts as garbage than has been allocated since.
 
 This is `cold-stall.json` on three nodes with nine partitions and whole caches, at 4,000 bookings a second on six cores, traced with `GODEBUG=gctrace=1`. **Each is one run on a machine that was
-several times overbooked, and whose disk stalled.** None drained or finished its audit, so only the counts mean anything.
+several times overbooked, and whose disk stalled.** None drained in time, so only the counts mean anything. The first two were stopped during their audits,
+and the third failed only for its unfinished bookings.
 
 | | cycles of three nodes in 2 min | those that followed the runtime's with under 100 MiB of garbage | MiB allocated for a cycle | most live MiB, without the ballast | most resident MB that was sampled |
 |---|---|---|---|---|---|
