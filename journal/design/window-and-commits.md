@@ -40,6 +40,39 @@ To leave out the entries in flight needs no constant, since they have a bound al
 
 Five tests in `window_test.go` expected one window, and now expect one for each of their two entries in flight, with the same slack. `TestSlowCommitsDoNotCutWhatEachEntryMayTake` fails with the old rule.
 
+## What it gains and costs
+
+These ran in turn on 32 cores, with one build and a switch. The bursts passed their audits.
+
+| | old rule | new rule |
+|---|---|---|
+| the short cold run at 15,000 bookings a second, with 2 ms between zones: steps a second in its last 18 s | 67,000 to 81,000 | 81,000 to 93,000 |
+| its p99 in the last seconds, s | 4.3, and growing | 1.7, and about steady |
+| stolen | 0.2% | 1.5% |
+| the burst, steps a second | 104,245, 109,520 | 106,126, 109,230 |
+| its episode | 123,674, 127,707 | 120,675, 119,584 |
+| backlog gone, s | 33.1, 31.5 | 33.5, 33.9 |
+| p99 to reserve, s | 25.3, 25.7 | 24.9, 23.5 |
+| p99 of `charge`, s | 5.7, 1.9 | 2.1, 11.4 |
+| turns run out | 1,437, 1,312 | 5,340, 4,749 |
+| stolen | 0.9%, 0.7% | 0.4%, 0.1% |
+
+So the burst keeps its rate. Its episode was 4% slower here and 9% faster above. **Workers hold more runs**, so four times as many turns run out, and a step that has begun takes about twice as long.
+Two more bursts of `99031eef` had no partner. One did 113,368 and was gone after 31.3 s, with 0.1% stolen. The other did 89,437 and took 37.2 s, with **4.5%**.
+
+At the file's own rate with 2 ms between zones, both rules kept up, and **the new one had the worse p99**: 183 to 516 ms against 94 to 123, with 0.2% stolen. Those were single runs of different commits.
+The new rule's came just after a large run's files were deleted, and waited more for the disk, which may be the cause.
+
+Where the nodes alone are the limit, entries grow. Three nodes on three crowded cores took 6 s of 20,000 bookings a second, in `capacity.json`.
+
+| | a commit in the backlog, ms | thousands of steps a second over the episode |
+|---|---|---|
+| old rule | 40 to 65 | 27.6, 30.5, 26.5 (**3.1%** stolen), 25.0 (**5.8%**) |
+| new rule | 135 to 245 | 29.1, 27.2, 25.2 |
+| new rule, but committed entries count until they are applied | 100 to 140 | 27.8, 28.4 |
+
+The last differs too little to be worth a second condition.
+
 ## Where the time goes
 
 This is one run of the whole `cold.json` at 4,096 MB, with `--clone-sleepers --drain 3m`, the new rule and the counters. Fifteen nodes, the workers and the harness shared 32 cores. Its audit passed, and 0.09% was stolen.
@@ -65,3 +98,7 @@ This is one run of the whole `cold.json` at 4,096 MB, with `--clone-sleepers --d
 The run meets issue 62's row for `cold.json`, and misses the limits of `cold-62k.json`, which are 100 and 300 ms. A loop that is 87% busy has a queue at every hiccup, and applying is seven tenths of the slow entries' wait.
 A loop's profile is flat. Executing is under half of it, and only the look ahead, at under a tenth, is a cost of being cold. The split partition's halves, with half of the load each, committed in 6 ms.
 So the next gain is a cheaper warm step, or sockets and decoding off the loop, or more partitions.
+
+**Far over its capacity, a cold cluster still gets slower.** One run at 18,000 bookings a second, for 60 s with a split, passed its audit and did 43,759 steps a second. It lost **11.9%** to the host, and was not repeated, nor run with the old rule.
+A step cost the nodes 317 µs in place of 145. The leaders had all four entries in flight, at 300 to 450 ms each, so the window was not the bound. The worst loop read 63 rows a second.
+The longest gap was 6 s, and 151 entries waited a mean of 1.5 s for reads. So [the stall of a partition that is far behind](behind.md#open-a-cold-partition-that-is-far-behind) is still open. The file's own load no longer gets there.
