@@ -39,3 +39,11 @@ func (f *fetching) takeFetched(to []*Request) []*Request {
 	})
 	return to
 }
+
+// rows counts those that their last attempts have wanted.
+func (f fetching) rows() (n int) {
+	for _, r := range f {
+		n += r.wantedRows
+	}
+	return n
+}

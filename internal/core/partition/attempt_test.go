@@ -3,12 +3,14 @@ package partition_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/view/kv"
 	"keelson.dev/keelson/internal/storage/store"
@@ -153,6 +155,63 @@ func TestAClaimWaitsForTheChunksOfItsRuns(t *testing.T) {
 	for _, run := range runs {
 		want(t, "input", string(run.Input), uncached(run.Hold.RunId))
 	}
+}
+
+func TestTheChunksOfABacklogAreFetchedForAFewClaimsAtATime(t *testing.T) {
+	t.Parallel()
+	const claims, limit = 8, partition.ClaimRowsFetched / 2
+	d := newColdDesk(t)
+	worker := d.fetcher(false)
+	for i := range claims * limit {
+		id := strconv.Itoa(i)
+		d.send(only(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{Workflow: "w", RunId: id, Input: []byte(uncached(id))}}}))
+	}
+	d.commit()
+	var waiting []uint64
+	for range claims {
+		claim := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: worker.lease, Limit: limit, Sources: []*api.Claim_Source{{Workflow: "w"}}}}})
+		claim.WaitMs = uint32(api.MaxWait.Milliseconds())
+		waiting = append(waiting, d.send(claim))
+	}
+	d.now += replica.TickInterval
+	runs, most := 0, 0
+	for d.advance(); len(d.work) > 0; {
+		d.runNextWork()
+		d.advance()
+		before := runs
+		waiting = slices.DeleteFunc(waiting, func(tag uint64) bool {
+			if d.reply(tag) == nil {
+				return false
+			}
+			for _, run := range d.reply(tag).Results[0].GetClaim().Runs {
+				runs++
+				want(t, "input", string(run.Input), uncached(run.Hold.RunId))
+			}
+			return true
+		})
+		most = max(most, runs-before)
+	}
+	want(t, "runs", runs, claims*limit)
+	if most > partition.ClaimRowsFetched {
+		t.Errorf("one fetch has brought the inputs of %d runs", most)
+	}
+}
+
+// A claim that has been answered, or need not wait, is logged as a plain command.
+func TestAPlainClaimCostsTheLoopNoReadOfAChunk(t *testing.T) {
+	t.Parallel()
+	d := newColdDesk(t)
+	worker := d.fetcher(false)
+	d.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{Workflow: "w", RunId: "a", Input: []byte(uncached("a"))}}})
+	d.now += replica.TickInterval
+	applied := d.p.Applied()
+	claim := d.send(only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: worker.lease, Limit: 1, Sources: []*api.Claim_Source{{Workflow: "w"}}}}}))
+	for d.advance(); d.p.Applied() == applied; d.advance() {
+		d.runNextWork()
+	}
+	want(t, "answered before the fetch", d.reply(claim) != nil, false)
+	d.commit()
+	want(t, "input", string(d.reply(claim).Results[0].GetClaim().Runs[0].Input), uncached("a"))
 }
 
 func TestAClaimThatLosesItsLeaseDuringAFetchBringsNoRun(t *testing.T) {

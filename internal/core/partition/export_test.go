@@ -11,6 +11,8 @@ func (p *Partition) PollsWalked() int { return p.leader.polls.walked }
 // PollsJudged is how many it has gone past to find those that have work.
 func (p *Partition) PollsJudged() int { return p.leader.polls.judged }
 
+const ClaimRowsFetched = claimRowsFetched
+
 const EntriesInFlight, SmallEntriesInFlight = entriesInFlight, smallEntriesInFlight
 
 // Skip is what the replica calls once it has taken the rows of a stretch.

@@ -78,6 +78,8 @@ type Request struct {
 	limit                int
 	sourceHash, bodyHash uint64
 	takers               *takers
+	// wantedRows is how many rows the last attempt at a claim's reply has wanted from the disk.
+	wantedRows int
 	// lease is that of a claim, and 0 for a pop.
 	lease uint64
 	// withdrawn is set for a poll whose caller went away while it was on its way through the log.
