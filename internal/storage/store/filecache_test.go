@@ -88,6 +88,9 @@ func TestSurveysShareTheBoundOnOpenFiles(t *testing.T) {
 		if open, counted := fs.open.Load()+folders, cache.descriptors.held.Load(); open > bound || counted != open {
 			t.Errorf("%d files are open and %d are counted, want all counted and at most %d", open, counted, bound)
 		}
+		if handles := cache.open.Load(); handles > bound || handles < fs.open.Load() {
+			t.Errorf("%d are counted as open for reading, want %d to %d", handles, fs.open.Load(), bound)
+		}
 	})
 }
 
