@@ -93,7 +93,7 @@ This shape has 15,000 sleepers with jobs of 8 to 24 kB, of which 800 wake each s
 
 In the second, next to nothing was done for 18 s, and nodes closed connections for want of memory four times. Its audit passed, so its nodes' logs were not kept, and **the cause is not known**. It has no test, since it did not repeat.
 There is one lead. A large input lies in chunks, and the loops read 108 of those a second themselves, against 123 beside them. Entries that waited for reads took 1.2 s on average, in both builds.
-A loop that stands still so long would be given up sooner by the new build's followers.
+A loop that stands still so long would be given up sooner by the new build's followers. [A later test](../bugs/window-under-test.md) repeated such a stall, and mended most of it.
 
 ## Turns that run out are late, and not lost
 
