@@ -24,6 +24,6 @@ But a call under way in such a worker would count as crashed.
 
 The likely cause was found by reading. Go does not preempt such code, so no two pieces overlap, no line forms, and nothing is measured. The backlog stands in Go's own queue, with the renewals.
 `TestCodeThatNeverOverlapsIsPaced` shows that nothing is measured, and not the lost lease. Its twin with overlapping code passes.
-A check on real processes, with 3,000 runs and commits of 4 ms by the wall clock, lost no lease on overfull cores. So it cannot be relied on, and was not kept.
+A check on real processes, with 3,000 runs and commits of 4 ms by the wall clock, lost five leases on idle cores and none on overfull ones. It was not kept, since the checks run side by side.
 
 A yield in admitted code did not help. A fix needs a measurement on the hot path, and so a benchmark.

@@ -63,6 +63,8 @@ they did 40,000 to 60,000 and never recovered. The hosts stole up to 37% of the 
   over 700,000 rows, and 60 MiB of Pebble's iterators.
 - **The catalog took 21 bytes for a sleeper**, as elsewhere. The 160 MiB that we first took for it are the row cache, at its budget.
 
+The check BH1 of `make open-checks` overloads one node. In one run each, that had room for 81 MiB of garbage at 512 MiB and collected 53 times in 10 s, against 588 MiB and 8 times at 3 GiB.
+
 ### Every other cycle was for nothing
 
 Near the limit the runtime begins a cycle before ours is due. Ours then came due while that one marked, or before its garbage was swept, and followed it at once.
