@@ -30,6 +30,7 @@ That they had pushed each other out is inferred. Entries waited for reads for up
 Both tests fail without their fix. The 128 is about one full claim, and no other number was tried. A claim that needs no read can now wait behind those that do.
 
 **What is left.** On starved cores the loops still read 35 to 75 chunks a second, and more payloads of jobs, so leaders can still be lost, as with the old window. To keep large rows that were fetched needs a budget in bytes.
+`TestLargeFetchedRowsOutlastTheBlockCache` is expected to fail, and shows those reads. Its twin, whose rows are one byte smaller, passes.
 
 ## A price: a hog's neighbours wait longer
 

@@ -29,3 +29,7 @@ func TestRowsThatWereReadAheadOutlastABacklogsClaims(t *testing.T) {
 		t.Errorf("with memory to spare, the loop read %d of the entry's %d rows one by one", alone, signaled)
 	}
 }
+
+func TestLargeFetchedRowsOutlastTheBlockCache(t *testing.T) {
+	requireNoReadsAfterAFetch(t, maxKeptRow+1)
+}

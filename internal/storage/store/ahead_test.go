@@ -161,3 +161,25 @@ func TestFetchesAmidWritesAndFlushesChangeNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+// requireNoReadsAfterAFetch fetches one claim's worth of rows, which the block cache is too small for, and then reads them.
+func requireNoReadsAfterAFetch(t *testing.T, rowBytes int) {
+	const rows = 128
+	s, c := counted(t, 256<<10)
+	for i := range rows {
+		s.Put(numbered(i), incompressible(rowBytes))
+	}
+	mustFlush(t, s)
+	for i := range rows {
+		s.Want(numbered(i))
+	}
+	finishFetches(s)
+	for i := range rows {
+		s.Get(numbered(i))
+	}
+	if reads := c.Tables[1].Reads[OnLoop][Found].Disk.Reads.Load(); reads > 0 {
+		t.Errorf("the loop went to the disk %d times for %d rows that had been fetched", reads, rows)
+	}
+}
+
+func TestFetchedRowsOutlastTheBlockCache(t *testing.T) { requireNoReadsAfterAFetch(t, maxKeptRow) }
