@@ -46,6 +46,7 @@ sentence of its line.
 - A replica that is behind and has no leader [reads its unapplied log again at each campaign](a-power-cut-waits-for-the-slowest-follower.md)
 - A node whose disk stalls [hands all its leads to one peer](a-stalled-nodes-leads-pile-up.md). After a power cut, too, one node can win them all
 - A row of over 8 KiB is fetched only into the block cache, so the loop may read it again. On starved cores, [a backlog of large sleepers](window-under-test.md) can still depose leaders
+- Idle iterators [keep the large values that they have read](readers-keep-large-values.md) until a flush ends. With many partitions that takes a node far past its memory
 - Nothing paces a Go worker's code while no two pieces overlap. So a backlog of [commits that compute for under 10 ms](ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md#open-code-that-is-shorter-than-a-time-slice) can cost it its leases
 - Six hundred waits hold up their HTTP/2 connection, where 250 did
 
