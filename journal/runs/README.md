@@ -46,4 +46,5 @@
 | [stalls-of-failover](stalls-of-failover.md) | The stalls of `failover.json`, and half of a large frame |
 | [fifty-million](fifty-million.md) | Fifty million sleepers, and twenty million ended runs |
 | [promises-after-the-last-change](promises-after-the-last-change.md) | The promises, after the last change of format 13 |
+| [promises-at-the-release-of-format-13](promises-at-the-release-of-format-13.md) | The promises, at the release of format 13, with [the recorder's patch](recorder-format-13.patch) |
 | [hard-traffic](hard-traffic.md) | Traffic that the booking handles badly |
