@@ -16,6 +16,7 @@
 | [bookings-at-format-8](bookings-at-format-8.md) | Bookings with one log and one link for a node |
 | [six-machines](six-machines.md) | Six machines |
 | [the-target](the-target.md) | The target, on six machines |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes, on six machines |
 | [following-the-manual](following-the-manual.md) | Following the manual as a newcomer |
 | [workloads-at-format-8](workloads-at-format-8.md) | The long workloads at format 8 |
 | [bookings-at-format-9](bookings-at-format-9.md) | Bookings at format 9 |

@@ -14,3 +14,81 @@ Six nodes have 8 cores each, in three zones that are 2 ms apart, with TLS and 18
 5. At which load do they break, and do they keep 85% of their top rate when they are behind? What do more sleepers and more skew do?
 
 The smallest cluster for that has the six nodes, two workers' machines in each zone, and a machine each for the generator, the gateway and the audit.
+
+## The answers
+
+All three are misses. **The machines' hosts were crowded**, and took up to half of a node's machine, so no run is within the 3% that a timing should have.
+[Where the time goes](where-the-time-goes.md) answers the fourth question.
+
+| question | answer | run |
+|---|---|---|
+| 1. A zone's loss | The rate, yes: 81,000 steps a second, at 1.06 reads for each wake-up, and with new leaders within 0.8 s. The p99, no: 2.1 s while the zone was out, and 14 s after its return. It was 3.9 s before the fault. | 4 |
+| 2. 250,000 | No. The most was 162,000, for 25 s and with a growing backlog. The most stolen nodes had no cores left, and the gateway's tunnel dropped packets. No run of five minutes has figures. | 1 |
+| 3. A power cut of all nodes | Nothing was lost. After 26 s without power, commits resumed 9.6 s after the nodes' start on the first partition, 14 s on half of them, and 94 s on the last. The backlog was not gone in 52 s, but after 146, by when the load had ended. | 4 |
+| 5. Behind | Offered 300,000 and 350,000, they did 133,000 and 140,000, which is 82% and 86% of the most. | 1 |
+
+## The set-up
+
+Virtual EPYC machines had 8 cores for each node, and 6 or 8 for each worker, the generator, the gateway and the audit. We probed more machines than we needed before runs 3, 4 and 6, and gave
+the nodes the least stolen. That lasted for minutes only. All traffic went through tunnels, whose round trip of 1.3 to 3.6 ms stood for the zones' distance, also within a zone.
+An idle disk synced in 0.3 ms and read in 0.1.
+
+```sh
+keelson node --dir /data/k --certs certs/db1 --listen 0.0.0.0:7420 --join $ALL --zone a --memory 4GiB --keep-log 64MiB
+keelson cluster init --partitions 18
+tidewell fill faults.json --addr $ALL        # then stop the nodes
+tidewell fill faults.json --dir /data/k      # on each; then start them, with `tidewell evict /data/k` beside each
+tidewell bench faults.json --addr $ALL --listen 0.0.0.0:7500 --workers 6 --drain 240s --json result.json --traces traces.csv --profiles prof
+tidewell worker --bench $BENCH:7500 --name w1    # and the generator and the gateway, each on its machine
+```
+
+`faults.json` has 81,000 steps a second:
+
+```json
+{"seed": 31, "sleeping": {"count": 5000000, "wakes_per_s": 5000, "cloned": true}, "signal_after_s": [2, 10], "timeout_s": [10, 15],
+ "phases": [{"seconds": 30, "bookings_per_s": 14000, "measure": false}, {"seconds": 40, "bookings_per_s": 14000, "measure": true},
+            {"seconds": 100, "bookings_per_s": 14000, "measure": true}, {"seconds": 110, "bookings_per_s": 14000, "measure": true}]}
+```
+
+At second 73 a zone's nodes and workers were cut off, and lost their power for 33 s. At about 175 all nodes did. They lost what they had not synced, and their witnesses.
+But for run 2, they were cut off from each other first, and then lost their power one by one within 5 s. A node's folder began with 1.4 GB, and ended with 5.5.
+The runs for the rate had `sprint.json`'s bookings, no sleepers and `--memory 24GiB`.
+
+## Every run
+
+| run | commit | what | stolen from each node, % | audit |
+|---|---|---|---|---|
+| 1 | beeee264 | The rate, raised from 80,000 to 350,000 | 1 to 43 | passed |
+| 2 | 4b456cfb | Faults, with 1,536 MiB | 1 to 53 | We stopped it, since it had fallen behind for good. Seven partitions had no leader 125 s after the start. |
+| 3 | 5acfabc7 | The same, with the mended window | 1 to 53 | **Failed** on 2,848 early timers. The other 14 lines held. |
+| 4 | 02c58898 | Faults, with 4 GiB | 5 to 48 | passed |
+| 5 | 02c58898 | 140,000 for five minutes, and 250,000 for 40 s | 1 to 47 | **Failed**, since the gateway did not tell its time for 171 s. The other lines held. |
+| 6 | 07bb592d | Run 4 on other machines, with four workers | 0 to 29 | **Failed** on a skew of 57 ms. The other 14 lines held. |
+
+Run 1 gave these. Its window of steps was still the tight one.
+
+| offered, steps a second | for, s | done | to reserve: p50, p99, ms |
+|---|---|---|---|
+| 80,000 | 15 | 80,700 | 28, 139 |
+| 150,000 | 20 | 143,200 | 64, 3,817 |
+| 200,000 | 20 | 159,200 | 602, 20,185 |
+| 250,000 | 25 | 162,500 | 3,850, 72,876 |
+| 300,000 | 20 | 132,800 | 33,161, 87,032 |
+| 350,000 | 20 | 139,800 | 40,894, 89,653 |
+
+## Why audits failed
+
+- **Run 3.** Four of the six nodes were founded on clocks that were 68 to 79 ms ahead, and chrony stepped those back 5 s later, before the benchmark measured anything. A log's time never goes back, and gives up
+  1 ms a second. So it was still about 20 ms ahead when the first timers fell due, 50 s later. The three findings that were printed are of those, and up to 10 ms early. That the others are too is likely, and not shown.
+  Set the clocks before the cluster is founded.
+- **Run 5.** The gateway's tunnel dropped 23% of what it sent, and nearly four million charges waited. One gateway cannot serve much over 20,000 charges a second on this network, which also held run 1 down.
+- **Run 6.** The gateway's clock went 34 ms behind, and a node's 18 ms ahead. Probably chrony was misled by queues in the tunnels, or was killed while it slewed.
+
+Two fills left replicas with different digests, which the nodes noticed within seconds. The fill wrote its counts in a map's order, and replicas had flushed at different entries. It now leaves the digest alone.
+The rehearsal on one machine was too small to show either. Placing the sleepers for real went at 6,000 a second, and we gave that up.
+
+## Hard cases
+
+- [A power cut waits for the slowest follower](../bugs/a-power-cut-waits-for-the-slowest-follower.md) to apply its whole log. It made the long tail in runs 2 to 4.
+- [A stalled node's leads pile up](../bugs/a-stalled-nodes-leads-pile-up.md) on one peer. In run 4 a disk stalled for 12 s by itself, and one node then led nine partitions until the power cut.
+- With 1,536 MiB for nine replicas, run 3 kept up until the zone's loss, and then did about 51,000 steps a second for good. The collector took up to 37% of a node's CPU. With 4 GiB, run 4 caught up.
