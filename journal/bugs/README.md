@@ -715,4 +715,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-stalled-nodes-leads-pile-up](a-stalled-nodes-leads-pile-up.md) | Open: a node whose disk stalls hands all its leads to one peer |
 | [window-under-test](window-under-test.md) | A backlog of large sleepers deposed its leaders, and what the wider window costs a hog's neighbours |
 | [readers-keep-large-values](readers-keep-large-values.md) | Open: reads of large values on many partitions take a node far past its memory |
+| [reused-memory-under-test](reused-memory-under-test.md) | Reused buffers, the collector and the free list under faults, floods and the race detector |
 | [a-late-heartbeat-and-a-left-behind-folder](a-late-heartbeat-and-a-left-behind-folder.md) | Open: a heartbeat from before a move lets an old folder answer stale reads |
