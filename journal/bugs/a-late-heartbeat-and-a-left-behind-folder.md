@@ -31,3 +31,14 @@ A replica that starts would send a random number, and serve only once a leader t
 confirmation. That changes consensus and each start, also beside nodes of older releases. It was found too late before the release to be tested as such a change must be.
 
 `TestAHeartbeatFromBeforeAMoveLetsNoLeftBehindFolderServe` is expected to fail, and first checks that the folder serves nothing without the heartbeat.
+
+## A second reader's verdict
+
+Both claims hold, by a reading of each use of `Serving` and `accepted`. Writes, hints and linearizable reads need a leader, and `accepted` has no part in elections or commits.
+A stale read waits for the index that its client names, and the folder holds a true prefix of the log. So reads can go back only between clients, such as two runs of the command line,
+or over HTTP without `Keelson-Session`. Any follower that lags allows that.
+
+Serving also opens followers' links, starts the scrub, removes earlier members' folders that the applied state covers, and notes the boot for quarantines. None of those answers a client or loses a write.
+The node's own check of a group's positions reads stale, but refuses one only after a linearizable read.
+
+Two things widen the gap. `accepted` is never cleared, so a folder that is then cut off serves for as long as it hears no peer. And a replica that is split from it inherits the flag.

@@ -32,6 +32,14 @@ Both tests fail without their fix. The 128 is about one full claim, and no other
 **What is left.** On starved cores the loops still read 35 to 75 chunks a second, and more payloads of jobs, so leaders can still be lost, as with the old window. To keep large rows that were fetched needs a budget in bytes.
 `TestLargeFetchedRowsOutlastTheBlockCache` is expected to fail, and shows those reads. Its twin, whose rows are one byte smaller, passes.
 
+**A second reader** found no sequence in `a30cbbe0` that answers wrongly, gives a run to two workers, or leaves a claim unanswered. A reply that has waited is made from the newest state, so it leaves out
+runs that have left their hold, and is `lease_lost` after a split took one. Claims wait in their order, and only behind a fetch that is under way. A deposed leader drops them with its links, and nothing waits in format 5.
+Plain and repeated claims now get keys and turns too. Such a key may be guessed from a write that is already applied, which costs a conflict. A turn for a caller that has gone holds up its key for 250 ms.
+
+**The commit weakens one bound, and that is open.** A claim that waits reads nothing, so `claimRepliesWork` does not count it, and `finishClaims` has no budget. We took `TestCopiesOfAClaimWhoseRunGrowsInTheirEntryGetOnlySoManyBytes`
+to a slow disk, and put a claim of 128 cold runs first in the entry. The 200 copies then got 100 MiB, against 31 with the earlier `leader.go`, and 32 without that claim. It costs the leader time and memory, and was not tried on real processes.
+A budget in `finishClaims` should mend it.
+
 ## A price: a hog's neighbours wait longer
 
 Three nodes share one core. One namespace starts 20,000 runs of 40 commits, and 400 or 200 more a second. These are seconds, with the old window and the new, which swapped cores for the second pair.

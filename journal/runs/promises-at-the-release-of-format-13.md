@@ -118,7 +118,7 @@ A small one is left: a node whose lock file gives an I/O error says that another
 ## The rules that were replaced
 
 The recorder of format 12 raises false alarms here, as round 1001 showed again. [The patch](recorder-format-13.patch) has all changes. The first three rules were written anew
-from the manual, and agree with [the earlier readers'](promises-after-the-last-change.md#a-second-readers-verdicts). **Nobody else has read the fourth, or the new rules.**
+from the manual, and agree with [the earlier readers'](promises-after-the-last-change.md#a-second-readers-verdicts). [A second reader](#a-second-readers-verdicts) has read all four, and the new rules.
 
 | it demanded | it now demands |
 |---|---|
@@ -132,3 +132,25 @@ by the line's own time. In the old cluster another line had come first.
 
 `forge` tells 31 more lies, for the replaced rules and the new ones. All 64 were caught in the record of 1019, and all 62 that apply in that of 1002.
 In 1003 and 1004 a few could not be told or changed nothing, since those records had no such case. The load now terminates more runs amid their compensations.
+
+## A second reader's verdicts
+
+A reader who wrote none of the patch held it to the promises. It ran no round, and had the rounds' logs but not their records.
+
+| rule | verdict |
+|---|---|
+| The version | As strict. It judges nothing. |
+| D116 | As strict. The manual gives a lost call 20 s, and the second count is the old rule. |
+| D100 | The old rule was wrong. The new one still wants each acknowledged write among the backup's own lines, and each step once. It is a little loose: a late step need only have begun, and not have been accepted by its home. Nor must the backup have what came before that step. |
+| D51, N11 | The old rule was wrong, and the new one can fail both ways. It is looser than the guide. A run that was undoing may have either reason. A run that was terminated at a failed step or after a lost race need not be listed. A cart that was sent a cancel and a terminate may be listed `in_doubt`, with no check of count, uid or mark. |
+| N1 to N3, N6 to N8, N10 | They can fail, and no hole was found. |
+| N4 | It can fail. But sums are compared only among replicas that answer at one index, and a round with no such pair passes. |
+| N5 | It can fail. A first deletion may refuse any ended run, and only the second, 23 s later, must take it. |
+| N9 | It can fail. But a restore that took an older mark than the last before `--at` would pass. The 30 s rest on the word of `archive status`. |
+
+Rounds with TLS now give their token all namespaces, so they no longer try one that has only one.
+
+**Seed 2017 is probably a false alarm, but that is not proven.** The rule is unsound: D32 allows two repeats within a second, and the complaint shows no overlap.
+A member checks its lease before each record, and the group never counts that lease as shorter. So the repeat is right if the first member's last sync was sent 2.2 to 3 s before it read,
+and no later one applied. The faults make that likely. But the recorder notes no syncs or lapses, so a stream that was taken away early would look the same.
+A rule as strict would record each member's lease, and forbid a repeat within it.
