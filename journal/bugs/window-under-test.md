@@ -36,9 +36,12 @@ Both tests fail without their fix. The 128 is about one full claim, and no other
 runs that have left their hold, and is `lease_lost` after a split took one. Claims wait in their order, and only behind a fetch that is under way. A deposed leader drops them with its links, and nothing waits in format 5.
 Plain and repeated claims now get keys and turns too. Such a key may be guessed from a write that is already applied, which costs a conflict. A turn for a caller that has gone holds up its key for 250 ms.
 
-**The commit weakens one bound, and that is open.** A claim that waits reads nothing, so `claimRepliesWork` does not count it, and `finishClaims` has no budget. We took `TestCopiesOfAClaimWhoseRunGrowsInTheirEntryGetOnlySoManyBytes`
+**The commit weakened one bound.** A claim that waits reads nothing, so `claimRepliesWork` did not count it, and `finishClaims` had no budget. We took `TestCopiesOfAClaimWhoseRunGrowsInTheirEntryGetOnlySoManyBytes`
 to a slow disk, and put a claim of 128 cold runs first in the entry. The 200 copies then got 100 MiB, against 31 with the earlier `leader.go`, and 32 without that claim. It costs the leader time and memory, and was not tried on real processes.
-A budget in `finishClaims` should mend it.
+It now has the same budget, which `TestCopiesOfAClaimThatWaitBehindABacklogGetOnlySoManyBytes` shows.
+
+The commit also gave a repeated claim prefetched keys, so `TestAClaimBringsKeysThatItsStoredReplyDoesNotHave` failed with it, though the package's tests had been reported as passing.
+Such a claim gets none again, and that test is unchanged. Both fixes came after the last timings and the independent checks.
 
 ## A price: a hog's neighbours wait longer
 

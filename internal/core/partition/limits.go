@@ -18,8 +18,9 @@ const (
 	// A command of at least twinBytes shares its answer with up to maxTwins copies that come while it is in flight.
 	twinBytes = 256 << 10
 	maxTwins  = 16
-	// claimRepliesWork bounds what a leader reads to answer the claims among an entry's commands. The entry's budget does not, since
-	// it counts a run at the size that it had then, and a later command may make it grow after any number of copies of its claim.
+	// claimRepliesWork bounds what a leader reads to answer the claims among an entry's commands, or those that have waited for the disk.
+	// The entry's budget does not, since it counts a run at the size that it had then, and a later command may make it grow
+	// after any number of copies of its claim.
 	claimRepliesWork = 2 * state.PhaseWork
 	// entriesInFlight bounds the entries that are proposed and not applied. While they wait only for a distant
 	// majority, and the next is not full, the bound is smallEntriesInFlight.

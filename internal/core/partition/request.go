@@ -80,6 +80,8 @@ type Request struct {
 	takers               *takers
 	// wantedRows is how many rows the last attempt at a claim's reply has wanted from the disk.
 	wantedRows int
+	// wasCommand is set for a claim that was logged as a plain command. It may be a repeat, so it gets no keys or turns with its runs.
+	wasCommand bool
 	// lease is that of a claim, and 0 for a pop.
 	lease uint64
 	// withdrawn is set for a poll whose caller went away while it was on its way through the log.
