@@ -36,6 +36,8 @@ It was not: with more room that cost fell, and the rate did not rise. In those t
 
 Twelve machines were not tried.
 
+![The time to reserve against the rate](plots/six-machines.svg)
+
 ## 2 and 3. Power cuts
 
 Twelve partitions took 100,000 steps a second with two million bookings asleep. One zone lost its power for 22 s. Later all six nodes did, for 3 s, and lost their witnesses too.

@@ -64,6 +64,7 @@ The runs for the rate had `sprint.json`'s bookings, no sleepers and `--memory 24
 | 4 | 02c58898 | Faults, with 4 GiB | 5 to 48 | passed |
 | 5 | 02c58898 | 140,000 for five minutes, and 250,000 for 40 s | 1 to 47 | **Failed**, since the gateway did not tell its time for 171 s. The other lines held. |
 | 6 | 07bb592d | Run 4 on other machines, with four workers | 0 to 29 | **Failed** on a skew of 57 ms. The other 14 lines held. |
+| 7 | 07bb592d | Run 6, with chrony stopped before the fill | 0 to 21 | **Failed** on a skew of 2.2 s, and on 1.3 million signals that came early. The other 13 lines held. |
 
 Run 1 gave these. Its window of steps was still the tight one.
 
@@ -82,7 +83,12 @@ Run 1 gave these. Its window of steps was still the tight one.
   1 ms a second. So it was still about 20 ms ahead when the first timers fell due, 50 s later. The three findings that were printed are of those, and up to 10 ms early. That the others are too is likely, and not shown.
   Set the clocks before the cluster is founded.
 - **Run 5.** The gateway's tunnel dropped 23% of what it sent, and nearly four million charges waited. One gateway cannot serve much over 20,000 charges a second on this network, which also held run 1 down.
-- **Run 6.** The gateway's clock went 34 ms behind, and a node's 18 ms ahead. Probably chrony was misled by queues in the tunnels, or was killed while it slewed.
+- **Run 6.** The gateway's clock was known only to within 34 ms, and a node's to within 18. We blamed chrony, and ran once more without it. That guess was probably wrong: the audit's range for a clock
+  also widens when 16 answers in a row are late, and the gateway's tunnel was congested.
+- **Run 7.** Chrony's exit left the generator's clock about 350 parts in a million fast. It gained 146 ms, and so sent its signals early. The gateway's range was 1.9 s wide, although its clock ran true.
+
+So a congested part can fail the audit by the width of its range alone. That errs on the strict side, and we left it. In all four runs with power cuts that reached their audits, every line on data held.
+By the nodes' logs, the first and the last partition had leaders after 4.7 and 204 s in run 3, after 5.4 and 19.5 in run 6, and after 7.5 and 82 in run 7. Those are not audited figures.
 
 Two fills left replicas with different digests, which the nodes noticed within seconds. The fill wrote its counts in a map's order, and replicas had flushed at different entries. It now leaves the digest alone.
 The rehearsal on one machine was too small to show either. Placing the sleepers for real went at 6,000 a second, and we gave that up.
