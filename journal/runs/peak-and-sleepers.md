@@ -9,16 +9,62 @@ Each comparison had a fresh machine of 32 EPYC cores, which nodes, workers and t
 
 Until the last runs are in, [the first runs](peak-and-sleepers-first-runs.md#the-targets) have the verdicts.
 
+## A steady peak
+
+`bin/tidewell bench workloads/sprint.json`, in turn. All did 79,800 steps a second, and no turn ran out in the new build.
+From here on, 32 or 48 GiB of each fresh machine's memory were written to before its first run, since the first touch of a page seemed to count as stolen time.
+
+| | p50 | p99 | gap | CPU | a node's memory, MB | stolen |
+|---|---|---|---|---|---|---|
+| old | 23.4 | 161.8 | 265 | 123 + 109 | 438 | 1.8% |
+| `da0166ae` | 13.4 | 26.8 | 56 | 121 + 96 | 671 | 0.5% |
+| old | 15.1 | 35.3 | 26 | 117 + 107 | 432 | 0.4% |
+| `da0166ae` | 13.6 | 25.0 | 35 | 119 + 95 | 674 | 0.2% |
+| old | 17.5 | 48.6 | 222 | 121 + 109 | 430 | 2.8% |
+| `da0166ae` | 14.9 | 29.2 | 33 | 123 + 98 | 678 | 1.7% |
+
+The medians' ratio is 0.55, which flatters: the old side lost more to the host in each pair, and had the machine's first run. The quietest pair gives 0.71.
+No run was healthy, since `charge` had a p99 of 27 to 31 ms where 25 are allowed.
+
+DBOS Go 1.9.0, on PostgreSQL 15 with two standbys, ran after each pair, for 10 s after 5 s of warm-up. Its stolen time is that of the whole command.
+
+| after pair | steps/s offered | done | p50 | p99 | CPU | stolen |
+|---|---|---|---|---|---|---|
+| 1 | 6,000 | 4,953 | 30.2 | 2,137 | 2,071 + 1,079 | **14.0%** |
+| 2 | 6,000 | 6,035 | 27.0 | 62.5 | 1,894 + 970 | 1.5% |
+| 3 | 6,000 | 6,043 | 24.8 | 54.3 | 1,893 + 1,019 | 1.0% |
+| 3 | 16,000 | 10,644 | 2,483 | 4,448 | 1,384 + 597 | 1.0% |
+
+## A burst
+
+`bin/tidewell bench workloads/overload.json --nodes 6 --partitions 12 --drain 5m`, in turn.
+
+| | steps/s in the burst | backlog gone, s | steps/s over the episode | CPU | p99 | gap | turns run out | stolen |
+|---|---|---|---|---|---|---|---|---|
+| old | 28,220 | 63.6 | 73,399 | 280 + 218 | 48,235 | 2,302 | | **47.9%** |
+| `da0166ae` | 108,125 | 31.2 | 125,141 | 123 + 86 | 22,807 | 826 | 3,497 | 0.1% |
+| old | 80,658 | 48.9 | 90,186 | 191 + 107 | 33,292 | 607 | | 0.1% |
+| `da0166ae` | 114,088 | 29.0 | 135,188 | 117 + 80 | 20,709 | 749 | 3,547 | 0.2% |
+| old | 74,700 | 63.9 | 62,459 | 210 + 114 | 32,768 | 1,111 | | 0.2% |
+| `da0166ae` | 111,473 | 29.2 | 132,129 | 121 + 83 | 21,103 | 850 | 4,050 | 0.1% |
+
+There was no time to repeat the spoiled run. The two quiet pairs give 1.41 and 1.49 times the steps, and 0.59 and 0.46 of the backlog's time.
+The old build's four earlier quiet runs took 48 to 53 s, so the 63.9 is the odd one, and a half is not reached.
+
 ## Faults
 
-`bin/tidewell bench workloads/failover.json`, in turn. Each fault has its gap, and then the gap after its return.
+`bin/tidewell bench workloads/failover.json`. Only the first two ran in turn. Each fault has its gap, and then the gap after its return.
 
 | | steps/s | p50 | p99 | kill | pause | isolation | worker's kill | power loss | wipe | CPU | stolen |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | old | 61,935 | 40,894 | 81,265 | 1,987, 286 | 2,558, 795 | 1,722, 458 | 258, 787 | 618, 275 | 322, 425 | 233 + 112 | **15.8%** |
 | `4276b921` | 81,222 | 27.8 | 2,621 | 117, 431 | 491, 76 | 441, 240 | 128, 509 | 136, 721 | 213, 610 | 133 + 103 | **6.1%** |
+| `5739878e` | 81,197 | 16.3 | 73 | 86, 42 | 458, 45 | 445, 39 | 124, 36 | 182, 228 | 43, 39 | 133 + 103 | 0.4% |
 
 The first pair compares nothing: the host took too much, and unequally. The new build's costliest stall lasted 27 s from the wiped node's return, and the probe of the machine's disk waited eight times in it.
+
+The quiet run's five costliest stalls were at the leaders' return, the pause, the isolation, the power loss, and 5 s after that return. Nothing like the first run's stalls [outside the faults](stalls-of-failover.md) came back.
+Its p99 is 0.63 and 0.52 of the old build's two quiet runs on other machines, [115](peak-and-sleepers-first-runs.md#faults) and [141](costs-of-format-12.md#faults-at-full-size).
 
 ## The other workloads
 
@@ -28,6 +74,12 @@ One run each, with the default 15 nodes.
 |---|---|---|---|---|---|---|---|
 | `hot.json` | `4276b921` | 41,700 | 4,751, 31 | 463 | 204 + 132 | 826 | **21.6%** |
 | `brownout.json` | `4276b921` | 80,204 | 41, 65, 766, 127, 2,343, 2,048 | 623 | 132 + 119 | 1,493 | 0.2% |
+| `storm.json` | `5739878e` | 49,423 | 39, 20,972 | 21,961 | 147 + 101 | 1,234 | 0.7% |
 
 **`brownout.json`** is slow after each trouble of the gateway, and not during it. The delayed charges come on top of the load, at 86,000 to 96,000 steps a second, and new bookings then wait to be taken.
-The journal has no earlier run of the whole file.
+The only earlier figures are of [a shortened file on a busy host](benchmarks-to-format-5.md), with 6,586 after the outage, so they show neither a gain nor a loss.
+
+**`storm.json`** includes an outage of 20 s. Its first 507,495 timers drained in 21.7 s, with a p99 of 49 meanwhile. After the outage, the leases drained in 21.9 s and the timers in 33.4.
+[Format 12](costs-of-format-12.md#faults-at-full-size) had 23.5 s, 58, 31 s and 38 s, and its nodes took 178 µs a step.
+
+**`hot.json`** shows only that its audit passes. Format 9 had a p99 of 20 and 26 on a quiet machine.
