@@ -26,6 +26,7 @@ All three are misses. **The machines' hosts were crowded**, and took up to half 
 | 2. 250,000 | No. The most was 162,000, for 25 s and with a growing backlog. The most stolen nodes had no cores left, and the gateway's tunnel dropped packets. No run of five minutes has figures. | 1 |
 | 3. A power cut of all nodes | Nothing was lost. After 26 s without power, commits resumed 9.6 s after the nodes' start on the first partition, 14 s on half of them, and 94 s on the last. The backlog was not gone in 52 s, but after 146, by when the load had ended. | 4 |
 | 5. Behind | Offered 300,000 and 350,000, they did 133,000 and 140,000, which is 82% and 86% of the most. | 1 |
+| 5. More sleepers and skew | With 15 million, a wake-up still took 1.1 reads at most, a sleeper 570 bytes, and a node under 3 GB. They did 80,900 steps a second at a p99 of 16 s, behind the most stolen nodes. With skews of 1.0 for trucks and 1.2 for shippers they still gained on that backlog, at 94,100. | 8 |
 
 ## The set-up
 
@@ -58,13 +59,14 @@ The runs for the rate had `sprint.json`'s bookings, no sleepers and `--memory 24
 
 | run | commit | what | stolen from each node, % | audit |
 |---|---|---|---|---|
-| 1 | beeee264 | The rate, raised from 80,000 to 350,000 | 1 to 43 | passed |
+| 1 | beeee264 | The rate, raised from 80,000 to 350,000 | 1 to 61 | passed |
 | 2 | 4b456cfb | Faults, with 1,536 MiB | 1 to 53 | We stopped it, since it had fallen behind for good. Seven partitions had no leader 125 s after the start. |
 | 3 | 5acfabc7 | The same, with the mended window | 1 to 53 | **Failed** on 2,848 early timers. The other 14 lines held. |
-| 4 | 02c58898 | Faults, with 4 GiB | 5 to 48 | passed |
+| 4 | 02c58898 | Faults, with 4 GiB | 3 to 48 | passed |
 | 5 | 02c58898 | 140,000 for five minutes, and 250,000 for 40 s | 1 to 47 | **Failed**, since the gateway did not tell its time for 171 s. The other lines held. |
 | 6 | 07bb592d | Run 4 on other machines, with four workers | 0 to 29 | **Failed** on a skew of 57 ms. The other 14 lines held. |
 | 7 | 07bb592d | Run 6, with chrony stopped before the fill | 0 to 21 | **Failed** on a skew of 2.2 s, and on 1.3 million signals that came early. The other 13 lines held. |
+| 8 | 07bb592d | 15 million sleepers, and 15 s of more skew, with no fault | 2 to 40 | passed |
 
 Run 1 gave these. Its window of steps was still the tight one.
 
@@ -97,4 +99,4 @@ The rehearsal on one machine was too small to show either. Placing the sleepers 
 
 - [A power cut waits for the slowest follower](../bugs/a-power-cut-waits-for-the-slowest-follower.md) to apply its whole log. It made the long tail in runs 2 to 4.
 - [A stalled node's leads pile up](../bugs/a-stalled-nodes-leads-pile-up.md) on one peer. In run 4 a disk stalled for 12 s by itself, and one node then led nine partitions until the power cut.
-- With 1,536 MiB for nine replicas, run 3 kept up until the zone's loss, and then did about 51,000 steps a second for good. The collector took up to 37% of a node's CPU. With 4 GiB, run 4 caught up.
+- With 1,536 MiB for nine replicas, run 3 kept up until the zone's loss, and then did about 51,000 steps a second for good. The collector took up to 37% of a node's CPU. That run failed its audit, so this is a lead and no figure. With 4 GiB, run 4 caught up.
