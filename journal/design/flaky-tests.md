@@ -374,3 +374,9 @@ The next whole run, at `800b5fe2`, failed in another case of that test: a Python
 With six copies on each pair of cores, no copy failed in either this build or `c0b31c01`: 46 and 43 of 48 passed, and the rest had not ended after 80 s. Beside six writers that kept the disk full of
 syncs, no copy of either build ended within 70 s. Both failures came in the suite's first minute, when the trials and the conformance suite started their processes together, and a lone node's
 two syncs for each entry may make a stall of the disk count double. So the conformance suite now begins after the first packages. No test changed, and nothing shows yet that this is enough.
+
+## Seven near partitions, and not eight
+
+**`TestAWorkerAmongManyPartitionsBeginsWithNearOnes`** failed once in a whole run at `9334853c`. It waited for eight near partitions. Since a worker makes do with two in its first second, its tour's first visit
+takes one of the eight places, so only seven are sure to be near. In 20 logged runs, 16 stood at seven and waited for the tour to bring one more by chance, and three lost their lead for a while.
+The test now wants seven, and a lead of two over the far ones where it wanted one, and then passed 24 runs of 24. In a model, a worker that chooses at random passes 8% of the time, and passed 10% before.

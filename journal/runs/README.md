@@ -49,3 +49,4 @@
 | [promises-after-the-last-change](promises-after-the-last-change.md) | The promises, after the last change of format 13 |
 | [promises-at-the-release-of-format-13](promises-at-the-release-of-format-13.md) | The promises, at the release of format 13, with [the recorder's patch](recorder-format-13.patch) |
 | [hard-traffic](hard-traffic.md) | Traffic that the booking handles badly |
+| [checks-at-the-release-of-format-13](checks-at-the-release-of-format-13.md) | Fresh seeds, known bugs, an upgrade under load and the saved data, at the release of format 13 |

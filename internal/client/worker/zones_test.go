@@ -108,10 +108,10 @@ func TestAWorkerAmongManyPartitionsBeginsWithNearOnes(t *testing.T) {
 		})
 	}
 	hire("new", "a")
-	// Its tour adds one partition a second at random, so the near ones keep their lead for a long while.
+	// Its tour adds one partition a second at random, so the near ones keep their lead for a long while. The first of those is among its eight.
 	var seen [wide]bool
 	var near, far atomic.Int64
-	for near.Load() < max(8, far.Load()+1) {
+	for near.Load() < max(7, far.Load()+2) {
 		if far.Load() > wide/3 {
 			t.Fatalf("it has served %d near partitions and %d far ones", near.Load(), far.Load())
 		}
