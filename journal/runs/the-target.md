@@ -17,8 +17,8 @@ The smallest cluster for that has the six nodes, two workers' machines in each z
 
 ## The answers
 
-All three are misses. **The machines' hosts were crowded**, and took up to half of a node's machine, so no run is within the 3% that a timing should have.
-[Where the time goes](where-the-time-goes.md) answers the fourth question.
+In runs 1 to 8, all three are misses. **The machines' hosts were crowded**, and took up to half of a node's machine, so no run is within the 3% that a timing should have.
+[The repeat](#the-repeat) had quieter hosts and newer code, and came much closer. [Where the time goes](where-the-time-goes.md) answers the fourth question.
 
 | question | answer | run |
 |---|---|---|
@@ -67,6 +67,8 @@ The runs for the rate had `sprint.json`'s bookings, no sleepers and `--memory 24
 | 6 | 07bb592d | Run 4 on other machines, with four workers | 0 to 29 | **Failed** on a skew of 57 ms. The other 14 lines held. |
 | 7 | 07bb592d | Run 6, with chrony stopped before the fill | 0 to 21 | **Failed** on a skew of 2.2 s, and on 1.3 million signals that came early. The other 13 lines held. |
 | 8 | 07bb592d | 15 million sleepers, and 15 s of more skew, with no fault | 2 to 40 | passed |
+| 9 | 8b69422c | Run 4 again | 0 to 23 | passed |
+| 10 | 8b69422c | Run 1 again | 0 to 29 | passed |
 
 Run 1 gave these. Its window of steps was still the tight one.
 
@@ -78,6 +80,39 @@ Run 1 gave these. Its window of steps was still the tight one.
 | 250,000 | 25 | 162,500 | 3,850, 72,876 |
 | 300,000 | 20 | 132,800 | 33,161, 87,032 |
 | 350,000 | 20 | 139,800 | 40,894, 89,653 |
+
+## The repeat
+
+Run 9 repeated run 4 at 8b69422c, with the same file and flags. The nodes had the six least stolen of 18 machines, and the clocks were set before the cluster was founded.
+The faults' script ran late, so the zone was out for 35 s, and all nodes for 31. The audit passed, with no allowance for skew.
+
+| seconds | what | done, steps a second | to reserve: p50, p99, ms | stolen from the nodes: mean, most, % |
+|---|---|---|---|---|
+| 30 to 70 | No fault | 81,100 | 19, 67 | 2.9, 8 |
+| 73 to 108 | A zone is out | 81,100 | 20, 79 | 1.5, 3.3 |
+| 108 to 177 | It has returned | 81,100 | 20, 279 | 5.2, 23 |
+| from 208 | All nodes have started again | 112,300 | 8,651, 42,467 | 2.5, 9 |
+
+- **Question 1 is still a miss**: by 4 ms while the zone was out, and by 204 after its return. New leaders took 0.5 s, and the zone caught up in 20. A wake-up took 0.8 reads.
+  During the catch-up a second's p99 reached 251 ms. Later it reached 963, while one node lost 43% of its machine.
+- **Question 3 is half met.** Commits resumed 3.6 s after the start on the first partition, 5.2 s on half of them, and 8.4 s on the last. The bookings of the outage were reserved within 53 s.
+  But the last booking that took over 1 s was reserved after 74 s, where 61 are allowed, and the load had ended 2 s earlier. No follower was far behind at the cut, so the wait for the slowest one did not show.
+
+Run 10 repeated run 1 on the same machines, and passed its audit too. Its first start failed before any load, since our script did not wait for the old nodes' ports.
+
+| offered, steps a second | for, s | done | to reserve: p50, p99, ms | stolen from the nodes: mean, most, % |
+|---|---|---|---|---|
+| 80,000 | 15 | 80,100 | 23, 67 | 11, 29 |
+| 150,000 | 20 | 147,900 | 28, 86 | 9, 21 |
+| 200,000 | 20 | 198,400 | 31, 122 | 6, 11 |
+| 250,000 | 25 | 227,400 | 88, 12,386 | 6, 11 |
+| 300,000 | 20 | 204,400 | 4,325, 37,749 | 4, 12 |
+| 350,000 | 20 | 207,000 | 15,598, 43,778 | 4, 13 |
+
+**Question 2 is still a miss.** They kept up with 200,000 for 20 s, and did 227,400 at most, and 90% of that when further behind. At 250,000 one node's busiest loop was at 97%, and that node had about one core idle.
+The gateway also refused connections at its limit, and resent 7,400 packets a second. We did not separate the two causes, and did not try five minutes.
+
+Neither is a clean timing. The nodes lost 3.0% on average in run 9, one of them 9%, and 6% in run 10. Both the code and the hosts differ from the earlier runs', and single runs cannot tell their shares of the gain.
 
 ## Why audits failed
 
