@@ -1,13 +1,32 @@
 # The peak and the sleepers, at full size
 
 These are the last runs of format 13. [The first runs](peak-and-sleepers-first-runs.md) have those made while it was being built.
-Each comparison had a fresh machine of 32 EPYC cores, which nodes, workers and the harness shared. Every run is here, and passed its audit. One that lost over 3% to the host is marked.
+Each comparison had a fresh machine of 32 EPYC cores, which nodes, workers and the harness shared. Every run is here. All passed their audits, but for one that was stopped before it. One that lost over 3% to the host is marked.
 
 "Old" is `c0b31c01` with the new harness: `tools/baseline /tmp/old c0b31c01`. Times to reserve and gaps are in ms. CPU is in µs a step, for the nodes + the workers.
 
 ## The targets
 
-Until the last runs are in, [the first runs](peak-and-sleepers-first-runs.md#the-targets) have the verdicts.
+A linked figure is of an earlier commit of format 13, and was not taken again.
+
+| target | measured | verdict |
+|---|---|---|
+| A burst does 1.35 times the old steps | 1.41 and 1.49 | met, in two quiet pairs |
+| Its backlog is gone in half the time | 0.59 and 0.46 | missed |
+| The capacity of six cores is 1.35 times the old | [between 1.45 and 1.89](peak-and-sleepers-first-runs.md#the-capacity-of-three-nodes-on-six-cores) | met, in one run |
+| An episode at three times that does 85% of it | [83.4%](peak-and-sleepers-first-runs.md#the-capacity-of-three-nodes-on-six-cores) | missed, in one run |
+| `sprint.json`: 0.85 times the p99, and no gap over 80 ms | 0.55, or 0.71 in the quietest pair, and 56 ms | met |
+| `failover.json`: no gap over 550 ms, and 0.7 times the p99 | 458 ms, and 0.52 to 0.63 | met in the last run, but not shown in turn; two earlier runs missed |
+| The audits of `storm.json`, `brownout.json` and `hot.json` | pass | met |
+| `wave.json`, `zones.json`, `peak.json` and `day.json` | | **not run** at full size |
+| `cold-62k.json` on three nodes: its audit, its memory, and the rebuilt node catches up | passes, 1,382 of 1,536 MB, 111 s | met in one run, but it caught up only after the load; the other run did not end |
+| Its p99 is under 100 ms undisturbed, and under 300 through the split | 75, and 78 | met, in one run |
+| It is under 300 through the rebuild, and never does under 90% for 10 s | 44,040, and 26% | **missed** |
+| `cold.json` at 4,096 MB holds its rate, never does under 60%, and drains | [97% at the worst](../design/window-and-commits.md#where-the-time-goes) | met in one run on 15 nodes; **not run on three** |
+| One read for a wake-up, under 0.1 for a new booking, and under 30 a second on a loop, or 100 in a backlog | 0.36 for each replica and 0.99 in a backlog, 0.00, 7 and 56 | met, in one run |
+| `cold-stall.json` is under 100 ms within 60 s | [19 s](peak-and-sleepers-first-runs.md#a-stall) | met, in one run |
+| 20 million ended runs: the p99 and the CPU are within 1.3 times | [1.21 and 1.28; 1.33 and 1.24](fifty-million.md) | met; not shown for the CPU |
+| 50 million sleepers in about 26 GB, 8 GiB, 10 s and 500 ms | [29.5 GB, 3,195 MB, 0.8 s and 10 ms](fifty-million.md) | met, but for 13% more disk |
 
 ## A steady peak
 
@@ -50,6 +69,30 @@ DBOS Go 1.9.0, on PostgreSQL 15 with two standbys, ran after each pair, for 10 s
 
 There was no time to repeat the spoiled run. The two quiet pairs give 1.41 and 1.49 times the steps, and 0.59 and 0.46 of the backlog's time.
 The old build's four earlier quiet runs took 48 to 53 s, so the 63.9 is the odd one, and a half is not reached.
+
+## Five million sleepers
+
+`bin/tidewell bench workloads/cold-62k.json --nodes 3 --partitions 5 --clone-sleepers --drain 3m`, at `9aea52ca`.
+
+**The workload is defined for three nodes, and the earlier full-size runs of format 13 record no `--nodes`, which means 15.** Each of those held one partition in the same memory, and a wipe lost one replica. Here a node holds all, and rebuilds six.
+So their verdicts were for an easier case.
+
+The first run was stopped by our limit of 700 s, and its output was lost. It has no audit and no figures. Its cores waited 5,919 s for the host, which is **26%** of their time.
+The second took 415 s and lost **3.6%**. There was no time for a third, or for `cold.json`.
+
+| | undisturbed | with the split | with the rebuild |
+|---|---|---|---|
+| steps/s | 61,556 | 61,497 | 41,057 |
+| p99 | 75 | 78 | 44,040 |
+| p99 of a wake-up's lag | 41 | 45 | 52,429 |
+| reads for a wake-up, for each replica | 0.36 | 0.37 | 0.99 |
+| reads a second on the worst loop | 7 | 6 | 56 |
+
+The split's gap was 147. The slowest 10 s did 16,213 steps a second, the longest gap was 13,205, and 1,918 turns ran out. CPU was 222 + 121.
+
+The cluster kept up for 25 s after the wiped node's return, and fell behind in all partitions from second 141 until the load ended. In that stall the nodes logged 36 changes of members, and the probe of the machine's disk waited 26 times.
+Over the run, 505 entries waited a mean of 1.5 s for compactions, and 2,019 waited 213 ms for reads. **The cause is not known.** All nodes share one disk, and we do not know when the time was stolen, so the machine may have had a part.
+It may also be the known issue of nodes with 1.5 GiB that stay behind once they are. A quiet run with profiles from second 135 on would tell.
 
 ## Faults
 
