@@ -2,7 +2,8 @@
 
 This is the booking at full size, on [six nodes of 8 cores](the-target.md). The faults are of run 4 there, at 02c58898, and the top rate is of run 1, at beeee264. Both passed their audits.
 Each is one run, on hosts that took 13 to 16% of the nodes' machines, and up to 48% of one. Every machine's counters and every node's metrics were read each second.
-The bookings are the samples of `tidewell bench --traces`.
+The bookings are the samples of `tidewell bench --traces`. The load is the target's, but only five million bookings slept, since the machines' data disks had 8 GiB and 100 million take 30 GB on each.
+[Later runs on quieter hosts](the-target.md) were much faster, and have no such table. [A burst](../design/time-of-a-burst.md) and [the cold load](../design/window-and-commits.md#where-the-time-goes) on one machine have their own.
 
 ## Beside the limit
 
