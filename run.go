@@ -135,17 +135,26 @@ func (r *Run) Compensate(undo func(run *Run) error) {
 	}
 }
 
-func (r *Run) compensate(cause error) error {
+// compensate gives the errors that the compensations have returned.
+func (r *Run) compensate() (errs []error) {
 	r.branch.BeginCompensating()
 	for len(r.undo) > 0 {
 		last := len(r.undo) - 1
 		undo := r.undo[last]
 		r.undo = r.undo[:last]
 		if err := r.decided(undo(r)); err != nil {
-			cause = errors.Join(cause, fmt.Errorf("compensation: %w", err))
+			errs = append(errs, fmt.Errorf("compensation: %w", err))
 		}
 	}
-	return cause
+	return errs
+}
+
+// undoError reports those to the run's home.
+func (r *Run) undoError(errs []error) *string {
+	if err := errors.Join(errs...); err != nil {
+		return &r.sealFailure(errors.New(err.Error())).Message
+	}
+	return new("")
 }
 
 // Parallel runs the branches at the same time, each with a Run of its own, and returns once all

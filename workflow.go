@@ -86,11 +86,15 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 	}
 	switch {
 	case err != nil:
-		failure := r.sealFailure(r.compensate(err))
+		undoErrs, all := r.compensate(), err
+		for _, undoErr := range undoErrs {
+			all = errors.Join(all, undoErr)
+		}
+		failure := r.sealFailure(all)
 		if r.branch.Canceled() && errors.Is(err, ErrCanceled) {
 			failure.Kind = api.Failure_KIND_CANCELED
 		}
-		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}}
+		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}, UndoError: r.undoError(undoErrs)}
 	case again:
 		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0}
 	}

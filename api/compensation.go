@@ -4,6 +4,7 @@ import "slices"
 
 const (
 	// CompensationFailedWords stand before each error that a compensation has added to the message of its run's failure.
+	// Home goes by them only for an end that comes without Finish.UndoError, as all do before format 14.
 	CompensationFailedWords = "\ncompensation: "
 	// CompensationFailedCode is the cause that says the same of a message which a codec has hidden.
 	CompensationFailedCode = "keelson.compensation_failed"

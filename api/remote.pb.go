@@ -271,7 +271,7 @@ type FromWorker_VersionAtLeast struct {
 }
 
 type FromWorker_Finish struct {
-	// The code has returned. That of an arm has no outcome.
+	// The code has returned. That of an arm has no outcome. The last arm of a race to end gives the undo_error of the join.
 	Finish *Finish `protobuf:"bytes,12,opt,name=finish,proto3,oneof"`
 }
 

@@ -1188,9 +1188,13 @@ type Event struct {
 	// Only for a wait that an update ended.
 	UpdateId string `protobuf:"bytes,56,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
 	// Only for a wait with sources, none of which came: its timer or a cancel has ended it.
-	NoSource      bool `protobuf:"varint,65,opt,name=no_source,json=noSource,proto3" json:"no_source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NoSource bool `protobuf:"varint,65,opt,name=no_source,json=noSource,proto3" json:"no_source,omitempty"`
+	// Only for a join: it came with Step.undo_error.
+	UndoReported bool `protobuf:"varint,66,opt,name=undo_reported,json=undoReported,proto3" json:"undo_reported,omitempty"`
+	// Only for a compensating call that has failed: an earlier attempt may have had its effect.
+	AttemptedBefore bool `protobuf:"varint,67,opt,name=attempted_before,json=attemptedBefore,proto3" json:"attempted_before,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -1352,6 +1356,20 @@ func (x *Event) GetUpdateId() string {
 func (x *Event) GetNoSource() bool {
 	if x != nil {
 		return x.NoSource
+	}
+	return false
+}
+
+func (x *Event) GetUndoReported() bool {
+	if x != nil {
+		return x.UndoReported
+	}
+	return false
+}
+
+func (x *Event) GetAttemptedBefore() bool {
+	if x != nil {
+		return x.AttemptedBefore
 	}
 	return false
 }
@@ -1980,7 +1998,10 @@ type Finish struct {
 	HasCompensations bool `protobuf:"varint,5,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
 	// With continue_as_new: the paths of the input's fields that the code lacks, and has only passed on.
 	// Each is the four bytes of its CRC-32, the highest first. At most 4096 bytes.
-	PassedOn      []byte `protobuf:"bytes,7,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	PassedOn []byte `protobuf:"bytes,7,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	// With a failure: the errors that the run's compensations have returned, encoded like a failure's message, or empty if none has.
+	// Home marks and lists the run by this. It leaves out the errors of races' losers, which their joins have told of.
+	UndoError     *string `protobuf:"bytes,8,opt,name=undo_error,json=undoError,proto3,oneof" json:"undo_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2068,6 +2089,13 @@ func (x *Finish) GetPassedOn() []byte {
 		return x.PassedOn
 	}
 	return nil
+}
+
+func (x *Finish) GetUndoError() string {
+	if x != nil && x.UndoError != nil {
+		return *x.UndoError
+	}
+	return ""
 }
 
 type isFinish_Outcome interface {
@@ -2460,7 +2488,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +
 	"\x05stage\"<\n" +
 	"\x0fProbationResult\x12)\n" +
-	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\x84\x05\n" +
+	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xd4\x05\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -2484,7 +2512,9 @@ const file_api_workers_proto_rawDesc = "" +
 	"\fresult_apart\x186 \x01(\rR\vresultApart\x12*\n" +
 	"\x06source\x187 \x01(\v2\x12.keelson.v1.SourceR\x06source\x12\x1b\n" +
 	"\tupdate_id\x188 \x01(\tR\bupdateId\x12\x1b\n" +
-	"\tno_source\x18A \x01(\bR\bnoSource\"\xb5\x01\n" +
+	"\tno_source\x18A \x01(\bR\bnoSource\x12#\n" +
+	"\rundo_reported\x18B \x01(\bR\fundoReported\x12)\n" +
+	"\x10attempted_before\x18C \x01(\bR\x0fattemptedBefore\"\xb5\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2537,15 +2567,18 @@ const file_api_workers_proto_rawDesc = "" +
 	"\thand_back\x18\x03 \x01(\bH\x00R\bhandBack\x12/\n" +
 	"\ablocked\x18\x04 \x01(\v2\x13.keelson.v1.FailureH\x00R\ablocked\x12\x18\n" +
 	"\asettled\x18F \x01(\bR\asettledB\b\n" +
-	"\x06reason\"\xf8\x01\n" +
+	"\x06reason\"\xab\x02\n" +
 	"\x06Finish\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureH\x00R\afailure\x12(\n" +
 	"\x0fcontinue_as_new\x18\x04 \x01(\fH\x00R\rcontinueAsNew\x12+\n" +
 	"\x11has_compensations\x18\x05 \x01(\bR\x10hasCompensations\x12\x1b\n" +
-	"\tpassed_on\x18\a \x01(\fR\bpassedOnB\t\n" +
-	"\aoutcome\"2\n" +
+	"\tpassed_on\x18\a \x01(\fR\bpassedOn\x12\"\n" +
+	"\n" +
+	"undo_error\x18\b \x01(\tH\x01R\tundoError\x88\x01\x01B\t\n" +
+	"\aoutcomeB\r\n" +
+	"\v_undo_error\"2\n" +
 	"\aHistory\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xf2\x01\n" +

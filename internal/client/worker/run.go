@@ -98,6 +98,9 @@ func (r *run) play() {
 	if len(finish.GetPassedOn()) > 0 && !r.worker.Driver.HasFormat(openedCallsSince) { // It is from a thin client.
 		finish.PassedOn = nil
 	}
+	if finish.UndoError != nil && !r.worker.Driver.HasFormat(undoErrorsSince) {
+		finish.UndoError = nil
+	}
 	if r.main.recordPendingAndFinish(finish) {
 		r.traceOutcome("end", finish.GetFailure())
 		r.stop(nil)

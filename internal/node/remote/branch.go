@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/worker"
@@ -48,6 +49,9 @@ func (w *Worker) play(own *worker.Branch, parent *branch, begin *api.RemoteBranc
 			}
 			b.markGone.Do(b.forget)
 			clean(kind.Finish.GetFailure())
+			if text := kind.Finish.UndoError; text != nil {
+				*text = api.CleanText(*text)
+			}
 			return kind.Finish
 		default:
 			panic(outOfPlace(frame))
@@ -243,11 +247,14 @@ func (b *branch) parallel(step *api.RemoteStep) worker.Outcome {
 		b.StandDown()
 	}
 	defer free()
-	fork := b.Parallel
-	if step.Race {
-		fork = b.Race
+	var undoError atomic.Pointer[string]
+	play := func(i int, arm *worker.Branch) {
+		if text := b.worker.play(arm, b, &api.RemoteBranch{Parent: b.tag, Index: uint32(i)}).UndoError; text != nil {
+			undoError.Store(new(strings.Clone(*text)))
+		}
 	}
-	return fork(step.Name, arms, func(i int, arm *worker.Branch) {
-		b.worker.play(arm, b, &api.RemoteBranch{Parent: b.tag, Index: uint32(i)})
-	})
+	if step.Race {
+		return b.Race(step.Name, arms, play, undoError.Load)
+	}
+	return b.Parallel(step.Name, arms, play)
 }

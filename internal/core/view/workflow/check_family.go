@@ -43,6 +43,9 @@ var familyRules = []rule{
 	{"stray_calls", "a stray call has an end, and is of the run's own worker or of a run whose place it has taken", func(r *run) bool {
 		return r.StrayCalls == nil || r.StrayCalls.UntilMs != 0 && (r.Begun || r.Scope != 0 || len(r.Predecessors) > 0 || r.Heir != "")
 	}},
+	{"stands_in_for", "only a fork that has taken over from another id stands in for that", func(r *run) bool {
+		return r.StandsInFor == "" || r.StandsInFor != r.id && r.tx.HasFormat(14) && (len(r.Predecessors) > 0 || r.Generation > 0)
+	}},
 	{"heir stand_in_uid", "a run whose effects a fork has taken over has ended, and has given it its places", func(r *run) bool {
 		if r.Heir == "" {
 			return r.StandInUid == ""

@@ -129,7 +129,8 @@ var phaseRules = []rule{
 		return !r.ended() || len(r.Permits)+len(r.LentTo) == 0 && r.OrderPlace == nil && r.Membership == nil &&
 			r.Signals == nil && r.SignalsWithStart == nil && r.TakenUpdates == nil
 	}},
-	{"owed_compensation", "a compensation is owed only after the end of a run or of a generation, from format 13 on", func(r *run) bool {
-		return r.OwedCompensation == 0 || r.tx.HasFormat(13) && r.OwedCompensation <= owedFailed && (r.endDecided() || r.Generation > 0)
+	{"owed_compensation", "a compensation is owed only after the end of a run or of a generation, or from format 14 on of a race", func(r *run) bool {
+		isAfter := r.endDecided() || r.Generation > 0 || r.tx.HasFormat(14) && r.Steps > 0
+		return r.OwedCompensation == 0 || r.tx.HasFormat(13) && r.OwedCompensation <= owedFailed && isAfter
 	}},
 }

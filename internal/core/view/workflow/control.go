@@ -57,6 +57,9 @@ func (r *run) terminate(why string, copied int) {
 	if r.Heir == "" { // Its parent's compensations wait for these. An heir has them already.
 		r.enlistStrayCall("", false)
 	}
+	if r.tx.HasFormat(14) { // So do those of the next run in its place.
+		r.enlistSent(func(*pb.Member) bool { return true })
+	}
 	r.Unsettled = r.mayHaveUnrecordedCall() // The end forgets the holder and the open steps.
 	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
 	r.stopChildren(api.Failure_KIND_TERMINATED, "its parent was terminated")

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/queue"
@@ -12,6 +11,9 @@ import (
 
 // A compensation that fails for good leaves something standing, such as a charge. Its run goes when its retention is over,
 // so the failure is also listed among the undelivered messages, which only an operator removes.
+//
+// The worker reports what its compensations have returned: those of a race's losers with the join, and the run's own with its end.
+// debt_in_words.go has what home makes of an end without such a report.
 
 const owedFailed, owedInDoubt = api.OwedCompensation_OWED_COMPENSATION_FAILED, api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT
 
@@ -26,21 +28,22 @@ func isFailedCompensation(e *api.Event) bool {
 
 // noteIfCompensationFails looks at an event that is about to be recorded. The code may yet handle the error, as with a fallback.
 func (r *run) noteIfCompensationFails(e *api.Event) {
+	if r.tx.HasFormat(14) && e.Kind == api.StepKind_STEP_KIND_CALL && isFailedCompensation(e) {
+		e.AttemptedBefore = r.StrayCalls != nil || r.openAt(e.Place).GetStep().GetAttempts() > 0
+	}
 	if r.isListedByTerminate() {
 		return
 	}
 	r.HasFailedCompensation = r.HasFailedCompensation || r.tx.HasFormat(12) && isFailedCompensation(e)
 }
 
-func saysCompensationFailed(why *api.Failure) bool {
-	return strings.Contains(why.GetMessage(), api.CompensationFailedWords) || why.HasCause(api.CompensationFailedCode)
-}
-
 // listUndoneWork is for the end of a run or of a generation.
 func (r *run) listUndoneWork() {
-	why := r.Ending.Failure
-	if saysCompensationFailed(why) {
-		r.listCompensationsError(why)
+	if r.Ending.GetUndoError() != "" {
+		r.listOwnError()
+	}
+	if r.saysCompensationFailed() {
+		r.listErrorInWords()
 	} else if r.HasFailedCompensation {
 		r.listFailedStep()
 	}
@@ -58,34 +61,81 @@ func (r *run) listUndoneWork() {
 	}
 }
 
-// listCompensationsError is for a run that ends with one. A call that has run out of time may have had its effect, or may yet
-// have it, so it is in doubt. The run's error is listed as a failure too, unless all of its failed compensating steps are such calls.
-func (r *run) listCompensationsError(why *api.Failure) {
-	var failed []*api.Event
-	if r.tx.HasFormat(13) && r.HasFailedCompensation {
-		events := r.events()
-		r.tx.Spend(len(events) * eventWork)
-		failed = slices.DeleteFunc(slices.Clone(events), func(e *api.Event) bool { return !isFailedCompensation(e) })
+// listLosersError is for a join that is about to be recorded.
+func (r *run) listLosersError(join *api.Step) {
+	events := r.eventsWithin(innerPrefix(join.Place))
+	r.tx.Spend(len(events) * eventWork)
+	slices.Reverse(events)
+	r.listError(withoutJoinedUndos(events), "a compensation of a branch that has lost a race", join.Name, *join.UndoError)
+}
+
+// listOwnError is for a run whose end reports one.
+func (r *run) listOwnError() {
+	events := r.events()
+	r.tx.Spend(len(events) * eventWork)
+	r.listError(withoutJoinedUndos(events), "a compensation of the run", "", *r.Ending.UndoError)
+}
+
+// listError is given the events of compensations that have returned an error. A call that may have had its effect all the same
+// is in doubt. The error is listed as a failure too, unless all the steps that have failed are such calls.
+func (r *run) listError(events []*api.Event, whose, step, text string) {
+	doubt := slices.IndexFunc(events, r.mayHaveUndone)
+	if doubt < 0 || slices.ContainsFunc(events, func(e *api.Event) bool { return isFailedCompensation(e) && !r.mayHaveUndone(e) }) {
+		r.listCompensation(owedFailed, step, explain(whose+" has failed for good", text))
 	}
-	late := slices.IndexFunc(failed, ranOutOfTime)
-	if late < 0 || slices.ContainsFunc(failed, func(e *api.Event) bool { return !ranOutOfTime(e) }) {
-		r.listCompensation(owedFailed, "", explain("a compensation of the run, or of a child whose error it has passed on, has failed for good", why.Message))
-	}
-	if late >= 0 {
-		step := failed[late].Name
-		r.listCompensation(owedInDoubt, step, explain(fmt.Sprintf("the compensating step %q has run out of time, and may succeed all the same", step), why.Message))
+	if doubt >= 0 {
+		e, how := events[doubt], "has run out of time, and may succeed"
+		if !e.Failure.HasCause(api.DeadlineExceededCode) {
+			how = "has failed, and an earlier attempt may have succeeded"
+		}
+		r.listCompensation(owedInDoubt, e.Name, explain(fmt.Sprintf("the compensating step %q %s all the same", e.Name, how), text))
 	}
 }
 
-func ranOutOfTime(e *api.Event) bool {
-	return e.Kind == api.StepKind_STEP_KIND_CALL && e.Failure.HasCause(api.DeadlineExceededCode)
+// mayHaveUndone tells whether a compensating step that has failed may have had its effect, or may yet have it.
+func (r *run) mayHaveUndone(e *api.Event) bool {
+	isOutside := isFailedCompensation(e) && e.Kind == api.StepKind_STEP_KIND_CALL || r.tx.HasFormat(14) && e.Compensating && e.FromChild
+	return e.AttemptedBefore || isOutside && e.Failure.HasCause(api.DeadlineExceededCode)
+}
+
+// undoneBy gives each compensating event the join that has followed its compensation, if that was a loser's and is over.
+func undoneBy(events []*api.Event) map[*api.Event]*api.Event {
+	var unjoined []*api.Event
+	joins := map[*api.Event]*api.Event{}
+	for _, e := range events {
+		if e.Compensating {
+			unjoined = append(unjoined, e)
+		} else if e.Kind == api.StepKind_STEP_KIND_JOIN {
+			prefix := innerPrefix(e.Place)
+			unjoined = slices.DeleteFunc(unjoined, func(inner *api.Event) bool {
+				if strings.HasPrefix(inner.Place.Branch, prefix) {
+					joins[inner] = e
+				}
+				return joins[inner] != nil
+			})
+		}
+	}
+	return joins
+}
+
+// withoutJoinedUndos leaves out the compensations of the races that are over.
+func withoutJoinedUndos(events []*api.Event) []*api.Event {
+	joins := undoneBy(events)
+	return slices.DeleteFunc(events, func(e *api.Event) bool { return joins[e] != nil })
+}
+
+// withoutReportedUndos leaves out only those of them that a join has reported on.
+func withoutReportedUndos(events []*api.Event) []*api.Event {
+	joins := undoneBy(events)
+	return slices.DeleteFunc(events, func(e *api.Event) bool { return joins[e].GetUndoReported() })
 }
 
 // listFailedStep lists the first failed compensating step of which nothing shows that the code has handled it.
 func (r *run) listFailedStep() {
 	events, why := r.events(), r.Ending.Failure
 	r.tx.Spend(len(events) * eventWork)
-	hidden := r.mayHideCompensation(why)
+	events = withoutReportedUndos(events)
+	hidden := r.Ending.UndoError == nil && r.mayHideCompensation(why)
 	// A loser's errors go to the code around its race, and not into the run's failure.
 	told := len(events)
 	if why != nil && r.Ending.Status != api.RunStatus_RUN_STATUS_TERMINATED {
@@ -103,20 +153,6 @@ func (r *run) listFailedStep() {
 		}
 		return
 	}
-}
-
-// mayHideCompensation tells whether the run's failure could be silent about a compensation that has returned an error.
-func (r *run) mayHideCompensation(why *api.Failure) bool {
-	text := why.GetMessage()
-	// An SDK from before format 12 adds no cause to a message that its codec hides, and a later one needs room for it.
-	if strings.HasPrefix(text, sealedTextPrefix) && (!r.HolderOpensCalls || len(why.Causes) >= api.MaxCauses) {
-		return true
-	}
-	// The message may have been cut before the words. One that is sealed, or passes on a sealed one, is cut sooner.
-	if strings.HasPrefix(strings.TrimPrefix(text, " "), sealedTextPrefix) {
-		return len(text) >= api.MaxTextBytes/4
-	}
-	return len(text) > api.MaxTextBytes-utf8.UTFMax
 }
 
 // explain puts words before an error's message, unless a codec has hidden that: a client can open only a whole text.

@@ -26,8 +26,8 @@ func (r *run) record(event *api.Event) {
 	event.Version = r.versionAt(place)
 	event.NoSource = r.tx.HasFormat(12) && event.Source == nil && len(r.openAt(place).GetStep().GetSources()) > 0
 	r.noteOutcome(event)
-	r.judgeStrayCall(event)
 	r.noteIfCompensationFails(event)
+	r.judgeStrayCall(event)
 	r.forgetRefusal(place)
 	r.extendHistory(event)
 	if place.Branch == "" {

@@ -85,7 +85,7 @@ func (r *run) finish(f *api.Finish) {
 	case *api.Finish_Result:
 		ending.Status, ending.Result = api.RunStatus_RUN_STATUS_COMPLETED, outcome.Result
 	case *api.Finish_Failure:
-		ending.Status, ending.Failure = api.RunStatus_RUN_STATUS_FAILED, outcome.Failure
+		ending.Status, ending.Failure, ending.UndoError = api.RunStatus_RUN_STATUS_FAILED, outcome.Failure, f.UndoError
 	case *api.Finish_ContinueAsNew:
 		ending.Result, ending.HasCompensations = outcome.ContinueAsNew, f.HasCompensations
 		if r.tx.HasFormat(12) {
@@ -148,6 +148,7 @@ func (r *run) conclude() {
 	r.giveUpOnFirstSignal()
 	r.tellFollowers()
 	r.leaveParent()
+	r.returnSignalKeys()
 	r.tx.Wake(endTopic(r.tx, r.id))
 	r.beginNext()
 }

@@ -27,11 +27,15 @@ func (r *run) listOwedAtTerminate(events []*api.Event) {
 		r.listOpenCompensation(owedInDoubt, open[0], "while", "was under way")
 	case r.AwaitsChildren && r.Undoing:
 		r.listCompensation(owedFailed, "", fmt.Sprintf("run %q was terminated while its compensations waited for its children", r.id))
-	case !r.HasFailedCompensation && r.mayHaveMoreToUndo(events): // With a failed step, its end lists it.
+	case !r.hasUnreportedFailure(events) && r.mayHaveMoreToUndo(events): // With a failed step, its end lists it.
 		r.listCompensation(owedInDoubt, "", fmt.Sprintf("run %q was terminated after a failure, a bug, a cancel or a lost race, "+
 			"and may not have done all of its compensations", r.id))
 	}
 	r.recordOpenCompensations()
+}
+
+func (r *run) hasUnreportedFailure(events []*api.Event) bool {
+	return r.HasFailedCompensation && (!r.tx.HasFormat(14) || slices.ContainsFunc(withoutReportedUndos(slices.Clone(events)), isFailedCompensation))
 }
 
 // isListedByTerminate tells whether listOwedAtTerminate has answered for the steps that are still out.
@@ -51,10 +55,11 @@ func (r *run) openCompensations() (open []*pb.Open) {
 
 // mayStillSucceed tells whether an open step's work is in other hands: another partition's, a child's or a worker's.
 // A worker that has lost the run within an attempt may have finished that, even if later ones have failed.
+// So may an attempt that has failed: only its error's text could tell.
 func (r *run) mayStillSucceed(o *pb.Open) bool {
 	step := o.Step
 	return step.Remote || step.ChildRunId != "" || slices.ContainsFunc(step.Sources, func(s *api.Source) bool { return s.ChildRunId != "" }) ||
-		isCall(o) && (r.StrayCalls != nil || !pending(o) && (r.Lease != 0 || r.Unsettled || step.Attempts == 0))
+		isCall(o) && (r.StrayCalls != nil || r.tx.HasFormat(14) && step.Attempts > 0 || !pending(o) && (r.Lease != 0 || r.Unsettled || step.Attempts == 0))
 }
 
 // mayHaveMoreToUndo tells whether the run has begun its compensations or may be about to, or a cancel or a race has stopped work that may have some.
@@ -117,7 +122,7 @@ func (r *run) recordOpenCompensations() {
 
 // owedCompensation is the mark in a description. A run that has ended before format 13 has only its failure to tell of one.
 func (r *run) owedCompensation() api.OwedCompensation {
-	if r.ended() && saysCompensationFailed(r.Ending.Failure) {
+	if r.ended() && r.saysCompensationFailed() {
 		return cmp.Or(r.OwedCompensation, owedFailed)
 	}
 	return r.OwedCompensation

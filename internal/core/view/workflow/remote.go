@@ -265,7 +265,7 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 		}
 		reason := api.Undelivered_REASON_ID_TAKEN
 		switch err.Code {
-		case api.Code_CODE_RUN_ENDED:
+		case api.Code_CODE_RUN_ENDED, api.Code_CODE_NOT_FOUND:
 			reason = api.Undelivered_REASON_RUN_ENDED
 		case api.Code_CODE_IDEMPOTENCY_MISMATCH:
 			reason = api.Undelivered_REASON_FAILED

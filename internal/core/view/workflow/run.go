@@ -36,6 +36,8 @@ type run struct {
 	lastApart *pb.Arrival
 	// isSending leaves the run's end to the next save, since its parent must wait for what it is about to send.
 	isSending bool
+	// passedStart came with the signal that this fork is about to get in another run's place.
+	passedStart *pb.PendingStart
 }
 
 // indexState is what rows other than its own say about a run. save compares it before and after, and writes the difference.
@@ -351,15 +353,16 @@ func (r *run) beginRetention() {
 	r.KeptSinceMs, r.ExpiresAtMs = r.tx.Aging(), r.tx.Aged(r.tx.Settings().RunRetentionMs)
 }
 
-// keptUntil gives 0 if a run whose chore has come may go. It may not if the retention has been raised, or while it is in a scope.
-// One that a fork stands in for goes with that fork.
+// keptUntil gives 0 if a run whose chore has come may go. It may not if the retention has been raised, while it is in a scope,
+// or while it may still act. One that a fork stands in for goes with that fork.
 func (r *run) keptUntil() int64 {
 	const lookAgainMs = 60_000
-	if r = r.standIn(); r.started() && !r.ended() {
+	last := r.standIn()
+	if last.started() && !last.ended() {
 		return r.tx.Aged(lookAgainMs)
 	}
-	until := r.tx.KeptUntil(r.KeptSinceMs, r.tx.RunRetention(r.KeptSinceMs))
-	if until == 0 && r.membership() != nil {
+	until := r.tx.KeptUntil(last.KeptSinceMs, r.tx.RunRetention(last.KeptSinceMs))
+	if until == 0 && (last.membership() != nil || r.tx.HasFormat(14) && r.mayStillAct()) {
 		return r.tx.Aged(lookAgainMs)
 	}
 	return until

@@ -30,6 +30,7 @@ T = TypeVar("T")
 In = TypeVar("In")
 Args = TypeVarTuple("Args")
 P = ParamSpec("P")
+_UNDO_ERRORS_SINCE = 14
 _MAX_VALUE_BYTES = 1 << 20
 # These end a run. Any other exception is taken for a bug, and blocks it.
 _FAILURES = (Failure, ApplicationError)
@@ -378,8 +379,9 @@ class Run:
         results: list[Any] = [None] * len(branches)
         errors: list[list[BaseException]] = [[] for _ in branches]
 
-        async def play(arm: Run, index: int) -> None:
+        async def play(arm: Run, index: int) -> dict[str, Any]:
             results[index], errors[index] = await arm._catch(branches[index])
+            return {}
 
         await self._fork(name, len(branches), play, race=False)
         _raise_any(name, errors)
@@ -398,8 +400,9 @@ class Run:
         won: list[tuple[int, T]] = []
         losses: dict[int, BaseException] = {}
         errors: list[list[BaseException]] = [[] for _ in branches]
+        ended: set[int] = set()
 
-        async def play(arm: Run, index: int) -> None:
+        async def play(arm: Run, index: int) -> dict[str, Any]:
             result, errors[index] = await arm._catch(branches[index])
             try:
                 await arm._event(StepKind.WIN, name)
@@ -408,6 +411,8 @@ class Run:
                 losses[index] = loss
                 # Within a compensation every step of a loser is canceled, so its own have to wait for the join.
                 errors[index] = [] if arm._branch.within_compensation else await arm._undo_all()
+            ended.add(index)
+            return arm._undo_report([error for lost in sorted(losses) for error in errors[lost]]) if len(ended) == len(branches) else {}
 
         if not branches:
             raise invalid(f'the race "{name}" has no branches')
@@ -421,13 +426,12 @@ class Run:
         except (*_FAILURES, ContinueAsNew) as error:
             return None, [error]
 
-    async def _fork(self, name: str, count: int, play: Callable[["Run", int], Awaitable[None]], *, race: bool) -> None:
+    async def _fork(self, name: str, count: int, play: Callable[["Run", int], Awaitable[dict[str, Any]]], *, race: bool) -> None:
         arms: dict[int, Run] = {}
 
         async def new_arm(branch: Branch, index: int) -> dict[str, Any]:
             arms[index] = Run(branch)
-            await play(arms[index], index)
-            return {}
+            return await play(arms[index], index)
 
         self._branch.check_own(f'the step "{name}"')
         self._branch.new_arm = new_arm
@@ -481,7 +485,7 @@ class Run:
                 why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
                 raise _failures.as_failure([KeelsonError("too_large", why)])
         except _FAILURES as error:
-            return {"failure": await self._fail(error)}
+            return await self._fail(error)
         return {field: data, "has_compensations": field != "result" and bool(self._undo)}
 
     def _input(self, inputs: Values[In], data: bytes) -> In:
@@ -500,10 +504,17 @@ class Run:
                 errors.append(Failure("application", f"compensation: {error}", _failures.as_failure([error])._causes))
         return errors
 
+    def _undo_report(self, errors: list[BaseException]) -> dict[str, Any]:
+        """Gives the field of a finish that tells what compensations have raised."""
+        if self._branch.dispatcher.link.format < _UNDO_ERRORS_SINCE:
+            return {}
+        return {"undo_error": self._branch.sealer.seal_text("\n".join(map(str, errors)), needed=True)}
+
     async def _fail(self, cause: Exception) -> dict[str, Any]:
-        errors = cause, *await self._undo_all()
+        errors = await self._undo_all()
         is_canceled = self._branch.canceled and _failures.as_failure([cause]).has("keelson.canceled")
-        return {**_failures.record(self._branch.sealer, *errors), "kind": "KIND_CANCELED" if is_canceled else None}
+        failure = {**_failures.record(self._branch.sealer, cause, *errors), "kind": "KIND_CANCELED" if is_canceled else None}
+        return {"failure": failure, **self._undo_report(errors)}
 
 
 def _raise_any(step: str, errors_by_arm: list[list[BaseException]]) -> None:

@@ -113,14 +113,15 @@ export class Branch {
         return this.#complete(await this.#goLive(step, () => step.record({ failure: refused({ code: Code.TOO_LARGE, message }) })));
     }
     if (!recorded?.failure) await this.#fork(step, count, code, race);
-    const join = await (this.#replay(step) ?? this.#goLive(step, () => step.record({})));
+    const undoError = race !== this.racing && !this.compensating && this.run.reportsUndoErrors ? race!.undoError() : undefined;
+    const join = await (this.#replay(step) ?? this.#goLive(step, () => step.record({ undoError })));
     if (!recorded) this.run.branches -= count;
     return this.#complete(join);
   }
 
   /** Is `parallel` for arms that each end with `win`. */
-  race(name: string, count: number, code: (index: number, arm: Branch) => Promise<void>): Promise<Event> {
-    return this.parallel(name, count, code, new Race(this.racing));
+  race(name: string, count: number, code: (index: number, arm: Branch) => Promise<void>, undoError: () => string): Promise<Event> {
+    return this.parallel(name, count, code, new Race(undoError, this.racing));
   }
 
   /** The step by which an arm of a race tells that it is done. It fails unless the arm is the first. Only compensations may follow it. */

@@ -16,10 +16,12 @@ import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
 import type { Seat } from "./window.js";
 
-type Continuing = Pick<Finish, "hasCompensations">;
+type Compensations = Partial<Pick<Finish, "hasCompensations" | "undoError">>;
+
+const UNDO_ERRORS_SINCE = 14;
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
-export type Exit = { finish: Finish["outcome"]; continuing?: Continuing } | { yield: Yield["reason"] } | undefined;
+export type Exit = { finish: Finish["outcome"]; compensations?: Compensations } | { yield: Yield["reason"] } | undefined;
 
 export const HAND_BACK: Exit = { yield: { case: "handBack", value: true } };
 
@@ -140,13 +142,18 @@ export class Execution {
     throw error;
   }
 
+  /** The cluster takes reports of what compensations have thrown. */
+  get reportsUndoErrors(): boolean {
+    return !!this.lease?.config.driver.hasFormat(UNDO_ERRORS_SINCE);
+  }
+
   /** Ends the run, whose code has come to an end. */
-  async finish(main: Branch, outcome: Finish["outcome"], continuing?: Continuing): Promise<never> {
+  async finish(main: Branch, outcome: Finish["outcome"], compensations?: Compensations): Promise<never> {
     main.end();
     if (this.advice) await this.advice;
     await drained(); // A function that nobody has awaited may be about to start a step, which blocks the run.
     if (this.history.unmatched > 0) return this.mismatch(`${this.history.describeUnmatched()}, but the code has ended`);
-    return this.leave({ finish: outcome, continuing });
+    return this.leave({ finish: outcome, compensations });
   }
 
   /** Ends the activation, unless it has ended. */

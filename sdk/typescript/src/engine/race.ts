@@ -11,8 +11,14 @@ export class Race {
   /** The calls under way in its arms, and in the races within those. */
   readonly #calls = new Set<Attempt>();
 
-  /** `outer` is the race that this one lies in, if its loss stops this one's arms. */
-  constructor(private readonly outer?: Race) {}
+  /**
+   * `undoError` tells what the losers' compensations have thrown, once all arms have ended. `outer` is the race that this one lies in,
+   * if its loss stops this one's arms.
+   */
+  constructor(
+    readonly undoError: () => string,
+    private readonly outer?: Race,
+  ) {}
 
   /** Every arm that still takes steps has lost. */
   get lost(): boolean {
