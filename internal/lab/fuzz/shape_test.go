@@ -24,7 +24,7 @@ func (w *trial) newPart(id, from, end uint32, parent *partition) {
 	}
 	w.load(p, inherited)
 	w.parts = append(w.parts, p)
-	settings := &api.Settings{WatchWindowMs: 1000, IdempotencyRetentionMs: keyRetentionMs, RunRetentionMs: 3000}
+	settings := &api.Settings{WatchWindowMs: 1000, IdempotencyRetentionMs: keyRetentionMs, RunRetentionMs: w.runRetentionMs}
 	w.apply(p, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 1, Partition: id, Slot: from, SlotEnd: end, Settings: settings}})
 }
 

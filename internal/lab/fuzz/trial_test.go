@@ -42,10 +42,11 @@ type trial struct {
 	// deletions is nil unless an operator deletes runs and erases records.
 	deletions *deletions
 
-	atlas       tzdata.Atlas
-	parts       []*partition
-	now, steady int64
-	recovered   uint64
+	atlas          tzdata.Atlas
+	parts          []*partition
+	now, steady    int64
+	recovered      uint64
+	runRetentionMs int64
 	// tally counts what has succeeded, by kind.
 	tally map[string]int
 	record
@@ -57,7 +58,7 @@ const startMs = 1_800_000_000_000
 func newTrial(seed uint64, open, openTwin func(*store.Store) view.StateMachine) *trial {
 	w := &trial{
 		Dice: generate.NewDice(seed, 1), open: open, openTwin: openTwin, losesEntries: seed%3 == 0,
-		now: startMs, steady: 1000, tally: map[string]int{}, record: newRecord(), evictions: generate.NewDice(seed, 3),
+		now: startMs, steady: 1000, runRetentionMs: 3000, tally: map[string]int{}, record: newRecord(), evictions: generate.NewDice(seed, 3),
 		family: newFamily(), unset: new(unsetFields), waits: generate.NewDice(seed, 64),
 	}
 	w.commands = generate.New(generate.NewDice(seed, 2), w)
