@@ -108,7 +108,7 @@ func finishWork(user client, lost call) {
 
 func TestTheBackupOfEachReleaseRestoresAndItsWorkGoesOn(t *testing.T) {
 	t.Parallel()
-	for _, release := range []process.Release{process.Format1, process.Format5, process.Format9, process.Format12} {
+	for _, release := range []process.Release{process.Format1, process.Format5, process.Format9, process.Format12, process.Format13} {
 		t.Run(string(release), func(t *testing.T) {
 			t.Parallel()
 			eachFullSDK(t, func(t *testing.T, sdk string) {

@@ -69,7 +69,7 @@ func (k *kin) sendMessage() {
 	key, id := fmt.Sprint("m", len(k.messages)), generate.Pick(k.Dice, k.ids...)
 	m := &message{signal: &api.Signal{RunId: id, Name: messageName, Payload: []byte(key)}}
 	if k.OneIn(3) {
-		m.signal.Start = &api.Start{Workflow: "x"}
+		m.signal.Start = &api.Start{Workflow: "x", Input: []byte(key)}
 	}
 	if k.OneIn(4) {
 		m.signal.UpdateId = key

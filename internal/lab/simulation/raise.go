@@ -10,11 +10,13 @@ import (
 )
 
 // From firstRaisingSeed on, a run begins in format 5, and is raised in the midst of its load and its faults.
-// From firstSeedOfFormat12 on, it begins in that format.
-const firstRaisingSeed, firstSeedOfFormat12 = 1_000_000_000, 1_200_000_000
+// From firstSeedOfFormat12 and firstSeedOfFormat13 on, it begins in those formats.
+const firstRaisingSeed, firstSeedOfFormat12, firstSeedOfFormat13 = 1_000_000_000, 1_200_000_000, 1_300_000_000
 
 func olderFormatOf(seed uint64) uint32 {
 	switch {
+	case seed >= firstSeedOfFormat13:
+		return 13
 	case seed >= firstSeedOfFormat12:
 		return 12
 	case seed >= firstRaisingSeed:

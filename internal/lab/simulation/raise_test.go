@@ -16,6 +16,7 @@ func TestTheFormatIsRaisedAmidLoadAndFaults(t *testing.T) {
 	t.Parallel()
 	t.Run("from format 5", func(t *testing.T) { raiseAmidFaults(t, firstRaisingSeed) })
 	t.Run("from format 12", func(t *testing.T) { raiseAmidFaults(t, firstSeedOfFormat12) })
+	t.Run("from format 13", func(t *testing.T) { raiseAmidFaults(t, firstSeedOfFormat13) })
 }
 
 func raiseAmidFaults(t *testing.T, firstSeed int) {

@@ -49,6 +49,7 @@ func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(t *testing
 	t.Run("from format 5", func(t *testing.T) { upgradeUnderLoad(t, process.Format5, format.Oldest) })
 	t.Run("from format 9", func(t *testing.T) { upgradeUnderLoad(t, process.Format9, 9) })
 	t.Run("from format 12", func(t *testing.T) { upgradeUnderLoad(t, process.Format12, 12) })
+	t.Run("from format 13", func(t *testing.T) { upgradeUnderLoad(t, process.Format13, 13) })
 }
 
 func upgradeUnderLoad(tt *testing.T, release process.Release, from uint32) {

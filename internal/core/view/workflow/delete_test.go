@@ -264,7 +264,7 @@ func TestADeletionSparesARunWhoseForkHasItsPlaceInAScope(t *testing.T) {
 		grandchild := c.startAndTake(kid, "1", in(third, "grandchild"))
 		kid.fail()
 		parent.step("1", refund())
-		c.do(&api.Fork{RunId: id, NewRunId: id + "f", FromStep: 1})
+		c.forkInFormat13(&api.Fork{RunId: id, NewRunId: id + "f", FromStep: 1})
 		c.settle()
 		failed := &api.ListRuns{IdPrefix: id, Status: api.RunStatus_RUN_STATUS_FAILED}
 		want(c.t, "while its child lives", c.delete("early", failed), "completed 0+1")

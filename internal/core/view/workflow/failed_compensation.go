@@ -93,8 +93,9 @@ func (r *run) listError(events []*api.Event, whose, step, text string) {
 }
 
 // mayHaveUndone tells whether a compensating step that has failed may have had its effect, or may yet have it.
+// A wait fails with its child's causes.
 func (r *run) mayHaveUndone(e *api.Event) bool {
-	isOutside := isFailedCompensation(e) && e.Kind == api.StepKind_STEP_KIND_CALL || r.tx.HasFormat(14) && e.Compensating && e.FromChild
+	isOutside := isFailedCompensation(e) && e.Kind == api.StepKind_STEP_KIND_CALL || r.tx.HasFormat(14) && e.Compensating && e.Kind == api.StepKind_STEP_KIND_WAIT
 	return e.AttemptedBefore || isOutside && e.Failure.HasCause(api.DeadlineExceededCode)
 }
 

@@ -25,7 +25,11 @@ func TestATerminatedForkSetsACopiedSignalAsideOnlyIfItsSourceDoesNotAnswerForIt(
 				h.step("2", call("ship", ""))
 			}
 			c.control(h.id(), source.stop)
-			c.do(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: 2})
+			if fork := (&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: 2}); source.stop == terminate {
+				c.forkInFormat13(fork)
+			} else {
+				c.do(fork)
+			}
 			c.control(in(home, "fork"), terminate)
 			c.settle()
 			want(t, "dead letters", len(c.undelivered()), source.letters)
@@ -42,4 +46,115 @@ func TestAForkKnowsTheKeysOfTheSignalsThatItHasCopied(t *testing.T) {
 	fork := w.forkOf(h, 1)
 	want(t, "the one that it has", c.send(keyed(fork.id(), "0")), "duplicate")
 	want(t, "the one that it lacks", c.send(keyed(fork.id(), "1")), "accepted")
+}
+
+// forkInFormat13 makes a fork that later formats refuse. What comes of it outlasts the raise.
+func (c *cluster) forkInFormat13(fork *api.Fork) {
+	c.t.Helper()
+	c.refused(c.tryEffect(fork), api.Code_CODE_WRONG_STATUS)
+	now := c.at.Format
+	c.at.Format = 13
+	c.do(fork)
+	c.at.Format = now
+}
+
+func TestAForkTakesOverAnUnusedSignalOnce(t *testing.T) {
+	for name, next := range map[string]*api.Command{"no step has begun": nil, "a commit keeps failing": retryingCommit()} {
+		t.Run(name, func(t *testing.T) {
+			c, w, h := story(t)
+			c.send(keyed(h.id(), "paid"))
+			if h.read("0"); next != nil {
+				h.step("1", next)
+			}
+			fork := w.forkOf(h, 1)
+			c.wantStatus(h.id(), terminated)
+			c.refused(c.tryEffect(&api.Fork{RunId: h.id(), NewRunId: in(home, "second"), FromStep: 1}), api.Code_CODE_WRONG_STATUS)
+			fork.step("1", commit("book"))
+			c.wantUndelivered("")
+		})
+	}
+}
+
+func retryingCommit() *api.Command {
+	cmd := yielding(retry("book", minute))
+	cmd.Step.Kind = api.StepKind_STEP_KIND_COMMIT
+	return cmd
+}
+
+func TestATerminateListsASignalWhoseNextStepKeepsFailing(t *testing.T) {
+	for letter, next := range map[string]*api.Command{
+		"unread:signal=paid": retryingCommit(), "in_doubt:signal=paid": yielding(retry("book", minute)), "": yielding(sleep(minute)),
+	} {
+		c, _, h := anotherStory(t)
+		c.send(keyed(h.id(), "paid"))
+		h.read("0")
+		h.step("1", next)
+		c.control(h.id(), terminate)
+		c.wantUndelivered(letter)
+	}
+}
+
+func TestAForkCopiesAnUpdateOnlyWithItsAnswer(t *testing.T) {
+	c, _, h := story(t)
+	c.do(&api.Signal{RunId: h.id(), Name: "s", UpdateId: "bid"})
+	h.read("0")
+	h.step("1", sending(commit("award"), &api.AnswerUpdate{Name: "s", UpdateId: "bid"}))
+	c.control(h.id(), pause)
+	c.refused(c.tryEffect(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: 1}), api.Code_CODE_WRONG_STATUS)
+	c.do(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: 2})
+}
+
+func TestAForkListsTheSignalWhoseStepItsSourcesCancelHasStopped(t *testing.T) {
+	c, w, h := story(t)
+	h.step("0", call("reserve", ""))
+	c.send(keyed(h.id(), "paid"))
+	h.read("1")
+	c.control(h.id(), cancel)
+	h.step("2", commit("book"))
+	w.forkOf(h, 3).fail()
+	c.wantUndelivered("in_doubt:signal=paid")
+}
+
+func TestASignalToALosersChildIsListed(t *testing.T) {
+	c, _, h := story(t)
+	kid := c.startAndTake(h, "0.0/0", in(site, "kid"))
+	c.send(keyed(kid.id(), "paid"))
+	kid.read("0")
+	h.step("0.1/0", win())
+	c.settle()
+	kid.step("1", commit("book"))
+	kid.fail()
+	c.wantUndelivered("in_doubt:signal=paid")
+}
+
+func TestAStandInHasItsChildsIDUntilItEnds(t *testing.T) {
+	for name, again := range map[string]func(*cluster, *held) *held{
+		"a fork": func(_ *cluster, fork *held) *held { return fork }, "a fork of that": (*cluster).forkChild,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, h := story(t)
+			id := in(site, "kid")
+			fork := again(c, c.forkChild(c.startAndTake(h, "0", id)))
+			want(t, "a signal with a start", c.send(withStart(id, "first")), "accepted")
+			want(t, "what the fork reads", fork.read("1"), "first")
+			want(t, "a second", c.send(withStart(id, "second")), "accepted")
+			fork.finish("")
+			c.settle()
+			want(t, "the id's next run reads", c.takeAt(id).read("0"), "second")
+			want(t, "the fork's repeat", c.send(withStart(id, "first")), "duplicate")
+			c.wantUndelivered("")
+		})
+	}
+}
+
+func TestASignalThatADeletedStandInHasReadIsADuplicate(t *testing.T) {
+	c, _, h := story(t)
+	id := in(site, "kid")
+	fork := c.forkChild(c.startAndTake(h, "0", id))
+	c.send(keyed(id, "paid"))
+	fork.read("1")
+	fork.finish("")
+	c.settle()
+	want(t, "the deletion", c.delete("d", &api.ListRuns{Status: completed}), "completed 1+0")
+	want(t, "the repeat", c.send(keyed(id, "paid")), "duplicate")
 }

@@ -60,3 +60,12 @@ func TestABranchsWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace(t *testing
 	h.yield(seen)
 	want(t, "events that were seen", w.take().Seen, 0)
 }
+
+// The code has failed after its charge, and its first compensation is on its way when the terminate comes.
+func TestATerminateJustAfterAFailureListsTheRefund(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0", call("charge", ""))
+	c.control(h.id(), terminate)
+	c.refused(h.try("1", refund()), api.Code_CODE_LEASE_LOST)
+	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:")
+}

@@ -42,7 +42,7 @@ func TestEachWayToTerminateKeepsARefundThatIsOwed(t *testing.T) {
 			h.step("1", yielding(compensating(retry("refund", minute))))
 			end(c, parent.id(), h.id())
 			c.settle()
-			c.wantOwed(h.id(), uid, "failed", "compensation_failed:refund")
+			c.wantOwed(h.id(), uid, "in_doubt", "in_doubt:refund")
 			want(t, "letters", len(c.lettersAtHome()), 1)
 			history := c.ok(c.ask(&api.History{RunId: h.id(), Uid: uid})).GetHistory()
 			want(t, "the history", show(history.Events...), "0:charge 1:refund!terminated")
@@ -107,7 +107,14 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 		"with a retry that no worker has taken": {func(c *cluster, h *held) {
 			h.step("0", yielding(compensating(retry("refund", second))))
 			c.pass(2 * second)
+		}, "in_doubt", "in_doubt:refund", "0:refund!terminated"},
+		"with such a retry in format 13": {func(c *cluster, h *held) {
+			c.at.Format = 13
+			h.step("0", yielding(compensating(retry("refund", second))))
 		}, "failed", "compensation_failed:refund", "0:refund!terminated"},
+		"with a commit that keeps failing": {func(_ *cluster, h *held) {
+			h.step("0", compensating(retryingCommit()))
+		}, "failed", "compensation_failed:book", "0:book!terminated"},
 		"at a step that has failed": {func(_ *cluster, h *held) {
 			h.step("0", call("charge", ""))
 			h.step("1", declined("ship"))
@@ -154,11 +161,11 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 		"after a failure, and within the next compensation": {func(_ *cluster, h *held) {
 			h.step("0", declinedRefund())
 			h.step("1", compensating(retry("release", minute)))
-		}, "failed", "compensation_failed:release in_doubt:refund", "0:refund!application 1:release!terminated"},
+		}, "in_doubt", "in_doubt:release in_doubt:refund", "0:refund!application 1:release!terminated"},
 		"in parallel branches": {func(_ *cluster, h *held) {
 			h.step("0.0/0", compensating(opening("release")))
-			h.step("0.1/0", compensating(retry("refund", minute)))
-		}, "failed", "compensation_failed:refund", "0.0/0:release!terminated 0.1/0:refund!terminated"},
+			h.step("0.1/0", compensating(retryingCommit()))
+		}, "failed", "compensation_failed:book", "0.0/0:release!terminated 0.1/0:book!terminated"},
 		"waiting for its children": {func(c *cluster, h *held) {
 			c.startAndTake(h, "0", in(home, "child"))
 			h.step("1", refund())
@@ -170,7 +177,7 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 		"a loser that is compensating": {func(_ *cluster, h *held) {
 			lose(h)
 			h.step("0.1/2", compensating(retry("refund", minute)))
-		}, "failed", "compensation_failed:refund", ""},
+		}, "in_doubt", "in_doubt:refund", ""},
 		"a loser that has compensated": {func(_ *cluster, h *held) {
 			lose(h)
 			h.step("0.1/2", refund())

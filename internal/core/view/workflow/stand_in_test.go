@@ -1,9 +1,11 @@
 package workflow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 )
 
 // forkChild has a child make a call, and forks it after that.
@@ -26,8 +28,14 @@ var afterAFork = map[string]func(c *cluster, source string, fork *held) *held{
 		return c.takeAt(fork.id())
 	},
 	"after the source's replacement and retention": func(c *cluster, source string, fork *held) *held {
-		c.do(&api.Start{RunId: source, Workflow: "other", IfEnded: replace})
-		c.control(source, terminate)
+		start := &api.Start{RunId: source, Workflow: "other", IfEnded: replace}
+		if c.at.Format >= 14 {
+			c.refused(c.tryEffect(start), api.Code_CODE_ALREADY_EXISTS)
+		} else {
+			c.do(start)
+			c.control(source, terminate)
+		}
+		c.at.Format = format.Newest
 		c.pass(retention + 1)
 		return c.takeAt(fork.id())
 	},
@@ -35,10 +43,16 @@ var afterAFork = map[string]func(c *cluster, source string, fork *held) *held{
 
 // forkedFamilies tells a story of each parent that waits for a child which was forked.
 func forkedFamilies(t *testing.T, tell func(c *cluster, parent, source string, fork *held)) {
+	forkedFamiliesIn(t, 13, tell) // There the source can be replaced, which outlasts the raise.
+	forkedFamiliesIn(t, format.Newest, tell)
+}
+
+func forkedFamiliesIn(t *testing.T, f uint32, tell func(c *cluster, parent, source string, fork *held)) {
 	for name, after := range afterAFork {
-		t.Run(name, func(t *testing.T) {
+		t.Run(fmt.Sprint(name, " in format ", f), func(t *testing.T) {
 			t.Parallel()
 			family(t, func(c *cluster, _ *worker, parent *held, _ *worker, id string) {
+				c.at.Format = f
 				kid := c.startAndTake(parent, "0", id)
 				parent.step("1", yielding(awaitChild(id)))
 				fork := after(c, id, c.forkChild(kid))

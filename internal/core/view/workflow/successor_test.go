@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/workflow"
 )
 
 // withAndWithoutAStepOut tells a story twice. Whether the old run has a step out must make no difference to anybody.
@@ -200,4 +201,14 @@ func TestATerminationPassesThroughAChildWhoseEndWaitsForAStep(t *testing.T) {
 	kid.fail()
 	c.control(parent.id(), terminate)
 	c.wantFate(grandchild.id(), "terminate")
+}
+
+func TestAStepThatReplacesItsOwnRunsSuccessorLeavesNoRowOfThat(t *testing.T) {
+	c, _, parent := story(t)
+	kid := c.startAndTake(parent, "0", in(home, "kid"))
+	kid.step("0", sending(commit("again", add(in(site, "n"))), replacing(kid.id(), "third")))
+	c.do(replacing(kid.id(), "second"))
+	c.settle()
+	want(t, "the input", string(c.takeAt(kid.id()).Input), "third")
+	want(t, "runs that are listed as still ending", c.rows(workflow.Replaced, workflow.Replaced+1), 0)
 }
