@@ -717,3 +717,23 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [readers-keep-large-values](readers-keep-large-values.md) | Open: reads of large values on many partitions take a node far past its memory |
 | [reused-memory-under-test](reused-memory-under-test.md) | Reused buffers, the collector and the free list under faults, floods and the race detector |
 | [a-late-heartbeat-and-a-left-behind-folder](a-late-heartbeat-and-a-left-behind-folder.md) | Open: a heartbeat from before a move lets an old folder answer stale reads |
+| [FE1](FE1-a-losers-refund-overtook-a-replaced-runs-charge.md) | A loser's refund overtook the charge of a replaced run. |
+| [FE2](FE2-a-child-that-read-its-parents-result.md) | A child that read its ended parent's result held up a refund for good. |
+| [FE3](FE3-a-deleted-forks-signal-was-called-unread.md) | A signal that a deleted fork had read was called unread. |
+| [FE4](FE4-a-signal-with-a-start-missed-a-fork.md) | A signal with a start missed the fork of a child, and began its work again. |
+| [FE5](FE5-a-refund-waited-for-a-fork-that-nothing-canceled.md) | A refund waited for a fork that nothing canceled. |
+| [FE6](FE6-a-circle-through-a-compensation.md) | A circle through a compensation was not found. |
+| [KN11](KN11-a-start-that-was-sent-again-charged-twice.md) | A start that was sent again after a restore charged twice. |
+| [KO10](KO10-a-refund-that-may-be-paid-was-failed.md) | A refund that may have been paid was marked as failed. |
+| [KO12](KO12-a-schedule-kept-an-old-law.md) | A schedule kept its zone's old law on upgraded nodes. |
+| [KO36](KO36-a-completed-child-counted-as-terminated.md) | A completed child counted as terminated. |
+| [KO5](KO5-a-terminate-just-after-a-failure.md) | A terminate just after a failure lists no refund (open). |
+| [KO8](KO8-a-refund-overtook-after-twenty-seconds.md) | A refund overtook a child's charge if the terminate took over 20 s. |
+| [OP13](OP13-a-short-retention-forgot-a-stray-call.md) | A short retention let a refund overtake a charge. |
+| [OP17](OP17-an-errors-text-marked-a-run.md) | An error's text marked a run as owing a refund. |
+| [RE1](RE1-a-losers-failed-refund-was-not-listed.md) | A loser's failed refund was not listed. |
+| [RE2](RE2-a-fork-lost-an-updates-answer.md) | A fork applied an update, and its answer was lost. |
+| [RE3](RE3-an-outer-race-dropped-a-failed-refund.md) | An outer race dropped a failed refund. |
+| [RE4](RE4-a-signal-that-a-fork-had-used-was-listed.md) | A signal that a fork had used was listed as unread. |
+| [RE5](RE5-a-signal-to-a-losers-child-vanished.md) | A signal to a loser's child vanished. |
+| [leads-on-runs-in-format-14](leads-on-runs-in-format-14.md) | Leads on runs, settled for format 14. |

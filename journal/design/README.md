@@ -226,3 +226,5 @@ In about the order of the work.
 | [rules-of-a-run](rules-of-a-run.md) | The rules of a run, and programs in the fuzzer |
 | [order-of-the-speed-work](order-of-the-speed-work.md) | The order of the speed work, and what its first full test found |
 | [paced-signals](paced-signals.md) | Signals wait while the runs that they have woken are far behind |
+| [four-rules-for-runs](four-rules-for-runs.md) | Four rules for runs. |
+| [keys-of-keyed-starts](keys-of-keyed-starts.md) | The keys of a start that is sent again. |

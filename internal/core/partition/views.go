@@ -31,6 +31,8 @@ func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
 
 func (frozenViews) Foresee([]byte) [][]byte { return nil }
 
+func (frozenViews) StaleSchedules(state.Key, string, func(state.Key, string)) state.Key { return nil }
+
 func (frozenViews) UseWatches(*state.Watches) {}
 
 func (frozenViews) CountWoken(*api.Command) int { return 0 }

@@ -32,6 +32,7 @@ type StateMachine interface {
 	Now() int64
 	EarliestBegin(term uint64) int64
 	NearMark() bool
+	StaleSchedules(from state.Key, edition string, found func(key state.Key, zone string)) (next state.Key)
 	Refused() uint32
 	SettingsKnownUntil() int64
 	NextDue() (deadline, chore int64)

@@ -113,6 +113,12 @@ func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
 // Now is the log time of the last entry.
 func (m *Machine) Now() int64 { return m.tx.Now }
 
+// StaleSchedules is workflow.StaleSchedules.
+func (m *Machine) StaleSchedules(from state.Key, edition string, found func(key state.Key, zone string)) (next state.Key) {
+	m.tx.Enter("")
+	return workflow.StaleSchedules(m.tx, from, edition, found)
+}
+
 // NearMark tells whether the next term would pass over fewer numbers than usual. A leader then keeps few entries in flight.
 func (m *Machine) NearMark() bool { return m.tx.NearMark() }
 
@@ -197,6 +203,9 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		configure(tx, entry.Config)
 	}
 	tx.BeginPhase()
+	for _, key := range entry.StaleSchedules {
+		workflow.RefreshSchedule(tx, key)
+	}
 	for _, batch := range entry.Relayed {
 		out.Relayed = append(out.Relayed, m.receive(batch))
 	}

@@ -28,7 +28,6 @@ const years = 100
 
 // Atlas remembers the zones that it has looked up, of which there are about 600. Its zero value is ready.
 type Atlas struct {
-	files *zip.Reader
 	year  int
 	zones map[string]*viewpb.TimeZone
 }
@@ -39,11 +38,27 @@ func (a *Atlas) AddTo(entry *viewpb.Entry, cmd *api.Command, now func() time.Tim
 		return
 	}
 	if name := cmd.Effects[0].GetSchedule().GetZone(); name != "" {
-		if zone := a.Zone(name, now()); zone != nil && !slices.Contains(entry.TimeZones, zone) {
-			entry.TimeZones = append(entry.TimeZones, zone)
-		}
+		a.AddZone(entry, name, now())
 	}
 }
+
+// AddZone gives an entry a zone, if that is known.
+func (a *Atlas) AddZone(entry *viewpb.Entry, name string, now time.Time) (known bool) {
+	zone := a.Zone(name, now)
+	if zone != nil && !slices.Contains(entry.TimeZones, zone) {
+		entry.TimeZones = append(entry.TimeZones, zone)
+	}
+	return zone != nil
+}
+
+// Edition is the IANA's version of the data. A later one sorts after it.
+func (*Atlas) Edition() string { return files.Comment }
+
+var files = func() *zip.Reader {
+	files, err := zip.NewReader(strings.NewReader(zoneinfo), int64(len(zoneinfo)))
+	invariant.Assert(err == nil, "the embedded zones can be read")
+	return files
+}()
 
 // Zone is nil for an unknown name. The caller must not change it.
 func (a *Atlas) Zone(name string, now time.Time) *viewpb.TimeZone {
@@ -60,16 +75,12 @@ func (a *Atlas) Zone(name string, now time.Time) *viewpb.TimeZone {
 	}
 	from := time.Date(a.year-1, 1, 1, 0, 0, 0, 0, time.UTC)
 	a.zones[name] = describe(name, from.In(location), from.AddDate(years+2, 0, 0))
+	a.zones[name].Edition = a.Edition()
 	return a.zones[name]
 }
 
 func (a *Atlas) location(name string) *time.Location {
-	if a.files == nil {
-		var err error
-		a.files, err = zip.NewReader(strings.NewReader(zoneinfo), int64(len(zoneinfo)))
-		invariant.Assert(err == nil, "the embedded zones can be read")
-	}
-	data, err := fs.ReadFile(a.files, name)
+	data, err := fs.ReadFile(files, name)
 	if err != nil {
 		return nil
 	}

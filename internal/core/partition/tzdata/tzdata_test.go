@@ -131,9 +131,8 @@ func TestTheLawsOf2026AreKnown(t *testing.T) {
 func TestEveryZoneKeepsItsOffsetsForAHundredYearsInFewBytes(t *testing.T) {
 	t.Parallel()
 	var atlas Atlas
-	atlas.location("UTC")
 	noon, sizes := parse(t, "0 12 * * *"), []int{}
-	for _, file := range atlas.files.File {
+	for _, file := range files.File {
 		zone, location := atlas.Zone(file.Name, newYear), atlas.location(file.Name)
 		for at := newYear.In(location); !at.IsZero() && at.Before(newYear.AddDate(years, 0, 0)); at = nextBound(at) {
 			for _, after := range []time.Time{at.Add(-24 * time.Hour), at} {

@@ -224,3 +224,11 @@ func secret(origin []byte, token uint64) uint64 {
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), token), origin...))
 	return binary.BigEndian.Uint64(sum[:])
 }
+
+// ReportPermits has a job's permits counted again after a loss.
+func ReportPermits(tx *state.Tx, row state.Key) {
+	parts := row.Parts()
+	if j, ok := load(tx, parts.Uint(), row.Slot()); ok && limit.Recount(tx, j.Permits) {
+		j.save(tx)
+	}
+}

@@ -70,7 +70,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -110,9 +110,11 @@ type Entry struct {
 	// The disks of the group are nearly full, so schedules start no runs.
 	ShortOfRoom bool `protobuf:"varint,62,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	// The time zones that its commands' schedules name, unless the leader's data lacks them.
-	TimeZones     []*TimeZone `protobuf:"bytes,64,rep,name=time_zones,json=timeZones,proto3" json:"time_zones,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeZones []*TimeZone `protobuf:"bytes,64,rep,name=time_zones,json=timeZones,proto3" json:"time_zones,omitempty"`
+	// From format 14 on: the keys of schedules whose offsets are older than those in time_zones, and which are to take these.
+	StaleSchedules [][]byte `protobuf:"bytes,65,rep,name=stale_schedules,json=staleSchedules,proto3" json:"stale_schedules,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -264,6 +266,13 @@ func (x *Entry) GetTimeZones() []*TimeZone {
 	return nil
 }
 
+func (x *Entry) GetStaleSchedules() [][]byte {
+	if x != nil {
+		return x.StaleSchedules
+	}
+	return nil
+}
+
 // TimeZone is a zone's offsets from UTC for a hundred years. After the last change, its offset stays.
 type TimeZone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -272,7 +281,9 @@ type TimeZone struct {
 	FromS   int64 `protobuf:"varint,2,opt,name=from_s,json=fromS,proto3" json:"from_s,omitempty"`
 	OffsetS int32 `protobuf:"zigzag32,3,opt,name=offset_s,json=offsetS,proto3" json:"offset_s,omitempty"`
 	// In the order of their first times.
-	Changes       []*ClockChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*ClockChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The IANA's version of the data, such as 2026f. A schedule keeps it from format 14 on.
+	Edition       string `protobuf:"bytes,5,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +344,13 @@ func (x *TimeZone) GetChanges() []*ClockChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *TimeZone) GetEdition() string {
+	if x != nil {
+		return x.Edition
+	}
+	return ""
 }
 
 // ClockChange sets a zone's clocks to an offset, once or in several years in a row.
@@ -924,6 +942,8 @@ type Head struct {
 	UnmeasuredAfter uint64 `protobuf:"varint,170,opt,name=unmeasured_after,json=unmeasuredAfter,proto3" json:"unmeasured_after,omitempty"`
 	// When the partition was raised to format 9, or 1 if it has had no older one.
 	NamedOriginsAfterMs int64 `protobuf:"varint,205,opt,name=named_origins_after_ms,json=namedOriginsAfterMs,proto3" json:"named_origins_after_ms,omitempty"`
+	// From format 14 on: the period of idempotency keys in which the last loss began. See state/keyed_origin.go.
+	LostPeriod *KeyPeriod `protobuf:"bytes,240,opt,name=lost_period,json=lostPeriod,proto3" json:"lost_period,omitempty"`
 	// Those that may still cover something, oldest first.
 	FormerKeyRetentions []*FormerRetention `protobuf:"bytes,210,rep,name=former_key_retentions,json=formerKeyRetentions,proto3" json:"former_key_retentions,omitempty"`
 	FormerRunRetentions []*FormerRetention `protobuf:"bytes,211,rep,name=former_run_retentions,json=formerRunRetentions,proto3" json:"former_run_retentions,omitempty"`
@@ -1241,6 +1261,13 @@ func (x *Head) GetNamedOriginsAfterMs() int64 {
 	return 0
 }
 
+func (x *Head) GetLostPeriod() *KeyPeriod {
+	if x != nil {
+		return x.LostPeriod
+	}
+	return nil
+}
+
 func (x *Head) GetFormerKeyRetentions() []*FormerRetention {
 	if x != nil {
 		return x.FormerKeyRetentions
@@ -1255,6 +1282,59 @@ func (x *Head) GetFormerRunRetentions() []*FormerRetention {
 	return nil
 }
 
+// KeyPeriod is one of those into which a retention of idempotency keys divides time.
+type KeyPeriod struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	LengthMs      int64                  `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyPeriod) Reset() {
+	*x = KeyPeriod{}
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyPeriod) ProtoMessage() {}
+
+func (x *KeyPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyPeriod.ProtoReflect.Descriptor instead.
+func (*KeyPeriod) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KeyPeriod) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *KeyPeriod) GetLengthMs() int64 {
+	if x != nil {
+		return x.LengthMs
+	}
+	return 0
+}
+
 // FormerRetention has been lowered, and still holds for what is older than that change.
 type FormerRetention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1267,7 +1347,7 @@ type FormerRetention struct {
 
 func (x *FormerRetention) Reset() {
 	*x = FormerRetention{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1359,7 @@ func (x *FormerRetention) String() string {
 func (*FormerRetention) ProtoMessage() {}
 
 func (x *FormerRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1372,7 @@ func (x *FormerRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerRetention.ProtoReflect.Descriptor instead.
 func (*FormerRetention) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FormerRetention) GetLoweredAtMs() int64 {
@@ -1323,7 +1403,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1415,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1428,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tail) GetEpoch() uint64 {
@@ -1384,7 +1464,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1476,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1489,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Vouch) GetSlot() uint32 {
@@ -1447,7 +1527,7 @@ type LateFlow struct {
 
 func (x *LateFlow) Reset() {
 	*x = LateFlow{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1539,7 @@ func (x *LateFlow) String() string {
 func (*LateFlow) ProtoMessage() {}
 
 func (x *LateFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1552,7 @@ func (x *LateFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateFlow.ProtoReflect.Descriptor instead.
 func (*LateFlow) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LateFlow) GetFlow() uint64 {
@@ -1512,7 +1592,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1604,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1617,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -1579,7 +1659,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1671,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1684,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Agreement) GetSteadyMs() int64 {
@@ -1633,7 +1713,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1725,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1738,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -1705,7 +1785,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1797,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[17]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1810,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -1786,7 +1866,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[18]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1878,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[18]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1891,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -1883,7 +1963,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[19]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1975,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[19]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1988,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -1971,7 +2051,7 @@ var File_internal_core_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\x83\x05\n" +
+	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xac\x05\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1993,12 +2073,14 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\bsweep_to\x18= \x01(\fR\asweepTo\x12\"\n" +
 	"\rshort_of_room\x18> \x01(\bR\vshortOfRoom\x125\n" +
 	"\n" +
-	"time_zones\x18@ \x03(\v2\x16.keelson.view.TimeZoneR\ttimeZones\"\x85\x01\n" +
+	"time_zones\x18@ \x03(\v2\x16.keelson.view.TimeZoneR\ttimeZones\x12'\n" +
+	"\x0fstale_schedules\x18A \x03(\fR\x0estaleSchedules\"\x9f\x01\n" +
 	"\bTimeZone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06from_s\x18\x02 \x01(\x03R\x05fromS\x12\x19\n" +
 	"\boffset_s\x18\x03 \x01(\x11R\aoffsetS\x123\n" +
-	"\achanges\x18\x04 \x03(\v2\x19.keelson.view.ClockChangeR\achanges\"x\n" +
+	"\achanges\x18\x04 \x03(\v2\x19.keelson.view.ClockChangeR\achanges\x12\x18\n" +
+	"\aedition\x18\x05 \x01(\tR\aedition\"x\n" +
 	"\vClockChange\x12\x11\n" +
 	"\x04at_s\x18\x01 \x01(\x03R\x03atS\x12\x19\n" +
 	"\boffset_s\x18\x02 \x01(\x11R\aoffsetS\x12\x18\n" +
@@ -2040,7 +2122,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xc4\r\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xff\r\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -2093,11 +2175,16 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05tails\x18\x97\x01 \x03(\v2\x12.keelson.view.TailR\x05tails\x120\n" +
 	"\x11routeless_keys_ms\x18\xbe\x01 \x01(\x03H\x01R\x0froutelessKeysMs\x88\x01\x01\x12*\n" +
 	"\x10unmeasured_after\x18\xaa\x01 \x01(\x04R\x0funmeasuredAfter\x124\n" +
-	"\x16named_origins_after_ms\x18\xcd\x01 \x01(\x03R\x13namedOriginsAfterMs\x12R\n" +
+	"\x16named_origins_after_ms\x18\xcd\x01 \x01(\x03R\x13namedOriginsAfterMs\x129\n" +
+	"\vlost_period\x18\xf0\x01 \x01(\v2\x17.keelson.view.KeyPeriodR\n" +
+	"lostPeriod\x12R\n" +
 	"\x15former_key_retentions\x18\xd2\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerKeyRetentions\x12R\n" +
 	"\x15former_run_retentions\x18\xd3\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerRunRetentionsB\x17\n" +
 	"\x15_retention_held_at_msB\x14\n" +
-	"\x12_routeless_keys_ms\"X\n" +
+	"\x12_routeless_keys_ms\"A\n" +
+	"\tKeyPeriod\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x1b\n" +
+	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"X\n" +
 	"\x0fFormerRetention\x12\"\n" +
 	"\rlowered_at_ms\x18\x01 \x01(\x03R\vloweredAtMs\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"I\n" +
@@ -2177,7 +2264,7 @@ func file_internal_core_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_core_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_core_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
@@ -2190,17 +2277,18 @@ var file_internal_core_view_viewpb_entry_proto_goTypes = []any{
 	(*Config)(nil),            // 8: keelson.view.Config
 	(*SplitPoint)(nil),        // 9: keelson.view.SplitPoint
 	(*Head)(nil),              // 10: keelson.view.Head
-	(*FormerRetention)(nil),   // 11: keelson.view.FormerRetention
-	(*Tail)(nil),              // 12: keelson.view.Tail
-	(*Vouch)(nil),             // 13: keelson.view.Vouch
-	(*LateFlow)(nil),          // 14: keelson.view.LateFlow
-	(*Doubt)(nil),             // 15: keelson.view.Doubt
-	(*Agreement)(nil),         // 16: keelson.view.Agreement
-	(*Session)(nil),           // 17: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 18: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 19: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 20: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 21: keelson.v1.Settings
+	(*KeyPeriod)(nil),         // 11: keelson.view.KeyPeriod
+	(*FormerRetention)(nil),   // 12: keelson.view.FormerRetention
+	(*Tail)(nil),              // 13: keelson.view.Tail
+	(*Vouch)(nil),             // 14: keelson.view.Vouch
+	(*LateFlow)(nil),          // 15: keelson.view.LateFlow
+	(*Doubt)(nil),             // 16: keelson.view.Doubt
+	(*Agreement)(nil),         // 17: keelson.view.Agreement
+	(*Session)(nil),           // 18: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 19: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 20: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 21: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 22: keelson.v1.Settings
 }
 var file_internal_core_view_viewpb_entry_proto_depIdxs = []int32{
 	8,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
@@ -2210,24 +2298,25 @@ var file_internal_core_view_viewpb_entry_proto_depIdxs = []int32{
 	3,  // 4: keelson.view.TimeZone.changes:type_name -> keelson.view.ClockChange
 	5,  // 5: keelson.view.Deductions.of:type_name -> keelson.view.Recount
 	7,  // 6: keelson.view.Deductions.counts:type_name -> keelson.view.Deduction
-	21, // 7: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	22, // 7: keelson.view.Config.settings:type_name -> keelson.v1.Settings
 	4,  // 8: keelson.view.Config.ceded:type_name -> keelson.view.Split
 	9,  // 9: keelson.view.Config.splits:type_name -> keelson.view.SplitPoint
-	16, // 10: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
+	17, // 10: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
 	5,  // 11: keelson.view.Head.recount:type_name -> keelson.view.Recount
-	14, // 12: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
-	13, // 13: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
-	12, // 14: keelson.view.Head.tails:type_name -> keelson.view.Tail
-	11, // 15: keelson.view.Head.former_key_retentions:type_name -> keelson.view.FormerRetention
-	11, // 16: keelson.view.Head.former_run_retentions:type_name -> keelson.view.FormerRetention
-	0,  // 17: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	19, // 18: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	9,  // 19: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 12: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	14, // 13: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
+	13, // 14: keelson.view.Head.tails:type_name -> keelson.view.Tail
+	11, // 15: keelson.view.Head.lost_period:type_name -> keelson.view.KeyPeriod
+	12, // 16: keelson.view.Head.former_key_retentions:type_name -> keelson.view.FormerRetention
+	12, // 17: keelson.view.Head.former_run_retentions:type_name -> keelson.view.FormerRetention
+	0,  // 18: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	20, // 19: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	9,  // 20: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_viewpb_entry_proto_init() }
@@ -2242,7 +2331,7 @@ func file_internal_core_view_viewpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_viewpb_entry_proto_rawDesc), len(file_internal_core_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

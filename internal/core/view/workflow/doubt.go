@@ -116,10 +116,12 @@ func isCovered(tx *state.Tx, loss *viewpb.Loss, release *pb.Release) bool {
 	return i >= 0 && loss.Number <= release.Covers[i].UpTo
 }
 
-func (r *run) isReleasedFor(workflow string) bool {
+func (r *run) isReleasedFor(workflow string) bool { return isReleased(r.tx, workflow, r.losses()) }
+
+func isReleased(tx *state.Tx, workflow string, losses []*viewpb.Loss) bool {
 	var release pb.Release
-	return r.tx.Load(releaseKey(r.tx, workflow), &release) && release.LossSeen == r.tx.LastLoss() &&
-		!slices.ContainsFunc(r.losses(), func(loss *viewpb.Loss) bool { return !isCovered(r.tx, loss, &release) })
+	return tx.Load(releaseKey(tx, workflow), &release) && release.LossSeen == tx.LastLoss() &&
+		!slices.ContainsFunc(losses, func(loss *viewpb.Loss) bool { return !isCovered(tx, loss, &release) })
 }
 
 // endPauseIfReleased is for a run that the sender of a release cannot have found among those to resume: it had a step out, or

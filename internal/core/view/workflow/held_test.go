@@ -154,6 +154,28 @@ func TestALimitStillCountsItsRunsAfterARecovery(t *testing.T) {
 	}
 }
 
+func TestALimitStillCountsItsPoppedJobsAfterARecovery(t *testing.T) {
+	for recovered := range partitionCount {
+		c := newCluster(t)
+		c.do(&api.Limit{Scope: &api.LimitScope{Queue: "mail"}, Concurrency: 1})
+		pop := func() []*api.Job {
+			c.letHeldRunsTell()
+			return c.do(&api.Pop{Queue: "mail", Route: routes[site], LeaseMs: 30 * minute}).GetPop().Jobs
+		}
+		c.letHeldRunsTell()
+		for range 2 {
+			c.do(&api.Push{Queue: "mail", Route: routes[site]})
+		}
+		first := pop()[0]
+		c.survivor(recovered)()
+		c.letHeldRunsTell()
+		c.pass(minute)
+		want(t, "jobs beside the one that is leased", len(pop()), 0)
+		c.do(&api.Ack{Lease: first.Lease})
+		want(t, "jobs after it", len(pop()), 1)
+	}
+}
+
 // lendRoom has a busy parent make room for its child, and want it back.
 func lendRoom(t *testing.T) (c *cluster, parent, kid *held) {
 	c = newCluster(t)

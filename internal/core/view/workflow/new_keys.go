@@ -18,6 +18,7 @@ import (
 //   - They belong to a generation, and the lost history may have ended that sooner or later.
 //   - Some origins have a step's number in them, or a count of all starts. See origin.go.
 //   - The run of a job without a run id is named by the job's number, and a schedule's by its time.
+//   - A request with an idempotency key is sent again in another period of those keys. See keyed.go.
 
 // maxStartsSinceRelease bounds how far that follows the runs which a released run starts. In a chain of runs it would never end.
 const maxStartsSinceRelease = 4
@@ -63,7 +64,7 @@ func pushesJob(cmd *api.Command) bool {
 // jobRepetition is for a job that becomes a run. One that was pushed again after a loss has a new number.
 // From format 12 on, its row says so itself.
 func jobRepetition(tx *state.Tx, job *queue.Taken) *viewpb.Repetition {
-	if job.Repetition != nil && job.RunID == "" && job.Number > tx.LastLoss() && tx.HasFormat(12) {
+	if job.Repetition != nil && job.RunID == "" && job.Number > tx.LastLoss() && tx.HasFormat(12) && !state.IsJobOrigin(job.Origin) {
 		return moved(job.Repetition)
 	}
 	return job.Repetition

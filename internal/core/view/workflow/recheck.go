@@ -7,6 +7,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/limit"
+	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/relay"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -42,8 +43,8 @@ import (
 var recheckKey = state.Key{byte(Rechecks)}.Name("").In(state.WholePartition)
 
 // rechecked are the tables that lead to every run which waits for a message. One with a step out can go
-// from the first to the second, but not back.
-var rechecked = []state.Table{HeldRuns, troubled, Children, Members, Listed}
+// from the first to the second, but not back. The last two have all that may hold permits.
+var rechecked = []state.Table{HeldRuns, troubled, Children, Members, Listed, queue.Jobs}
 
 // NoteLostEntries notes that entries are lost.
 func NoteLostEntries(tx *state.Tx) {
@@ -113,6 +114,8 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 			orderAgain(tx, key)
 		case Listed:
 			load(tx, indexedRunID(key)).reportIn()
+		case queue.Jobs:
+			queue.ReportPermits(tx, key)
 		default:
 			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
@@ -120,7 +123,7 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	if recheck.From == nil {
 		recheck.From = tableAfter(from.Table())
 	}
-	if recheck.From == nil || !tx.HasFormat(12) && state.Key(recheck.From).Table() == Listed {
+	if next := state.Key(recheck.From); next == nil || !tx.HasFormat(12) && next.Table() == Listed || !tx.HasFormat(14) && next.Table() == queue.Jobs {
 		tx.Delete(recheckKey)
 		return rows
 	}
@@ -142,7 +145,7 @@ func RecheckAfterRaise(tx *state.Tx, before state.Time) {
 // HaveRunsReport begins the last part of a recheck anew, unless one that is under way has yet to come to it.
 func HaveRunsReport(tx *state.Tx) {
 	recheck := new(pb.Recheck)
-	if tx.Load(recheckKey, recheck) && (len(recheck.From) == 0 || state.Key(recheck.From).Table() != Listed) {
+	if tx.Load(recheckKey, recheck) && (len(recheck.From) == 0 || !slices.Contains([]state.Table{Listed, queue.Jobs}, state.Key(recheck.From).Table())) {
 		return
 	}
 	tx.Reschedule(state.Deadlines, recheckKey, recheck.ScheduledMs, tx.Now)

@@ -1,6 +1,8 @@
 package workflow_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -152,4 +154,91 @@ func TestWhatIsFirstStartedAfterALossIsNotHeld(t *testing.T) {
 	want(t, "a job's run is held", c.isHeld(site, true), false)
 	c.pass(minute)
 	want(t, "a schedule's run is held", c.isHeld(site, true), false)
+}
+
+// startKeyed sends a request under an idempotency key, as a new one, and gives the incarnations of the runs that it leads to.
+func (c *cluster) startKeyed(kinds ...proto.Message) (runs []*held, incarnations string) {
+	c.t.Helper()
+	c.ok(c.try(&api.Command{IdempotencyKey: "order-7", Effects: effects(kinds...)}))
+	c.settle()
+	runs = c.worker(site, longLease).claim(uint32(len(kinds)))
+	want(c.t, "runs", len(runs), len(kinds))
+	for _, h := range runs {
+		want(c.t, "another has its keys", strings.Contains(incarnations, string(h.Incarnation)), false)
+		incarnations += string(h.Incarnation)
+	}
+	return runs, incarnations
+}
+
+var keyedStarts = map[string][]proto.Message{
+	"a start":                {startOf(in(site, "booking"))},
+	"a signal with a start":  {withStart(in(site, "booking"), "k")},
+	"a push":                 {&api.Push{Queue: jobs, RunId: in(site, "booking")}},
+	"pushes without run ids": {&api.Push{Queue: jobs, Route: routes[site]}, &api.Push{Queue: jobs, Route: routes[site]}},
+}
+
+func TestAKeyedStartThatIsSentAgainAfterALossHasItsKeys(t *testing.T) {
+	for name, kinds := range keyedStarts {
+		for _, released := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", released ", released), func(t *testing.T) {
+				c := newCluster(t)
+				c.retain(day)
+				recoverSite := c.survivor(site)
+				c.pass(minute)
+				_, lost := c.startKeyed(kinds...)
+				recoverSite()
+				c.pass(minute)
+				if c.retain(2 * day); released {
+					c.releaseRuns("")
+				}
+				runs, again := c.startKeyed(kinds...)
+				want(t, "the keys are the same", again == lost, true)
+				h := runs[0]
+				want(t, "its first call is made", h.step("0", opening("reserve")).RetryNow, true)
+				h.step("0", call("reserve", ""))
+				h.step("1", opening("charge"))
+				want(t, "a call that may differ is held", c.describe(h.id()).HasKeyInDoubt(), !released)
+				c.wantNewKey(h.id(), false)
+			})
+		}
+	}
+}
+
+func TestAKeyedStartThatIsSentAgainInAnotherPeriodIsPaused(t *testing.T) {
+	for name, kinds := range keyedStarts {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.retain(day)
+			c.pass(day - c.at.Now%day - minute)
+			recoverSite := c.survivor(site)
+			c.startKeyed(kinds...)
+			c.pass(2 * minute)
+			recoverSite()
+			runs, _ := c.startKeyed(kinds...)
+			runs[0].step("0", opening("charge"))
+			c.wantNewKey(runs[0].id(), true)
+		})
+	}
+}
+
+func TestAKeyThatIsUsedAgainOnceItIsForgottenGivesNewKeys(t *testing.T) {
+	for name, kinds := range keyedStarts {
+		t.Run(name, func(t *testing.T) {
+			c, seen := newCluster(t), map[string]bool{}
+			for i, keptMs := range []int64{minute, minute, 2 * minute, minute, minute} {
+				if c.retain(keptMs); i == 3 {
+					c.survivor(site)()
+					c.releaseRuns("")
+				}
+				runs, incarnations := c.startKeyed(kinds...)
+				want(t, "an earlier run had those keys", seen[incarnations], false)
+				seen[incarnations] = true
+				for _, h := range runs {
+					c.control(h.id(), terminate)
+				}
+				c.pass(keptMs + 1)
+				c.settle()
+			}
+		})
+	}
 }

@@ -1,0 +1,62 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"keelson.dev/keelson/internal/core/view/viewpb"
+)
+
+// After a loss, operators send what was lost again under its idempotency key. The runs that this starts must make their calls under
+// the keys that they had, so their origin comes from the request's key. But a key that has been forgotten may name another request.
+//
+// So time is divided into periods as long as the retention of keys, and the origin has the period too. No key names two requests
+// within one. If a new period has begun since the entries were lost, nothing tells which of the two a request had.
+// journal/design/keys-of-keyed-starts.md has the alternatives.
+
+func (tx *Tx) periodAt(ms int64) *viewpb.KeyPeriod {
+	length := max(tx.Settings().GetIdempotencyRetentionMs(), 1)
+	return &viewpb.KeyPeriod{FromMs: ms - ms%length, LengthMs: length}
+}
+
+// noteLostPeriod keeps that of an earlier loss whose requests may still be sent again.
+func (tx *Tx) noteLostPeriod(lastKeptMs, atMs int64) {
+	if tx.HasFormat(14) && !tx.maySendAgainAt(atMs) {
+		tx.head.LostPeriod = tx.periodAt(lastKeptMs)
+	}
+}
+
+func (tx *Tx) maySendAgainAt(ms int64) bool {
+	return tx.head.LostPeriod != nil && ms <= tx.head.LastLossMs+tx.head.LostPeriod.LengthMs
+}
+
+// KeyedOrigin is that of a request with an idempotency key. mayRepeat says that a loss has come within the retention of keys,
+// and mayHaveMoved that the lost request may then have had another origin.
+func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, mayRepeat, mayHaveMoved bool) {
+	period, lost := tx.periodAt(tx.Now), tx.head.LostPeriod
+	// Operators raise the retention after a restore, which must not end the period.
+	inLostPeriod := lost != nil && max(tx.Now, tx.head.LastLossMs) < lost.FromMs+lost.LengthMs && period.LengthMs >= lost.LengthMs
+	if inLostPeriod {
+		period = lost
+	}
+	data := binary.BigEndian.AppendUint64(tx.Scratch(16+len(tx.Namespace)+len(route)+len(key)+2), uint64(period.FromMs))
+	data = append(binary.BigEndian.AppendUint64(data, uint64(period.LengthMs)), tx.Namespace...)
+	sum := sha256.Sum256(append(append(append(append(data, 0), route...), 0), key...))
+	mayRepeat = tx.maySendAgainAt(tx.Now)
+	return append(append(tx.Scratch(len(NamedPrefix)+keyedOriginBytes), NamedPrefix...), sum[:keyedOriginBytes]...), mayRepeat, mayRepeat && !inLostPeriod
+}
+
+// keyedOriginBytes is fewer than any other origin has, so JobOrigin can be told by its length.
+const keyedOriginBytes = 16
+
+// JobOrigin is for a push without a run id, among the effects of a request with a KeyedOrigin. Its run is named by the job's number,
+// which a repeat has otherwise. So the origin is the job's alone, and that name does not go into the run's keys.
+func (tx *Tx) JobOrigin(keyed []byte, effect int) []byte {
+	return binary.BigEndian.AppendUint16(append(tx.Scratch(len(keyed)+2), keyed...), uint16(effect))
+}
+
+// IsJobOrigin tells whether JobOrigin has made one.
+func IsJobOrigin(origin []byte) bool {
+	bare, named := CutNamed(origin)
+	return named && len(bare) == keyedOriginBytes+2
+}

@@ -1,0 +1,27 @@
+# The keys of a start that is sent again
+
+**The problem.** A run's keys came from its request's session and number. The runbook has operators send lost requests again, which are
+new requests, so a booking that had charged before a restore charged again under a new key.
+
+Two things are wanted: a lost start gets its old keys, and no two runs share any. **Both cannot always be had with bounded memory.**
+The first start knows of no loss, so its keys must stay the same over any time that may be lost. A key that is used again after its
+retention looks just like a new one, so its keys must change with time.
+
+| option | a lost start | a key that is used again | cost |
+|---|---|---|---|
+| From the key alone, or with the request's hash. | Always the same keys. | The same keys, so a monthly charge under one key is dropped. | None. |
+| The same, and a row for each forgotten key. | The same keys. | New ones, for as long as the row is kept. | At 10,000 keyed pushes a second and 30 days, over a terabyte. |
+| Pause every keyed start until the release. | Paused. | New keys. | An operator asks the service about each. |
+| **From the key and its period, which is as long as the retention.** | The same keys, or a pause if a period has ended meanwhile. | New keys. | One hash for each keyed start. |
+
+These were reasoned, and only the last was built. A loss of 30 s that is mended in an hour meets the end of a day's period once in 24 times.
+A period that ends at another time for each key would pause a share of the runs after every loss, so all end together.
+
+A run with old keys may take another path, so it is in doubt like any that was under way. Nothing tells a repeat from a new request. So all keyed
+starts are in doubt until the release, which the runbook has after the repeats. The release frees them, unless their period is in doubt too.
+
+## Left
+
+- A start without a key, and a repeat that comes after the release and in a later period, have new keys.
+- So has one whose lost history had changed the retention of keys.
+- Two clusters that are sent one request under one key on one day give its run the same keys, as they do for a schedule's.
