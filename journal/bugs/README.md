@@ -737,3 +737,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [RE4](RE4-a-signal-that-a-fork-had-used-was-listed.md) | A signal that a fork had used was listed as unread. |
 | [RE5](RE5-a-signal-to-a-losers-child-vanished.md) | A signal to a loser's child vanished. |
 | [leads-on-runs-in-format-14](leads-on-runs-in-format-14.md) | Leads on runs, settled for format 14. |
+| [TA1](TA1-a-marks-time-was-too-late.md) | An archive's instant lacked writes from before its time. |
+| [TA2](TA2-a-refused-frame-led-to-a-commit-without-its-reads.md) | Python's steps lost updates on a node of format 9. |

@@ -146,6 +146,12 @@ func (b *Branch) RemoteMismatch(message string) {
 	b.run.leave(b.run.blocked(api.Failure_KIND_MISMATCH, message))
 }
 
+// RemoteBug is Bug with such a message.
+func (b *Branch) RemoteBug(message string) {
+	b.recordPending()
+	b.run.leave(b.run.blocked(api.Failure_KIND_PANIC, message))
+}
+
 // KeptWaiting says that the code between the branch's steps waits for a thread which other code blocks, and so does not hang.
 func (b *Branch) KeptWaiting() {
 	b.busyMu.Lock()

@@ -173,7 +173,8 @@ func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
 		a.hasRead = true
 		a.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: a.read(frame.GetRead())}})
 	case result == nil:
-		panic(outOfPlace(frame))
+		// A panic would be put down to a stale read, and the next attempt would get the result of this one, whose code is still at work.
+		a.RemoteBug(string(outOfPlace(frame)))
 	case a.noRoom:
 		return worker.Attempt{NoRoom: true}, true
 	case result.Late && a.readBytes > 0: // The process is ending, and has cut the code short.

@@ -211,6 +211,29 @@ func TestAMessageThatBreaksTheProtocolOnlyBlocksItsRun(t *testing.T) {
 	}
 }
 
+// A newer SDK may send a frame that the node refuses, and then the result of code that has read what has since changed.
+func TestAFrameOutOfPlaceWithinAnAttemptLeadsToNoOther(t *testing.T) {
+	t.Parallel()
+	p, numbers, attempts := startProcess(t, 1<<30), keelson.NewKeys[int](""), 0
+	p.start("run")
+	p.serveUntil(func() bool { return errors.Is(p.describe("run").Err, keelson.ErrPanic) || attempts > 1 }, func(tag uint64, message *api.ToWorker) {
+		switch {
+		case message.GetBegin() != nil && attempts == 0:
+			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_COMMIT}))
+		case message.GetAttempt() != nil:
+			attempts++
+			p.say(tag, &api.FromWorker{Kind: &api.FromWorker_Read{Read: &api.RemoteRead{Kind: &api.RemoteRead_Key{Key: "n"}}}})
+		case message.GetRead() != nil && attempts == 1:
+			_, err := numbers.Put(t.Context(), p.client, "n", 1)
+			check(t, err)
+			p.say(tag, new(api.FromWorker))
+		}
+	})
+	if attempts != 1 {
+		t.Errorf("there have been %d attempts", attempts)
+	}
+}
+
 // An SDK that passes on fields would otherwise take newer code's input for a first one, and drop a part of it.
 func TestAProcessIsToldWhoMadeAnInputAndWhichFieldsWerePassedOn(t *testing.T) {
 	t.Parallel()

@@ -89,6 +89,7 @@ class _StepTx(Tx):
 
 # So much of each wait is the price of making a request.
 _USUAL_WAIT_SECONDS = 0.01
+_WAITS_TOLD_SINCE = 12
 
 _within: ContextVar["Attempt | None"] = ContextVar("keelson_attempt", default=None)
 
@@ -165,7 +166,8 @@ class Attempt:
         return self._waited > before
 
     def _send_waits(self) -> None:
-        self._send(held_up=self._waits > 0, waited_us=int(self._waited * 1e6))
+        waited_us = int(self._waited * 1e6) if self._link.format >= _WAITS_TOLD_SINCE else 0
+        self._send(held_up=self._waits > 0, waited_us=waited_us)
 
     def _count_wait(self, begins: bool) -> None:
         self._time_wait(begins=begins)
