@@ -224,8 +224,7 @@ func TestAFrameOutOfPlaceWithinAnAttemptLeadsToNoOther(t *testing.T) {
 			attempts++
 			p.say(tag, &api.FromWorker{Kind: &api.FromWorker_Read{Read: &api.RemoteRead{Kind: &api.RemoteRead_Key{Key: "n"}}}})
 		case message.GetRead() != nil && attempts == 1:
-			_, err := numbers.Put(t.Context(), p.client, "n", 1)
-			check(t, err)
+			check(t, numbers.Put(t.Context(), p.client, "n", 1))
 			p.say(tag, new(api.FromWorker))
 		}
 	})
