@@ -739,3 +739,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [leads-on-runs-in-format-14](leads-on-runs-in-format-14.md) | Leads on runs, settled for format 14. |
 | [TA1](TA1-a-marks-time-was-too-late.md) | An archive's instant lacked writes from before its time. |
 | [TA2](TA2-a-refused-frame-led-to-a-commit-without-its-reads.md) | Python's steps lost updates on a node of format 9. |
+| [TC3 to TC6](TC3-TC4-TC5-TC6-open-finds-in-clients.md) | Four open bugs of the clients. |
