@@ -33,6 +33,8 @@ type Cluster interface {
 	// Ask has a time-out of its own, and gives a status with an Error for a node that does not answer.
 	Ask(ctx context.Context, node *api.Node) *api.NodeStatus
 	HandOver(ctx context.Context, leader uint32, to *api.HandOver) error
+	// Scrub has a time-out of its own too, and does not wait for the scrub.
+	Scrub(ctx context.Context, node uint32, wish *api.Scrub) error
 }
 
 // controller runs placement: it asks, decides and acts, round after round. It never waits for an
@@ -53,6 +55,7 @@ type controller struct {
 	// asking has the nodes to which a question is on its way, or waits in line for a seat.
 	asking   map[uint32]bool
 	statuses placement.Statuses
+	reads    reads
 }
 
 // Control carries out the layout's operations and keeps the cluster balanced, until ctx ends. It
@@ -60,7 +63,7 @@ type controller struct {
 func Control(ctx context.Context, cluster Cluster, w *Writer, logger *slog.Logger) {
 	c := &controller{
 		cluster: cluster, writer: w, logger: logger,
-		seats: make(chan struct{}, askingAtOnce), asking: map[uint32]bool{}, statuses: placement.Statuses{},
+		seats: make(chan struct{}, askingAtOnce), asking: map[uint32]bool{}, statuses: placement.Statuses{}, reads: reads{},
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.asks.Wait()
@@ -69,6 +72,7 @@ func Control(ctx context.Context, cluster Cluster, w *Writer, logger *slog.Logge
 	informed := false // once every node has answered, or failed to
 	for ; ; c.rounds++ {
 		round := max(shortestRound, time.Duration(len(cluster.Layout().Nodes))*roundPerNode)
+		began := time.Now()
 		c.survey(ctx, cluster.Layout())
 		select {
 		case <-time.After(round):
@@ -80,7 +84,10 @@ func Control(ctx context.Context, cluster Cluster, w *Writer, logger *slog.Logge
 		informed = informed || len(statuses) >= len(layout.Nodes)
 		if informed {
 			// Time is counted in rounds, so that a controller which was paused blames nobody for it.
-			c.act(ctx, layout, c.planner.Decide(layout, statuses, round))
+			c.planner.Read = c.finishedReads(layout)
+			decision := c.planner.Decide(layout, statuses, round)
+			c.askToRead(ctx, decision.Unread, began)
+			c.act(ctx, layout, decision)
 		}
 	}
 }
@@ -126,11 +133,13 @@ func (c *controller) survey(ctx context.Context, layout *api.Layout) {
 
 func (c *controller) ask(ctx context.Context, n *api.Node) {
 	c.seats <- struct{}{}
+	asked := time.Now()
 	status := c.cluster.Ask(ctx, n)
 	<-c.seats
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.statuses[n.Id] = status
+	c.reads.note(n.Id, status, asked)
 	delete(c.asking, n.Id)
 }
 

@@ -9,12 +9,16 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
 )
 
 // lopsided is a cluster whose first node leads everything, and whose hand-overs hang.
 type lopsided struct {
 	layout          *api.Layout
 	asks, handOvers atomic.Int32
+	// scrubbed is when the last scrub began that has passed, on any node.
+	scrubbed atomic.Pointer[time.Time]
+	scrubs   atomic.Int32
 }
 
 func (c *lopsided) Layout() *api.Layout   { return c.layout }
@@ -29,7 +33,15 @@ func (c *lopsided) Ask(_ context.Context, n *api.Node) *api.NodeStatus {
 	for _, p := range c.layout.Partitions {
 		status.Replicas = append(status.Replicas, &api.ReplicaStatus{Partition: p.Id, Role: role, Slot: p.Slot, SlotEnd: p.SlotEnd})
 	}
+	if began := c.scrubbed.Load(); began != nil {
+		status.Replicas[0].ScrubAgeMs = new(time.Since(*began).Milliseconds())
+	}
 	return status
+}
+
+func (c *lopsided) Scrub(context.Context, uint32, *api.Scrub) error {
+	c.scrubs.Add(1)
+	return nil
 }
 
 func (c *lopsided) HandOver(ctx context.Context, _ uint32, _ *api.HandOver) error {
@@ -53,6 +65,38 @@ func TestRoundsGoOnDuringAHandOverButBeginNoOther(t *testing.T) {
 		}
 		if time.Sleep(actTime); c.handOvers.Load() != 2 {
 			t.Errorf("%d hand-overs were begun in all", c.handOvers.Load())
+		}
+	})
+}
+
+func TestOnlyAScrubCountsThatBeganAfterALoweringNeededIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &lopsided{layout: &api.Layout{Replicas: 1, Partitions: []*api.Partition{{Id: 1, Nodes: []uint32{1, 2, 3}}}}}
+		c := &controller{cluster: cluster, seats: make(chan struct{}, 1), statuses: placement.Statuses{}, reads: reads{}}
+		stays := placement.Replica{Partition: 1, Node: 1}
+		isRead := func() bool {
+			c.askToRead(t.Context(), []placement.Replica{stays}, time.Now())
+			c.ask(t.Context(), &api.Node{Id: 1})
+			c.asks.Wait()
+			return c.finishedReads(cluster.layout)[stays]
+		}
+		cluster.scrubbed.Store(new(time.Now()))
+		for range 10 {
+			if time.Sleep(askToReadAgain/2 + time.Millisecond); isRead() {
+				t.Fatal("an earlier scrub counts")
+			}
+		}
+		if n := cluster.scrubs.Load(); n != 5 {
+			t.Errorf("it has asked %d times", n)
+		}
+		cluster.scrubbed.Store(new(time.Now()))
+		if time.Sleep(time.Hour); !isRead() {
+			t.Fatal("a long scrub does not count")
+		}
+		cluster.layout.Replicas = 3
+		c.finishedReads(cluster.layout)
+		if cluster.layout.Replicas = 1; isRead() {
+			t.Fatal("it counts for a later lowering too")
 		}
 	})
 }

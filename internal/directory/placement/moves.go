@@ -68,7 +68,8 @@ func (r *round) repair() {
 	}
 	for _, g := range r.groups {
 		// Until a split's new half has a leader, a silent node's log of the old one may be its only way to exist.
-		if from := g.broken(r.layout.Replicas); from != nil && (g.OtherHalf == 0 || r.group(g.OtherHalf).leader != nil) {
+		from := g.broken(r.layout.Replicas)
+		if !r.callOffLowering(g, from) && from != nil && (g.OtherHalf == 0 || r.group(g.OtherHalf).leader != nil) {
 			r.replace(g, from)
 		}
 	}
@@ -88,7 +89,7 @@ func (r *round) repair() {
 	}
 }
 
-// broken is a node whose replica is of no use, and either is not wanted or has stalled an operation. Replacing it cannot
+// broken is a node whose replica is of no use, and either is not wanted or has stalled. Replacing it cannot
 // weaken the group, so that need not wait for the others to be well, nor for a move or split that it holds up.
 func (g *group) broken(replicas uint32) *node {
 	if g.leader == nil || g.Splitting || g.report.SlotEnd != g.SlotEnd {
@@ -102,7 +103,7 @@ func (g *group) broken(replicas uint32) *node {
 	// A replica that votes, and only cannot save the layout, is of use while another is not well.
 	allWell := !slices.ContainsFunc(g.members, func(n *node) bool { return !g.well(n) })
 	for _, n := range g.stalled {
-		if g.unsettled(replicas) && (allWell || !g.well(n)) {
+		if g.needsRebuilding(n) || g.unsettled(replicas) && (allWell || !g.well(n)) {
 			return n
 		}
 	}
@@ -116,7 +117,7 @@ func (r *round) replace(g *group, from *node) {
 		r.shun(from)
 	}
 	if len(g.members) > int(r.layout.Replicas) && (from.failure() != "" || stalled) {
-		r.move(g, "it has too many replicas", []*node{from}, nil)
+		r.lower(g, []*node{from})
 	} else if to := r.freeTarget(g, from); to != nil && r.hasRoom(g) {
 		r.move(g, why, []*node{from}, []*node{to})
 	}
@@ -126,7 +127,12 @@ func (r *round) replace(g *group, from *node) {
 func (r *round) freeTarget(g *group, from *node) *node {
 	suits := func(n *node) bool { return !n.shunned && n.hasSpaceFor(g) }
 	// Full disks take no data, so a repair that nobody has asked for rather waits. The directory is small, and is never refused.
-	if unasked := from != nil && from.Lost && from.Duty == api.Duty_DUTY_HOST && g.Slot != api.DirectorySlot; !unasked && r.target(g, from, suits) == nil {
+	unasked := from != nil && from.Lost && from.Duty == api.Duty_DUTY_HOST && g.Slot != api.DirectorySlot
+	switch {
+	case r.target(g, from, suits) != nil:
+	case !g.unsettled(r.layout.Replicas): // Only a stall calls for this move, and the replica may yet mend where it is.
+		return nil
+	case !unasked:
 		if suits = func(n *node) bool { return !n.shunned && n.mayHaveSpaceFor(g) }; r.target(g, from, suits) == nil {
 			suits = func(n *node) bool { return !n.shunned }
 		}
@@ -204,7 +210,7 @@ func (r *round) shrink(g *group, want int) {
 	for _, n := range dropped {
 		g.add(n)
 	}
-	r.move(g, "it has too many replicas", dropped, nil)
+	r.lower(g, dropped)
 }
 
 func (n *node) hasRoom() bool { return n.moveCosts < MovesPerNode*smallMoves }

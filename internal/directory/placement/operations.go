@@ -110,6 +110,8 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 			return shortage
 		case obstacle != "" && g.broken(s.layout.Replicas) == nil:
 			return obstacle
+		case len(g.members) > int(s.layout.Replicas) && (s.seat == nil || slices.Contains(g.members, s.seat)):
+			return fmt.Sprintf("a scrub of the replicas of %v that are to stay", g)
 		}
 		if n := s.seat; n != nil && n.status != nil && !slices.Contains(g.members, n) && (!n.isOpen() || !n.hasSpaceFor(g)) {
 			return fmt.Sprintf("%snode %d, which is to hold all groups: %s, or drain it so that another is chosen",

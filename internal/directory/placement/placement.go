@@ -8,7 +8,8 @@
 //	survey.go      the layout joined to the statuses, on which all the rest works
 //	moves.go       moves that the layout calls for; balance.go, those that even out the load
 //	single.go      the one node of a cluster that has one replica
-//	stalls.go      how long a replica that is not well may hold up an operation
+//	lower.go       moves to fewer replicas, which wait until those that stay have been read
+//	stalls.go      how long a replica that is not well is waited for
 //	leaders.go     which replica leads: preferred zones, and even shares for nodes and zones
 //	splits.go      the stages of a split
 //	wishes.go      an operator's edits; recovery.go, the one after a lost majority
@@ -36,6 +37,8 @@ type Decision struct {
 	// Layout is the next version, or nil if nothing is to change.
 	Layout    *api.Layout
 	HandOvers []HandOver
+	// Unread are the replicas that must be read whole before their groups give up others.
+	Unread []Replica
 	// Notes say what was decided and why, for the log.
 	Notes []string
 }
@@ -48,6 +51,8 @@ type HandOver struct{ Partition, From, To uint32 }
 type Planner struct {
 	// HandingOver is set by the caller while earlier hand-overs are under way. No others are then decided.
 	HandingOver bool
+	// Read is set by the caller too. It has the replicas that have passed a scrub which began after they were called Unread.
+	Read map[Replica]bool
 
 	held    map[finding]time.Duration
 	shunned []uint32
@@ -68,6 +73,7 @@ type round struct {
 	changed      bool
 	// shunned has the nodes on which replicas have stalled, the latest last.
 	shunned []uint32
+	read    map[Replica]bool
 }
 
 // Decide changes neither layout nor statuses. elapsed is the time since the last call.
@@ -76,7 +82,7 @@ type round struct {
 func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Duration) Decision {
 	next := proto.CloneOf(layout)
 	next.Version++
-	r := &round{survey: newSurvey(next, statuses), elapsed: elapsed, before: p.held, held: map[finding]time.Duration{}, shunned: p.shunned}
+	r := &round{survey: newSurvey(next, statuses), elapsed: elapsed, before: p.held, held: map[finding]time.Duration{}, shunned: p.shunned, read: p.Read}
 	r.recallShunned()
 	r.findStalls()
 	r.markLost()

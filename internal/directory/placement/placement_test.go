@@ -377,7 +377,7 @@ func TestOperationsSayWhatTheyWaitFor(t *testing.T) {
 		"move 1 | from node 3 to node 4 | "+arrival, split+"the move of partition 1", "move 0 | from node 3 to node 4 | "+arrival)
 	w.settle(patient)
 	w.must(placement.SetReplicas(w.layout, 1))
-	expect("replicas 1 | 0 of 3 groups done | its turn")
+	expect("replicas 1 | 0 of 3 groups done | a scrub of the replicas of partition 1 that are to stay")
 	w.settle(patient)
 	expect()
 }

@@ -100,7 +100,7 @@ func (r *round) gather(g *group) {
 	switch unwanted := slices.IndexFunc(others, func(n *node) bool { return !n.wanted() }); {
 	case len(others) == 0 || g.obstacle() != "" || !r.hasRoom(g):
 	case len(others) < len(g.members):
-		r.move(g, "it has too many replicas", others, nil)
+		r.lower(g, others)
 	case unwanted >= 0:
 		r.replace(g, others[unwanted])
 	case r.seat.isOpen() && r.seat.hasRoom() && r.seat.hasSpaceFor(g):

@@ -3,11 +3,13 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"keelson.dev/keelson/api"
 )
 
 // An operation waits for all of a group's replicas to be well, but not for ever. A replica whose node answers, and that
-// stays unwell for Settings.ReplaceAfterMs, has stalled, whatever the reason. If it holds up an operation, it is replaced.
-// Its node is then shunned: replicas go there only if they can go nowhere else.
+// stays unwell for Settings.ReplaceAfterMs, has stalled, whatever the reason. It is replaced if it holds up an operation, or
+// needs rebuilding. Its node is then shunned: replicas go there only if they can go nowhere else.
 
 const (
 	// leastPatience leaves a sound replica the time to open and to join, however short the setting is.
@@ -53,7 +55,19 @@ func (g *group) isCatchingUp(n *node) bool {
 	if r != nil && r.Role != "stopped" && slices.Contains(g.report.GetPreparingSnapshotsFor(), n.Id) {
 		return true
 	}
-	return r.GetReceivingSnapshot() || r.GetRole() == "learner" && r.Leader != 0
+	return r.GetReceivingSnapshot() || r.GetRole() == "learner" && r.Leader != 0 && !g.hasOutrun(r)
+}
+
+// hasOutrun is true of a replica that the leader's log no longer reaches, so that only a snapshot helps it.
+func (g *group) hasOutrun(r *api.ReplicaStatus) bool {
+	return r.GetCommitIndex()+1 < g.report.GetFirstIndex()
+}
+
+// needsRebuilding leaves out a replica that only trails, since a move would add to the load. It also leaves out one whose
+// state differs from another's, which may be the sound one.
+func (g *group) needsRebuilding(n *node) bool {
+	r := n.replica(g.Id)
+	return !r.TakesPart() || r.Damage != "" || g.hasOutrun(r)
 }
 
 // recallShunned marks the nodes that are still shunned.

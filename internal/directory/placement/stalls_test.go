@@ -47,7 +47,7 @@ func TestEachShunnedNodeGetsItsTurnIfThereIsNoOther(t *testing.T) {
 	}
 }
 
-func TestAStalledReplicaIsReplacedOnlyIfAnOperationWaitsForIt(t *testing.T) {
+func TestAStalledReplicaGoesToANodeWithoutRoomOnlyIfAnOperationWaitsForIt(t *testing.T) {
 	t.Parallel()
 	split := func(w *world) { w.must(placement.Split(w.layout, nil, &api.Split{Partition: 1})) }
 	for name, begin := range map[string]func(*world){
@@ -72,7 +72,7 @@ func TestAStalledReplicaIsReplacedOnlyIfAnOperationWaitsForIt(t *testing.T) {
 			w := newWorld(t, 1, 3, "", "", "")
 			w.layout.Settings.BalanceAfterMs = 0
 			w.join("", "", "")
-			w.full[3] = true
+			w.full[3], w.spare = true, map[uint32]int64{4: -1, 5: -1, 6: -1}
 			if w.run(patient); len(w.notes) > 0 {
 				t.Fatalf("a full disk alone leads to %q", w.notes)
 			}
@@ -80,6 +80,39 @@ func TestAStalledReplicaIsReplacedOnlyIfAnOperationWaitsForIt(t *testing.T) {
 			w.settle(patient)
 			w.requireDone()
 		})
+	}
+}
+
+func TestAReplicaThatCannotMendIsRebuiltOnASpareNode(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		replica *api.ReplicaStatus
+		moves   bool
+	}{
+		"it keeps stopping":              {&api.ReplicaStatus{Role: "stopped", Problem: "no space"}, true},
+		"it takes no snapshot":           {&api.ReplicaStatus{Role: "follower", CommitIndex: 5}, true},
+		"a learner takes no snapshot":    {&api.ReplicaStatus{Role: "learner", Leader: 1, CommitIndex: 5}, true},
+		"its damage cannot be mended":    {&api.ReplicaStatus{Role: "follower", CommitIndex: 200, Problem: "rot", Damage: "rot"}, true},
+		"it fetches a snapshot":          {&api.ReplicaStatus{Role: "follower", CommitIndex: 5, ReceivingSnapshot: true}, false},
+		"it only trails":                 {&api.ReplicaStatus{Role: "follower", CommitIndex: 200}, false},
+		"its state differs from another": {&api.ReplicaStatus{Role: "follower", CommitIndex: 200, Problem: "digests differ"}, false},
+	} {
+		w := newWorld(t, 1, 3, "", "", "")
+		w.join("")
+		w.layout.Settings.BalanceAfterMs, w.groups[1].leader = 0, 1
+		w.report()
+		of := func(node uint32) **api.ReplicaStatus {
+			all := w.statuses[node].Replicas
+			return &all[slices.IndexFunc(all, func(r *api.ReplicaStatus) bool { return r.Partition == 1 })]
+		}
+		(*of(1)).FirstIndex, (*of(1)).Behind, (*of(2)).CommitIndex = 100, []uint32{3}, 900
+		c.replica.Partition, *of(3) = 1, c.replica
+		if d := w.decideFor(290); len(d.Notes) > 0 {
+			t.Errorf("%s: too soon: %q", name, d.Notes)
+		}
+		if p := w.decideFor(patient).Layout.Partition(1); slices.Equal(p.GetArriving(), []uint32{4}) != c.moves {
+			t.Errorf("%s: %v", name, p)
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type world struct {
 	unsaved map[uint32]bool
 	// full nodes answer, but their replicas are stopped.
 	full map[uint32]bool
+	// asked has the replicas that the planner has called unread. Each passes its scrub after a while, unless it is rotten.
+	asked, rotten map[placement.Replica]bool
 	// spare is the room that some nodes have with no replica.
 	spare map[uint32]int64
 	// uselessMs is, by node and partition, for how long in all a status has shown no voter or a layout that is too old.
@@ -87,7 +89,7 @@ func newWorld(t tester, partitions, replicas int, zones ...string) *world {
 	}
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(1, 2)), layout: layout, groups: map[uint32]*group{}, down: map[uint32]bool{}, unheard: map[uint32]bool{},
-		full: map[uint32]bool{}, uselessMs: map[[2]uint32]int64{},
+		asked: map[placement.Replica]bool{}, full: map[uint32]bool{}, uselessMs: map[[2]uint32]int64{},
 		rate: nothing, size: nothing, freshness: 1, statuses: placement.Statuses{}, lastNode: uint32(len(zones)),
 	}
 	w.found()
@@ -166,7 +168,11 @@ func (w *world) round() (decided bool) {
 		w.advance(p)
 	}
 	w.report()
+	w.scrub()
 	d := w.planner.Decide(w.layout, w.statuses, time.Second)
+	for _, r := range d.Unread {
+		w.asked[r] = true
+	}
 	w.notes = append(w.notes, d.Notes...)
 	if d.Layout != nil {
 		w.check(d.Layout)
@@ -181,6 +187,25 @@ func (w *world) round() (decided bool) {
 		delete(w.statuses, h.To)
 	}
 	return len(d.Notes) > 0
+}
+
+// scrub does what the controller and the nodes do about unread replicas.
+func (w *world) scrub() {
+	if w.planner.Read == nil {
+		w.planner.Read = map[placement.Replica]bool{}
+	}
+	for _, p := range w.layout.Partitions {
+		for _, id := range p.Hosts() {
+			switch r := (placement.Replica{Partition: p.Id, Node: id}); {
+			case len(w.asked) == 0:
+			case len(p.Nodes) <= int(w.layout.Replicas):
+				delete(w.asked, r)
+				delete(w.planner.Read, r)
+			case w.asked[r] && !w.rotten[r] && w.random.IntN(3) == 0:
+				w.planner.Read[r] = true
+			}
+		}
+	}
 }
 
 func (w *world) up(nodes []uint32) []uint32 {
@@ -252,6 +277,9 @@ func (w *world) replica(partition uint32, g *group, node uint32) *api.ReplicaSta
 	if g.leader == node {
 		r.Role = "leader"
 	}
+	if this := (placement.Replica{Partition: partition, Node: node}); w.rotten[this] && w.asked[this] {
+		r.Damage, r.Problem = "rot", "rot"
+	}
 	if g.leader != node || partition == directory.ID {
 		return r
 	}
@@ -302,8 +330,18 @@ func (w *world) check(next *api.Layout) {
 			}
 		case slices.Equal(old.Nodes, p.Nodes):
 			require(p.Placed == old.Placed, "%v says that its nodes changed", p)
+		case isCalledOff(old, p):
+			require(p.Placed == next.Version, "%v does not say that its nodes changed", p)
 		default:
 			w.moves++
+			for _, id := range p.Nodes {
+				read := w.planner.Read[placement.Replica{Partition: p.Id, Node: id}]
+				require(len(p.Nodes) >= len(old.Nodes) || read || !w.saysItVotes(id, p.Id), "%v counts on node %d, which has not been read", p, id)
+			}
+			for _, id := range old.Leaving {
+				isKept := slices.Contains(p.Nodes, id) || len(p.Nodes) >= int(next.Replicas) || len(old.Leaving) <= len(old.Arriving)
+				require(isKept || nodes[id].Lost || !w.saysItVotes(id, p.Id), "%v has too few replicas, and gives up that of node %d", p, id)
+			}
 			require(p.Placed == next.Version, "%v does not say that its nodes changed", p)
 			require(len(p.Nodes) >= min(len(old.Nodes), int(next.Replicas)), "%v has too few replicas", p)
 			for _, id := range p.Nodes {
@@ -318,6 +356,12 @@ func (w *world) check(next *api.Layout) {
 	require(slot == api.DirectorySlot+1, "the slots end at %d", slot)
 }
 
+// isCalledOff is true if a group that was to have fewer replicas has only taken back nodes that were leaving.
+func isCalledOff(old, next *api.Partition) bool {
+	return len(old.Leaving) > len(old.Arriving) && len(next.Nodes) > len(old.Nodes) && slices.Equal(next.Nodes[:len(old.Nodes)], old.Nodes) &&
+		len(next.Hosts()) == len(old.Hosts())
+}
+
 // isOutOfOrder is true of a node that is silent. One that answers must have a replica that does not vote, and
 // must be unwanted, or have been of no use for as long as a dead node is waited for.
 func (w *world) isOutOfOrder(node, partition uint32) bool {
@@ -327,7 +371,7 @@ func (w *world) isOutOfOrder(node, partition uint32) bool {
 }
 
 func (w *world) saysItVotes(node, partition uint32) bool {
-	return slices.ContainsFunc(w.statuses[node].GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Partition == partition && r.TakesPart() })
+	return slices.ContainsFunc(w.statuses[node].GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Partition == partition && r.TakesPart() && r.Damage == "" })
 }
 
 // counts are how many replicas of data partitions each node has, and how many it leads.

@@ -6,6 +6,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/peers"
 )
@@ -16,10 +17,8 @@ func (m *Member) mayRebuild(ctx context.Context, partition uint32, damaged *host
 	layout := m.Layout()
 	hosts := layout.Partition(partition).GetNodes()
 	peers.Survey(hosts, func(id uint32) error {
-		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
-		defer cancel()
-		_, err := m.cfg.Peers.Only(layout, id).Cluster(layout.Addr(id)).Scrub(ctx, &api.Scrub{Partition: partition, MaxAgeMs: time.Since(found).Milliseconds()})
-		return err // A node that missed this is asked again next time.
+		// A node that missed this is asked again next time.
+		return m.Scrub(ctx, id, &api.Scrub{Partition: partition, MaxAgeMs: time.Since(found).Milliseconds()})
 	})
 	statuses := m.AskSome(ctx, layout, hosts)
 	may, successor := placement.MayRebuild(layout, statuses, partition, m.ID, time.Since(found).Milliseconds())
@@ -27,4 +26,14 @@ func (m *Member) mayRebuild(ctx context.Context, partition uint32, damaged *host
 		_ = damaged.HandOverTo(ctx, successor) // likewise
 	}
 	return may
+}
+
+// Scrub has a node begin to read one of its replicas.
+func (m *Member) Scrub(ctx context.Context, node uint32, wish *api.Scrub) error {
+	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+	defer cancel()
+	return m.detours.Try(ctx, node, func(ctx context.Context, way detour.Way) error {
+		_, err := m.client(node, way).Cluster(m.Layout().Addr(node)).Scrub(ctx, wish)
+		return err
+	})
 }
