@@ -190,6 +190,7 @@ func (n *Node) apply(layout *api.Layout) (*api.Layout, error) {
 
 // takePlace makes the node a member, if the layout has its address.
 func (n *Node) takePlace(layout *api.Layout) error {
+	onlyHolder := n.isOnlyHolder(layout)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	own := layout.NodeAt(n.Addr())
@@ -198,7 +199,7 @@ func (n *Node) takePlace(layout *api.Layout) error {
 	}
 	if used, err := n.folder.HasReplicas(); err != nil {
 		return err
-	} else if !used && placement.OnlyHolder(layout) == own.Id { // It has nothing to rebuild from, and would shut the real one out.
+	} else if !used && onlyHolder { // It has nothing to rebuild from, and would shut the real one out.
 		return fmt.Errorf("this address is that of node %d, which holds the only replicas of cluster %s, so an empty node cannot take its place: "+
 			"start it on its own folder, or restore a backup into a new cluster", own.Id, layout.ClusterId)
 	}
@@ -209,4 +210,22 @@ func (n *Node) takePlace(layout *api.Layout) error {
 		n.logger.Warn("this address is part of a cluster, so the node takes up its place there", "cluster", layout.ClusterId)
 	}
 	return n.adopt(&nodepb.Identity{Node: own.Id, Layout: layout}, false)
+}
+
+// isOnlyHolder tells whether no other node is known to vote in any group. It asks those to which groups are moving, since
+// the directory notes their arrival only later, and may need this node for that.
+func (n *Node) isOnlyHolder(layout *api.Layout) bool {
+	if own := layout.NodeAt(n.Addr()); own == nil || placement.OnlyHolder(layout) != own.Id {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, peers.AskTime)
+	defer cancel()
+	arriving := slices.DeleteFunc(slices.Clone(layout.Nodes), func(other *api.Node) bool {
+		return other.Addr == n.Addr() || len(layout.PartitionsOn(other.Id)) == 0
+	})
+	votes := func(r *api.ReplicaStatus) bool { return slices.Contains(r.Holding.GetVoters(), r.MemberId) }
+	return !slices.Contains(peers.Survey(arriving, func(other *api.Node) bool {
+		status, _ := n.peers.Cluster(other.Addr).LocalStatus(ctx, &api.Empty{}) // One that does not answer is asked again.
+		return status.GetClusterId() == layout.ClusterId && slices.ContainsFunc(status.Replicas, votes)
+	}), true)
 }

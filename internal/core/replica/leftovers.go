@@ -131,7 +131,7 @@ var errIrreplaceable = errors.New("no peer has a copy to rebuild this replica fr
 
 // checkReplaceable stops an empty replica if the folder that it has set aside is one that the group cannot do without. The fault may have passed.
 func (r *Replica) checkReplaceable() {
-	if r.log != nil || len(r.leftover) == 0 || r.ticks < retryDamagedTicks || r.incoming != nil || r.isSuperseded() {
+	if r.log != nil || len(r.leftover) == 0 || r.ticks < retryDamagedTicks || r.incoming != nil || r.refusedOffer.clearing || r.isSuperseded() {
 		return
 	}
 	h, _ := parseDamaged(slices.Max(r.leftover))

@@ -172,6 +172,8 @@ func (r *Replica) waiting() string {
 	case r.incoming != nil:
 		in := r.incoming
 		return fmt.Sprintf("waiting for a snapshot from node %d: %d of %d files to go", nodeOf(in.offer.From), in.left(), len(in.offer.Files))
+	case r.lacksRoom() != "":
+		return r.lacksRoom()
 	case r.isLeftBehind():
 		return "the group has moved to other nodes"
 	case r.isHeir():

@@ -47,6 +47,8 @@ type scrubs struct {
 	unreadSince time.Time
 	damage      error
 	rebuilding  bool
+	// lacking is how many bytes the disk is short of, for the copy that would replace a damaged state.
+	lacking int64
 	// wanted holds a token if another scrub is to begin at once.
 	wanted chan struct{}
 }
@@ -66,6 +68,18 @@ func (h *Hosted) Scrub(maxAge time.Duration) {
 			}
 		})
 	}
+}
+
+// HasRoomToRebuild tells whether the disk would hold a copy of that size, in place of a damaged state of this one.
+func (h *Hosted) HasRoomToRebuild(copyBytes, ownBytes uint64) bool {
+	var lacking int64
+	if h.cfg.Room != nil && h.cfg.Room.Space().Total > 0 {
+		lacking = int64(copyBytes) - int64(ownBytes) - h.cfg.Room.Space().Free
+	}
+	if l, _ := h.current(); l != nil {
+		l.scrubs.locked(func() { l.scrubs.lacking = lacking })
+	}
+	return lacking <= 0
 }
 
 // keepScrubbing lasts as long as this life of the replica.
@@ -209,7 +223,11 @@ func (s *scrubs) report(status *api.ReplicaStatus) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.damage != nil {
-		status.Damage, status.Rebuilding = "damaged, and waiting until the other replicas can rebuild it: "+s.damage.Error(), s.rebuilding
+		until := "the other replicas can rebuild it"
+		if s.lacking > 0 {
+			until = fmt.Sprintf("its disk has %d more bytes for a new copy, or there is a spare node", s.lacking)
+		}
+		status.Damage, status.Rebuilding = fmt.Sprintf("damaged, and waiting until %s: %v", until, s.damage), s.rebuilding
 		status.Problem = cmp.Or(status.Problem, status.Damage)
 	} else if !s.passed.IsZero() {
 		status.ScrubAgeMs = new(time.Since(s.passed).Milliseconds())

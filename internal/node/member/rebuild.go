@@ -25,7 +25,17 @@ func (m *Member) mayRebuild(ctx context.Context, partition uint32, damaged *host
 	if successor != 0 {
 		_ = damaged.HandOverTo(ctx, successor) // likewise
 	}
-	return may
+	var copyBytes, ownBytes uint64
+	for id, status := range statuses {
+		for _, r := range status.Replicas {
+			if r.Partition == partition && id == m.ID {
+				ownBytes = r.Bytes
+			} else if r.Partition == partition && r.Leads() {
+				copyBytes = r.Bytes
+			}
+		}
+	}
+	return damaged.HasRoomToRebuild(copyBytes, ownBytes) && may
 }
 
 // Scrub has a node begin to read one of its replicas.
