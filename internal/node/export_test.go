@@ -1,6 +1,7 @@
 package node
 
 import (
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/lobby"
 )
@@ -10,3 +11,6 @@ func (n *Node) Needs() map[string]access.Need { return n.routes().Needs() }
 
 // Clients is what the node's clients hold.
 func (n *Node) Clients() lobby.Usage { return n.lobby.Usage() }
+
+// TakePlace is the last step of joining.
+func (n *Node) TakePlace(layout *api.Layout) error { return n.takePlace(layout) }

@@ -7,8 +7,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
@@ -121,5 +126,44 @@ func TestAClusterGrowsFromOneNodeAndGoesBackToOneUnderLoad(t *testing.T) {
 	client = connect(t, c.Addrs[next-1])
 	for i := range written {
 		client.expect(linearizable, fmt.Sprint(i), "kept")
+	}
+}
+
+func TestGoingDownToOneReplicaKeepsNoDamagedCopy(t *testing.T) {
+	t.Parallel()
+	var rotten atomic.Bool
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: func(i int, cfg *node.Config) {
+		founder := fmt.Sprintf("partition-1/member-%08x%08x", 1, i+1)
+		cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if i == 0 && rotten.Load() && op.Kind == errorfs.OpOpen && strings.Contains(op.Path, founder) && strings.HasSuffix(op.Path, "log/manifest") {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}})
+	connect(t, c.Addrs...).put("key", "kept")
+	c.Await("the first scrub", func() bool { return scrubbed(t.Context(), c).GetScrubAgeMs() > 1000 })
+	damaged := scrubbed(t.Context(), c).MemberId
+	rotten.Store(true)
+	layout := awaitRest(c, 0, sure(admin(c.Addrs[0]).SetReplicas(t.Context(), &api.SetReplicas{Replicas: 1})))
+	if placement.OnlyHolder(layout) == 1 && scrubbed(t.Context(), c).MemberId == damaged {
+		t.Fatal("only the damaged copy is left")
+	}
+	connect(t, c.Addrs...).expect(linearizable, "key", "kept")
+}
+
+// The layout is that of the moment after the groups have grown, and before the directory has noted it.
+func TestAWipedFirstNodeTakesItsPlaceOnceOthersVote(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	connect(t, c.Addrs...).put("key", "kept")
+	c.Stop(0)
+	layout := proto.CloneOf(c.Layout)
+	for _, p := range layout.Partitions {
+		p.Arriving = []uint32{2, 3}
+	}
+	empty, _ := start(t, node.Config{Advertise: c.Addrs[0]})
+	if err := empty.TakePlace(layout); err != nil || empty.Layout() == nil {
+		t.Fatalf("it has not taken its place: %v", err)
 	}
 }

@@ -172,3 +172,31 @@ func TestTheOnlyVoterKeepsADamagedDiskWhileItsGroupGrows(t *testing.T) {
 	}
 	g.awaitLeader(1)
 }
+
+func TestAReplicaRecomputesItsStoresOwnRowsAndStaysTheSameMember(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		g := newGroup(t, 1, size, smallLog, repeatable)
+		g.write(300)
+		g.kill(1)
+		disk, found := g.Node(1).Disk(), false
+		var dir string
+		for _, file := range g.files(1, ".sst") {
+			for range 2 { // The second flip takes the first back.
+				if dir = disk.PathDir(file); !found && g.Node(1).FlipBit(file, 0) == nil {
+					found = store.CanRecompute(disk, dir, nil)
+				}
+			}
+		}
+		if !found {
+			t.Fatal("no file has only rows that were replaced since")
+		}
+		g.start(1)
+		g.write(1500) // A compaction meets the file.
+		g.settle()
+		g.requireFounder(1)
+		g.kill(1)
+		if err := store.Verify(g.Node(1).Disk(), dir); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -51,6 +51,9 @@ type group struct {
 	losses   []loss
 	givenUp  map[uint32]uint64 // by node: a member whose history a vouch has given up
 
+	// room, unless it is nil, gives how much of a snapshot a node may fetch.
+	room func(node uint32) int64
+
 	readmitsNobody bool
 	overtaken      bool // what heirs are told
 }

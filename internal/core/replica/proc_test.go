@@ -111,6 +111,7 @@ func newProc(g *group, id uint32, process *virtual.Process) *proc {
 	p.After(g.Draw(virtual.Span{Max: replica.TickInterval}), func() {
 		p.Every(replica.TickInterval, func() {
 			if p.r != nil {
+				p.limitDisk()
 				p.r.Tick()
 			}
 		})
@@ -131,6 +132,8 @@ func (p *proc) open() {
 		p.err = err
 		p.g.note("node %d cannot open: %v", p.id, err)
 		p.After(reopenDelay, p.open)
+	} else {
+		p.limitDisk()
 	}
 }
 

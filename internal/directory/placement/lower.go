@@ -24,7 +24,7 @@ func (r *round) lower(g *group, dropped []*node) {
 // callOffLowering takes back the nodes that are leaving g, if too few would stay besides a broken one, which may be nil.
 // They count as arriving, since the group may have let them go already.
 func (r *round) callOffLowering(g *group, broken *node) (calledOff bool) {
-	if !g.Resizing || g.leader == nil || len(g.members)-choose(broken != nil, 1, 0) >= int(r.layout.Replicas) {
+	if !g.Resizing || len(g.members)-choose(broken != nil, 1, 0) >= int(r.layout.Replicas) {
 		return false
 	}
 	var back []*node

@@ -65,6 +65,8 @@ type cluster struct {
 	// directoryBack is when the directory will answer again. deaf nodes hear of no layout.
 	directoryBack time.Duration
 	deaf          map[uint32]bool
+	// cramped is a server whose disk has no room for a snapshot beside an old state.
+	cramped uint32
 	// down servers are dead or removed, and are not started again.
 	down map[uint32]bool
 	// stray is a server that runs from a folder with another history, and so runs no replica here. The others know it.

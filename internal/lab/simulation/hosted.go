@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,7 +35,9 @@ type hosted struct {
 	lingering bool
 	// answered is set by its first reply since it was opened.
 	answered bool
-	decoder  partition.Decoder
+	// wasCramped is true until it has been told that it has room again.
+	wasCramped bool
+	decoder    partition.Decoder
 	// rowsAt is when it next draws its wish for rows, and counted is what the run's counts have of them.
 	rowsAt  time.Duration
 	counted replica.RowsCounts
@@ -50,6 +54,7 @@ func newHosted(s *server, partition uint32) *hosted {
 // tick leaves a resting replica alone, as a node does, so that only its own waits can wake it.
 func (h *hosted) tick() {
 	h.tendRows()
+	h.limitDisk()
 	if h.partition != nil && h.partition.Rest() > 0 {
 		h.s.c.counts["ticks at rest"]++
 	} else {
@@ -76,12 +81,30 @@ func (h *hosted) open() {
 		h.After(reopenDelay, h.open)
 		return
 	}
+	h.limitDisk()
 	if window := h.s.c.window; window != nil {
 		p.SetWindow(*window)
 	}
 	if pacing := h.s.c.pacing; pacing != nil {
 		p.SetPacing(*pacing)
 	}
+}
+
+// limitDisk leaves a replica on the cramped server room for half of its leader's state, unless it has none of its own.
+func (h *hosted) limitDisk() {
+	c := h.s.c
+	if h.partition == nil || c.cramped != h.s.id && !h.wasCramped {
+		return
+	}
+	limits := replica.DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, Snapshot: math.MaxInt64}
+	names, _ := c.Node(h.s.id).Disk().List(folderOf(h.Group)) // A folder that is missing has none.
+	if h.wasCramped = c.cramped == h.s.id; h.wasCramped && strings.Contains(strings.Join(names, " "), "member-") {
+		limits.Snapshot = 0
+		if leader := c.leader(h.Group); leader != nil && leader.partition != nil {
+			limits.Snapshot = int64(leader.partition.Load().Bytes / 2)
+		}
+	}
+	h.partition.LimitDisk(limits)
 }
 
 func (h *hosted) close() {

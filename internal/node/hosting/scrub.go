@@ -18,6 +18,7 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/storage/raftlog"
 	"keelson.dev/keelson/internal/storage/scrub"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // A scrub reads all of a replica's files to find damage before anything needs them. A replica that finds some goes on
@@ -187,6 +188,10 @@ func (l *loop) repair(part *scrub.Part, damage error) {
 	l.logger.Error("a scrub has found damage; the replica will be rebuilt once its group can do without it", "error", damage)
 	found, s := time.Now(), &l.scrubs
 	s.locked(func() { s.damage = damage })
+	if l.stopToRecompute(damage) {
+		<-l.ctx.Done()
+		return
+	}
 	mayRebuild := func() bool { return l.cfg.MayRebuild(l.ctx, l.Hosted, found) }
 	fs, checked := l.cfg.ScrubPace.FS(l.ctx, l.cfg.Replica.FS), found
 	// No stall makes the log's synced bytes look wrong. If they are right later, they have been written anew, and the disk is no better.
@@ -216,6 +221,22 @@ func (l *loop) repair(part *scrub.Part, damage error) {
 	if l.ctx.Err() == nil {
 		s.locked(func() { s.damage, s.passed = nil, time.Time{} })
 	}
+}
+
+// stopToRecompute is for a lone voter, which is never rebuilt. It keeps its folder when it stops, and mends what it can.
+func (l *loop) stopToRecompute(damage error) bool {
+	var (
+		lone  bool
+		check func() bool
+	)
+	if !store.IsDamage(damage) || !l.do(func() { lone, check = l.partition.IsLoneVoter(), l.partition.RecomputeCheck() }) || !lone || !check() {
+		return false
+	}
+	return l.do(func() {
+		if lone = l.partition.IsLoneVoter(); lone {
+			l.partition.Rebuild(damage)
+		}
+	}) && lone
 }
 
 // report adds what the scrubs have found to a status.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -40,13 +39,18 @@ func (d *disk) anchor(b *pebble.Batch, p *part) error {
 	if *noRow {
 		return b.Delete(key, nil)
 	}
-	value, closer, err := d.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		*noRow = true
-		return b.Delete(key, nil)
-	} else if err != nil {
-		return err
+	var err error
+	*noRow, err = d.restate(b, key)
+	return err
+}
+
+// restate adds to a batch what the store has for a key already.
+func (d *disk) restate(b *pebble.Batch, key []byte) (noRow bool, _ error) {
+	switch value, found, err := d.getRow(key); {
+	case err != nil:
+		return false, err
+	case found:
+		return false, b.Set(key, value, nil)
 	}
-	defer closer.Close()
-	return b.Set(key, value, nil)
+	return true, b.Delete(key, nil)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	pebblerecord "github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
@@ -55,17 +56,22 @@ func (s *Store) VerifyFile(fs vfs.FS, path string) error {
 }
 
 // liveFiles names the tables and blob files. The folder also has some that are half written, or about to be deleted.
-func (d *disk) liveFiles() map[string]bool {
-	levels, err := d.db.SSTables()
-	must(err) // Without options, it reads nothing.
+func (d *disk) liveFiles(filter ...pebble.SSTablesOption) map[string]bool {
+	levels, err := d.db.SSTables(filter...)
+	must(err) // It reads nothing.
 	names := map[string]bool{}
-	for _, tables := range levels {
-		for _, table := range tables {
-			names[table.BackingSSTNum.String()+tableSuffix] = true
-			for _, id := range table.GetBlobReferenceFiles() { // No blob file is rewritten, so its id is its number.
-				names[fmt.Sprintf("%06d%s", uint64(id), blobSuffix)] = true
-			}
+	for _, table := range slices.Concat(levels...) {
+		for _, name := range namesOf(table) {
+			names[name] = true
 		}
+	}
+	return names
+}
+
+func namesOf(table pebble.SSTableInfo) []string {
+	names := []string{table.BackingSSTNum.String() + tableSuffix}
+	for _, id := range table.GetBlobReferenceFiles() { // No blob file is rewritten, so its id is its number.
+		names = append(names, fmt.Sprintf("%06d%s", uint64(id), blobSuffix))
 	}
 	return names
 }

@@ -344,6 +344,24 @@ var bugs = []bug{
 	{"replay-skips-cuts", []edit{
 		{"internal/core/replica/replay.go", "k == kindMembers || k == kindDigest", "k == kindMembers || k == kindDigest || k == kindCopy"},
 	}},
+	{"full-follower-gives-up-its-vote", []edit{
+		{"internal/core/replica/fetch_room.go", "if r.log == nil && len(r.leftover) > 0 &&", "if r.log != nil { r.Fail(errDamaged) } else if"},
+	}},
+	{"damaged-folder-makes-no-way", []edit{
+		{"internal/core/replica/fetch_room.go", "if lacking > 0 {", "if true {"},
+	}},
+	{"given-up-folder-makes-way", []edit{
+		{"internal/core/replica/fetch_room.go", "return !group.holds(f, name, files)", "return !group.holds(f, name, files) && false"},
+	}},
+	{"lowering-reads-nothing", []edit{
+		{"internal/directory/placement/lower.go", "if len(r.Unread) == before {", "if len(r.Unread) >= before {"},
+	}},
+	{"lowering-is-never-called-off", []edit{
+		{"internal/directory/placement/lower.go", "if len(back) == 0 ||", "if len(back) >= 0 ||"},
+	}},
+	{"recomputed-catalog-has-a-gap", []edit{
+		{"internal/storage/store/recompute.go", "if len(images[from]) > 0 {", "if len(images[from]) > 0 && from > 0 {"},
+	}},
 	{"backup-copies-a-later-state", []edit{
 		{"internal/core/replica/flush.go", " || r.copies.due != nil", ""},
 	}},
@@ -397,5 +415,11 @@ var pointedTests = map[string]pointedTest{
 	"rousing-cuts-the-lease-short":    {"./internal/core/view/workflow", "TestADozeKeepsNoRunWithADeadWorker"},
 	"stale-read-in-the-wrong-half":    {"./internal/core/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
 	"retention-counts-on-log-time":    {"./internal/lab/simulation", "TestRecordsKeepTheirAgeWhenLogTimeCatchesUp"},
+	"full-follower-gives-up-its-vote": {simulator, "TestAFollowerWithoutRoomForASnapshotBreaksNoPromise"},
+	"damaged-folder-makes-no-way":     {simulator, "TestARebuildWithoutRoomForTwoCopiesBreaksNoPromise"},
+	"given-up-folder-makes-way":       {"./internal/core/replica", "TestADamagedFolderThatAVouchGaveUpMakesNoWay"},
+	"lowering-reads-nothing":          {"./internal/directory/placement", "TestNoReplicaGoesWhileOneThatIsToStayIsRotten"},
+	"lowering-is-never-called-off":    {"./internal/directory/placement", "TestALoweringIsCalledOffIfTooFewWouldStay"},
+	"recomputed-catalog-has-a-gap":    {"./internal/storage/store", "TestRotInTheSavedCatalogOrFiltersIsRecomputed"},
 	"backup-copies-a-later-state":     {"./internal/core/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
 }
