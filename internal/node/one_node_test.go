@@ -7,12 +7,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
@@ -132,14 +129,8 @@ func TestAClusterGrowsFromOneNodeAndGoesBackToOneUnderLoad(t *testing.T) {
 func TestGoingDownToOneReplicaKeepsNoDamagedCopy(t *testing.T) {
 	t.Parallel()
 	var rotten atomic.Bool
-	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: func(i int, cfg *node.Config) {
-		founder := fmt.Sprintf("partition-1/member-%08x%08x", 1, i+1)
-		cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if i == 0 && rotten.Load() && op.Kind == errorfs.OpOpen && strings.Contains(op.Path, founder) && strings.HasSuffix(op.Path, "log/manifest") {
-				return syscall.EIO
-			}
-			return nil
-		}))
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: func(_ int, cfg *node.Config) {
+		cfg.FS = rotsInFirstFounder(&rotten)
 	}})
 	connect(t, c.Addrs...).put("key", "kept")
 	c.Await("the first scrub", func() bool { return scrubbed(t.Context(), c).GetScrubAgeMs() > 1000 })

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -17,7 +18,7 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
-// scrubbed gives the status of partition 1 on a cluster's only node.
+// scrubbed gives the status of partition 1 on a cluster's first node.
 func scrubbed(ctx context.Context, c *nodetest.Cluster) *api.ReplicaStatus {
 	status, _ := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0])).LocalStatus(ctx, &api.Empty{})
 	for _, r := range status.GetReplicas() {
@@ -60,4 +61,51 @@ func TestAReadErrorThatPassesIsNotDamageForGood(t *testing.T) {
 	if damage := awaitScrub(t.Context(), c); damage != "" {
 		t.Fatal(damage)
 	}
+}
+
+// rotsInFirstFounder has a bad sector in node 1's replica of partition 1, until that is rebuilt.
+func rotsInFirstFounder(rotten *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		isFounders := strings.Contains(op.Path, "partition-1/member-0000000100000001")
+		if rotten.Load() && op.Kind == errorfs.OpOpen && isFounders && strings.HasSuffix(op.Path, "log/manifest") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func TestADamagedReplicaKeepsItsVoteUntilANewCopyFits(t *testing.T) {
+	t.Parallel()
+	var (
+		rotten atomic.Bool
+		taken  [3]atomic.Uint64
+	)
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: func(i int, cfg *node.Config) {
+		cfg.ScrubEvery, cfg.FS = 200*time.Millisecond, smallDisk{rotsInFirstFounder(&rotten), &taken[i]}
+	}})
+	connect(t, c.Addrs...).put("key", "value")
+	awaitScrub(t.Context(), c)
+	founder := scrubbed(t.Context(), c).MemberId
+	taken[0].Store(smallDiskBytes - 1<<20)
+	c.Await("the disk to be seen full", func() bool {
+		return sure(admin(c.Addrs[0]).LocalStatus(t.Context(), &api.Empty{})).GetDiskSpareBytes() < 0
+	})
+	rotten.Store(true)
+	waits := func(r *api.ReplicaStatus) bool {
+		return r.GetRole() == "follower" && strings.Contains(r.Damage, "more bytes for a new copy")
+	}
+	c.Await("the damage", func() bool {
+		r := scrubbed(t.Context(), c)
+		return waits(r) || r.GetMemberId() != founder
+	})
+	for range 30 {
+		if time.Sleep(100 * time.Millisecond); len(sure(filepath.Glob(c.Dir(0)+"/partition-1/member-00000001*"))) == 0 {
+			t.Fatal("it has given up its vote")
+		}
+	}
+	taken[0].Store(0)
+	c.Await("the rebuild", func() bool {
+		r := scrubbed(t.Context(), c)
+		return r.TakesPart() && r.MemberId != founder
+	})
 }

@@ -148,6 +148,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [OO3](OO3-a-panic-without-a-verdict.md) | In Go, a panic that rested on torn reads went on if their confirmation got no verdict. |
 | [OO4](OO4-a-timer-overtakes-a-delayed-job.md) | In `keelsontest`, a timer fired before a delayed job that was due up to 1% sooner. |
 | [OO5](OO5-a-follower-from-a-time-is-overtaken.md) | A follower that began at a time skipped records without an error. |
+| [OP12](OP12-too-few-replicas-give-up-a-sound-one.md) | A group that should have had three copies deleted one of its two. |
+| [OP14, OP22](OP14-OP22-no-room-for-a-snapshot.md) | A follower on a disk that was over half full never caught up, or gave up its vote in vain. |
+| [OP19](OP19-a-wiped-first-node-is-refused.md) | Just after a cluster had grown, its wiped first node was refused as the only holder. |
+| [OP20](OP20-rot-in-the-catalog-stops-a-partition.md) | One flipped bit in the saved catalog stopped a partition's only replica for good. |
 | [P1](P1-an-applied-write-said-not-applied.md) | A write that had applied failed with an error that matched `ErrNotApplied`. |
 | [P2](P2-two-calls-share-a-key-after-a-loss.md) | After a restore or a recovery, one payment got the idempotency key of another. |
 | [P2b](P2b-a-release-stands-for-its-loss.md) | After one recovery, a chain of runs was held at every link. |
@@ -170,6 +174,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [R1](R1-bad-sector.md) | A replica that met an unreadable sector stayed down for good. |
 | [R2, R3, O6](R2-R3-O6-no-way-out-of-a-standstill.md) | A group without a leader had no named way out. |
 | [R4](R4-snapshot-spreads-damage.md) | A snapshot carried one disk's damage to a sound replica. |
+| [RW2](RW2-a-lowering-keeps-a-damaged-copy.md) | Going from three replicas to one kept a copy that nobody had checked. |
 | [R5, S1](R5-S1-silent-nodes-are-fenced.md) | A node that was silent at a vouch or a refusal came back as if nothing had happened. |
 | [R5b](R5b-a-vouch-counts-as-a-loss.md) | After a vouch for an old disk, a call got the idempotency key of a lost one. |
 | [R5c](R5c-two-vouches-make-rival-histories.md) | A second vouch with clocks set back lost what was written after it. |

@@ -74,8 +74,9 @@ func (h *Hosted) Scrub(maxAge time.Duration) {
 // HasRoomToRebuild tells whether the disk would hold a copy of that size, in place of a damaged state of this one.
 func (h *Hosted) HasRoomToRebuild(copyBytes, ownBytes uint64) bool {
 	var lacking int64
-	if h.cfg.Room != nil && h.cfg.Room.Space().Total > 0 {
-		lacking = int64(copyBytes) - int64(ownBytes) - h.cfg.Room.Space().Free
+	if room := h.cfg.Room; room != nil && room.Space().Total > 0 {
+		space := room.Space() // The node's other replicas go on writing meanwhile.
+		lacking = int64(copyBytes) - int64(ownBytes) - (space.Free - space.Headroom()/2)
 	}
 	if l, _ := h.current(); l != nil {
 		l.scrubs.locked(func() { l.scrubs.lacking = lacking })
