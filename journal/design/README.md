@@ -10,6 +10,7 @@
 | [Log time](log-time.md) | Each entry carries two clocks: one that follows a majority, for timers, and one that never runs fast, for leases. Retention counts on a third, made from both. |
 | [Old and empty disks](old-disks.md) | A note in shared memory proves a disk current. Without it, a replica must hear from every peer before it votes. |
 | [Scrubbing](scrubbing.md) | Each replica reads its files daily. One that finds damage serves on until its leader is known to be whole. |
+| [Room for snapshots](room-for-snapshots.md) | No sound state is deleted for room. A damaged one makes way, and a replica that cannot mend moves to a spare node. |
 | [Getting over a fault](recovery.md) | A follower catches up at a set pace, and clients leave a silent node about as soon as its peers do. |
 | [Silent leaders](silent-leaders.md) | A busy node promises quick pings, and is given up on after 370 ms. Raft's time-out is unchanged. |
 | [An entry that kills](quarantine.md) | A replica that has died twice on one entry stays closed. The layout then tells all replicas to refuse the one command, if none has ever applied it. |
