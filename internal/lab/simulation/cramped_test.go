@@ -10,19 +10,25 @@ import (
 
 // A follower falls off its leaders' logs, and has no room for their snapshots. Then another node dies, and the disk grows.
 func TestAFollowerWithoutRoomForASnapshotBreaksNoPromise(t *testing.T) {
-	refusals := 0
 	playStory(t, 3, func(n *nemesis) {
-		id := n.frail[0]
+		id, dropsLog := n.frail[0], n.keepLogBytes == 1
+		last := n.replica(id, 1).partition.Status().LastIndex
 		n.keepDown(id)
-		n.Run(11*time.Second + n.upTo(2*time.Second))
+		n.runWhile(func() string {
+			if leader := n.leader(1); dropsLog && (leader == nil || leader.partition.Status().FirstIndex <= last+1) {
+				return "the log to be dropped"
+			}
+			return ""
+		})
 		n.cramped = id
 		n.revive(id)
-		n.Run(time.Second + n.upTo(3*time.Second))
-		for _, h := range n.servers[id].hosted {
-			if h.partition != nil && strings.Contains(h.partition.Status().Waiting, "too full") {
-				refusals++
+		n.runWhile(func() string {
+			if h := n.replica(id, 1); dropsLog && (h == nil || !strings.Contains(h.partition.Status().Waiting, "too full")) {
+				return "a snapshot to be turned down"
 			}
-		}
+			return ""
+		})
+		n.Run(n.upTo(2 * time.Second))
 		other := pick(n.cluster, without(n.serverIDs(), id))
 		n.keepDown(other)
 		n.Run(n.upTo(2 * time.Second))
@@ -30,9 +36,6 @@ func TestAFollowerWithoutRoomForASnapshotBreaksNoPromise(t *testing.T) {
 		n.awaitCommits(1, 2)
 		n.revive(other)
 	})
-	if refusals == 0 {
-		t.Error("no snapshot was turned down")
-	}
 }
 
 // The damaged folder takes the room of its replacement, and the node may crash while it deletes that.
