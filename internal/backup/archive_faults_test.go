@@ -35,6 +35,8 @@ func (f failing) Create(ctx context.Context, name string, data []byte) error {
 	return f.around(name, func() error { return f.Store.Create(ctx, name, data) })
 }
 
+func (f failing) Found(ctx context.Context) error { return objects.Found(ctx, f.Store) }
+
 var errFull = errors.New("the store is full")
 
 func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
@@ -80,13 +82,8 @@ func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
 	if now := sh.Shipped(); !now.Restorable.Before(now.Marked) {
 		t.Errorf("a mark without a base counts as restorable: %+v", now)
 	}
-	early, warned := startInMemory(t, emptyNode), ""
-	job := early.replayJob(store, time.Time{})
-	job.Progress = func(p backup.Progress) { warned += fmt.Sprint(p.Warning) }
-	s.check(errorOf(job.Restore(t.Context(), early.Addrs, 0)))
-	if early.requireChain(before); !strings.Contains(warned, "gap") {
-		t.Error("the restore has not told of the gap")
-	}
+	early := startInMemory(t, emptyNode)
+	early.requireLoss(early.replayJob(store, time.Time{}), "no whole base after it").requireChain(before)
 
 	noBases.Store(false)
 	sh.catchUp()
@@ -134,42 +131,26 @@ func TestAShipperThatDiesAtAnyWriteIsFollowedByAnother(t *testing.T) {
 	replayed(t, folder, time.Time{}).requireChain(length)
 }
 
-func TestOfTwoShippersOneFails(t *testing.T) {
+func TestAShipperThatWasFrozenAndReplacedBecomesTheSpare(t *testing.T) {
 	t.Parallel()
 	s := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	bucket, c := s.newBucket(), s.newChain()
-	first := s.ship(bucket, func(how *backup.Shipping) { how.MarkEvery = time.Second })
-	first.await("a base", func(now backup.Shipped) bool { return now.Bases > 0 })
-	second := s.ship(bucket)
-	winner, loser := first, second
-	select {
-	case <-second.ended:
-	case <-first.ended: // It was held up for seconds.
-		winner, loser = second, first
-	}
-	if err := loser.stop(); !errors.Is(err, marks.ErrTaken) {
-		t.Fatalf("the other shipper gives %v", err)
-	}
-	s.check(winner.stop())
-
-	// One that was frozen in a write, and has been replaced.
 	var frozen atomic.Bool
 	thaw := make(chan struct{})
 	stale := s.ship(failing{bucket, func(name string, create func() error) error {
-		if strings.HasPrefix(name, "marks/") && frozen.CompareAndSwap(false, true) {
+		if strings.HasPrefix(name, "marks/") {
+			frozen.Store(true)
 			<-thaw
 		}
 		return create()
-	}})
+	}}, func(how *backup.Shipping) { how.SpareAfter = time.Hour })
 	s.Await("the freeze", frozen.Load)
 	next := s.ship(bucket)
 	length := c.grow(5)
 	next.catchUp()
 	close(thaw)
-	if <-stale.ended; !errors.Is(stale.stop(), marks.ErrTaken) {
-		t.Fatalf("the thawed shipper gives %v", stale.stop())
-	}
-	s.check(next.stop())
+	stale.await("its wait", func(now backup.Shipped) bool { return now.IsSpare && now.Marks == 0 })
+	s.check(stale.stop(), next.stop())
 	replayed(t, bucket, time.Time{}).requireChain(length)
 }
 
@@ -336,13 +317,8 @@ func TestARestoreNeverStopsSilentlyAtABackupBeforeTheNewestMark(t *testing.T) {
 			s.check(os.Remove(record))
 		}
 	}
-	early, warned := startInMemory(t, emptyNode), ""
-	job := early.replayJob(store, time.Time{})
-	job.Progress = func(p backup.Progress) { warned += fmt.Sprint(p.Warning) }
-	s.check(errorOf(job.Restore(t.Context(), early.Addrs, 0)))
-	if early.requireChain(before); !strings.Contains(warned, "gap") {
-		t.Error("the restore has not told of the marks without a base")
-	}
+	early := startInMemory(t, emptyNode)
+	early.requireLoss(early.replayJob(store, time.Time{}), "no whole base after it").requireChain(before)
 }
 
 // Each start on the copy wins the same term, so only the entries themselves tell the two histories apart.

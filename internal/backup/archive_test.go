@@ -101,14 +101,19 @@ type shipping struct {
 }
 
 func (s site) ship(store objects.Store, adjust ...func(*backup.Shipping)) shipping {
+	return s.shipJob(s.storeJob(store, nil), adjust...)
+}
+
+func (s site) shipJob(job backup.Job, adjust ...func(*backup.Shipping)) shipping {
 	how := backup.Shipping{
-		MarkEvery: 40 * time.Millisecond, BaseEvery: time.Hour, Keep: time.Hour, BytesPerS: unpaced, Name: "a test", Logger: slog.New(slog.NewTextHandler(s.Output(), nil)),
+		MarkEvery: 40 * time.Millisecond, BaseEvery: time.Hour, Keep: time.Hour, BytesPerS: unpaced, SpareAfter: time.Second,
+		Name: "a test", Logger: slog.New(slog.NewTextHandler(s.Output(), nil)),
 	}
 	for _, change := range adjust {
 		change(&how)
 	}
 	ctx, cancel := context.WithCancel(s.Context())
-	sh := shipping{site: s, Shipper: s.storeJob(store, nil).Shipper(how), ended: make(chan struct{})}
+	sh := shipping{site: s, Shipper: job.Shipper(how), ended: make(chan struct{})}
 	var err error
 	go func() {
 		defer close(sh.ended)
@@ -280,7 +285,7 @@ func TestARecoveryIsAGap(t *testing.T) {
 	replayed(t, store, time.Time{}).requireChain(length)
 }
 
-func TestOnlyARestoredClusterGoesOnWithAnArchive(t *testing.T) {
+func TestOnlyARestoredClusterThatHasAdoptedItGoesOnWithAnArchive(t *testing.T) {
 	t.Parallel()
 	old := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1})
 	store := objects.Folder(t.TempDir())
@@ -297,6 +302,8 @@ func TestOnlyARestoredClusterGoesOnWithAnArchive(t *testing.T) {
 	}
 	requireRefused(startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1}))
 	heir := replayed(t, store, time.Time{})
+	requireRefused(heir)
+	heir.adopt(store)
 	c := heir.newChain()
 	c.length = length
 	sh = heir.ship(store)

@@ -37,13 +37,17 @@ type Job struct {
 	// Progress is called from many goroutines, one at a time.
 	Progress func(Progress)
 
-	// At has Restore replay the Store's archive up to the last mark at or before it. Number then names the base, unless it is 0.
+	// At has Restore take the Store's last mark or backup at or before it. Number then names the base, unless it is 0.
 	// With neither, Restore takes the newest mark or backup.
 	At time.Time
+	// AcceptLoss has Restore go on where it would fail with a LossError.
+	AcceptLoss bool
 	// Scratch is the folder in FS in which a replay makes one of its own.
 	Scratch string
 
 	base *basing
+	// source is checked in each answer of a node.
+	source source
 }
 
 // Summary describes a backup.

@@ -26,6 +26,8 @@ func (r rotten) Read(ctx context.Context, name string, offset int64, into []byte
 	return err
 }
 
+func (r rotten) Found(ctx context.Context) error { return objects.Found(ctx, r.Store) }
+
 func (r rotten) Copy(ctx context.Context, from, to string) error {
 	listed, err := r.List(ctx, "files")
 	for _, object := range listed {

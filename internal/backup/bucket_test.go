@@ -146,6 +146,7 @@ func TestARepeatToABucketMovesOnlyWhatIsNewAndARestoreReadsItOnce(t *testing.T) 
 		t.Errorf("the restore has read %d bytes for %d", store.read.Load(), size)
 	}
 	restored.requireLedger(old + 12)
+	restored.adopt(bucket)
 	restored.takeTo(bucket) // It goes on where the old cluster was.
 
 	earlier := startEmpty(t, 1)

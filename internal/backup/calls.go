@@ -52,17 +52,21 @@ type method[Request, Response any] func(apiconnect.BackupsClient, context.Contex
 func call[Request, Response any](ctx context.Context, j Job, addr string, patience time.Duration, m method[Request, Response], request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	response, err := m(apiconnect.NewBackupsClient(j.Client, trust.URL(addr)), ctx, request)
+	response, err := m(apiconnect.NewBackupsClient(sourceClient{j.Client, j.source}, trust.URL(addr)), ctx, request)
+	return response, explainCall(addr, err)
+}
+
+func explainCall(addr string, err error) error {
 	if mismatch, ok := errors.AsType[trust.Mismatch](err); ok {
-		return response, &nodeError{addr, mismatch}
+		return &nodeError{addr, mismatch}
 	}
 	if refusal := driver.WireRefusal(err); refusal != nil {
-		return response, &nodeError{addr, refusal}
+		return &nodeError{addr, refusal}
 	}
 	if wire, ok := errors.AsType[*connect.Error](err); ok {
-		return response, &nodeError{addr, wire.Unwrap()}
+		return &nodeError{addr, wire.Unwrap()}
 	}
-	return response, err
+	return err
 }
 
 // answeringFirst moves the addresses to the end that do not answer a short question, up to the first that does.

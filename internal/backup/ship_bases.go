@@ -36,7 +36,9 @@ type outcome struct {
 }
 
 // isBased tells whether the last mark can be restored. The caller holds mu.
-func (s *Shipper) isBased() bool { return s.base != nil && s.base.Since == s.last.Since }
+func (s *Shipper) isBased() bool {
+	return s.base.Mark != nil && s.last != nil && s.base.Mark.Since == s.last.Since
+}
 
 // whyBase is empty unless a base is due.
 func (s *Shipper) whyBase() string {
@@ -45,9 +47,9 @@ func (s *Shipper) whyBase() string {
 	switch {
 	case !s.isBased():
 		return "the newest marks have none"
-	case s.base.Manifest.Format != s.last.Manifest.Format:
+	case s.base.Mark.Manifest.Format != s.last.Manifest.Format:
 		return "the format was raised"
-	case s.last.Time().Sub(s.base.Time()) >= s.BaseEvery:
+	case s.last.Time().Sub(s.base.Mark.Time()) >= s.BaseEvery:
 		return "the last is old"
 	}
 	return ""
@@ -69,7 +71,9 @@ func (s *Shipper) keepBasing(ctx context.Context) error {
 		err := s.takeBase(ctx)
 		wake(s.wakePrunes) // After a failure too, since the store may be full.
 		switch {
-		case ctx.Err() != nil, errors.Is(err, catalog.ErrStranger):
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, catalog.ErrStranger):
 			return err
 		case err == nil:
 			rest = s.MarkEvery
@@ -90,13 +94,15 @@ func (s *Shipper) takeBase(ctx context.Context) error {
 	var stored chan *marks.Mark // of the last cut
 	var base *marks.Mark
 	j := s.currentJob()
+	s.locked(func() { j.Full, s.isBasing = s.needsFull, true })
+	defer s.locked(func() { s.isBasing = false })
 	j.Progress = func(p Progress) {
 		if p.Warning != nil {
 			s.Logger.Warn("the base has met trouble", "error", p.Warning)
 		}
 	}
 	j.base = &basing{
-		cut: func(ctx context.Context, backup int) (*api.Manifest, error) {
+		cut: func(ctx context.Context, backup int) (*api.Manifest, int, error) {
 			own := make(chan *marks.Mark, 1)
 			stored = own
 			wish := cutWish{backup, make(chan outcome, 1), func(m *marks.Mark, err error) {
@@ -109,13 +115,13 @@ func (s *Shipper) takeBase(ctx context.Context) error {
 			select {
 			case s.cuts <- wish:
 			case <-ctx.Done():
-				return nil, ctx.Err()
+				return nil, 0, ctx.Err()
 			}
 			cut := <-wish.cut
 			if cut.err != nil {
-				return nil, cut.err
+				return nil, 0, cut.err
 			}
-			return proto.CloneOf(cut.mark.Manifest), nil
+			return proto.CloneOf(cut.mark.Manifest), cut.mark.Number, nil
 		},
 		awaitMark: func() error {
 			select {
@@ -132,7 +138,8 @@ func (s *Shipper) takeBase(ctx context.Context) error {
 	}
 	s.Logger.Info("the base is whole", "backup", taken.Number, "mark", base.Number)
 	s.locked(func() {
-		s.base, s.shipped.Based = base, base.Time()
+		s.base, s.shipped.Based = marks.Base{Backup: taken.Number, Mark: base}, base.Time()
+		s.needsFull = s.needsFull && !j.Full
 		if s.shipped.Bases++; s.isBased() {
 			s.shipped.Restorable = s.last.Time()
 		} else if s.shipped.Restorable.Before(base.Time()) {
@@ -144,8 +151,8 @@ func (s *Shipper) takeBase(ctx context.Context) error {
 
 // basing makes a backup the base of an archive.
 type basing struct {
-	// cut takes the place of the backup's own.
-	cut func(ctx context.Context, backup int) (*api.Manifest, error)
+	// cut takes the place of the backup's own, and gives the number of its mark too.
+	cut func(ctx context.Context, backup int) (*api.Manifest, int, error)
 	// awaitMark comes before the backup is made whole.
 	awaitMark func() error
 }
@@ -174,7 +181,8 @@ func (s *Shipper) keepPruning(ctx context.Context) error {
 
 // prune counts back from the newest mark, so that an archive which has fallen behind does not shrink. It also finds a base or a mark that has gone.
 func (s *Shipper) prune(ctx context.Context) error {
-	var last, base *marks.Mark
+	var last *marks.Mark
+	var base marks.Base
 	if s.locked(func() { last, base = s.last, s.base }); last == nil {
 		return nil
 	}
@@ -182,16 +190,15 @@ func (s *Shipper) prune(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, isBased := survey.BaseOf(last)
-	var newest int
-	s.locked(func() {
-		if newest = s.number; !isBased && s.base == base && s.isBased() {
-			s.Logger.Warn("the store has lost a base or a mark, so a new base follows")
-			s.base = nil
-		}
-	})
-	if survey.Newest > newest+1 { // This one was frozen for so long that the numbers which it would take have been pruned.
-		return s.errTaken(fmt.Sprint("and has made mark ", survey.Newest))
+	if id := s.currentJob().source.id; survey.Head.Cluster != id {
+		return fmt.Errorf("%s no longer says that it is of cluster %s", s.job.Store, id)
+	}
+	found, err := survey.BaseOf(ctx, last)
+	if err != nil {
+		return err
+	}
+	if found.Mark == nil && base.Mark != nil && base.Mark.Since == last.Since {
+		readBack{Shipper: s, base: base}.dropBase(time.Time{}, false, errors.New("the store has lost a base or a mark"))
 	}
 	now := min(time.Now().UnixMilli(), last.Manifest.TimeMs) // One wrong clock deletes nothing.
 	return survey.Prune(ctx, time.UnixMilli(now).Add(-s.Keep), func(err error) { s.Logger.Warn("a prune has found damage", "error", err) })

@@ -39,7 +39,7 @@ func gapBetween(from, to *marks.Mark) error {
 	}
 	before, after := from.Manifest.Layout, to.Manifest.Layout
 	if before.ClusterId != after.ClusterId {
-		return fmt.Errorf("%w: the cluster was restored", errGap)
+		return fmt.Errorf("%w: the store has passed to another cluster", errGap)
 	}
 	reached := map[uint32]marks.Entry{}
 	for _, e := range to.Entries {
@@ -51,9 +51,18 @@ func gapBetween(from, to *marks.Mark) error {
 			return fmt.Errorf("%w: the cluster was recovered", errGap)
 		case is.Index <= was.Index || format.VouchedBetween(was.Term, is.Term):
 			return fmt.Errorf("%w: partition %d was vouched for", errGap, was.Partition)
+		case isRefusedAnew(before.Partition(was.Partition), after.Partition(was.Partition), was.Index):
+			return fmt.Errorf("%w: partition %d has refused an item that the archive has", errGap, was.Partition)
 		}
 	}
 	return nil
+}
+
+// isRefusedAnew tells whether an operator has had an item of an entry up to an index refused, which a replica may have applied.
+func isRefusedAnew(before, after *api.Partition, index uint64) bool {
+	return slices.ContainsFunc(after.GetRefused(), func(item *api.EntryItem) bool {
+		return item.Index <= index && !slices.ContainsFunc(before.GetRefused(), func(known *api.EntryItem) bool { return known.Serial == item.Serial })
+	})
 }
 
 // shipment carries the entries between two marks from the nodes to the store.
@@ -200,7 +209,7 @@ func (sh *shipment) send(ctx context.Context) {
 
 // readLog asks the partition's nodes in turn. The entries are gone if all say so, or if some do and the others stay silent.
 func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.LogEntries, error) {
-	layout := sh.to.Manifest.Layout
+	layout, j := sh.to.Manifest.Layout, sh.currentJob()
 	var addrs []string
 	for _, node := range layout.Partition(wanted.Partition).Hosts() {
 		addrs = append(addrs, layout.Addr(node))
@@ -209,7 +218,7 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 	var gone, failure error
 	for began := time.Now(); len(addrs) > 0 && time.Since(began) < logPatience; {
 		for _, addr := range sh.sources.order(wanted.Partition, addrs) {
-			read, err := call(ctx, sh.job, addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
+			read, err := call(ctx, j, addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
 			if err == nil && len(read.Entries) > 0 {
 				return read, nil
 			}

@@ -32,5 +32,7 @@ func (s *Shipper) Metrics() http.Handler {
 	count("store_failures", "Writes of marks and logs that the store has failed.", func(s Shipped) int64 { return s.StoreFailures })
 	count("log_bytes", "Bytes of log that were shipped.", func(s Shipped) int64 { return s.LogBytes })
 	count("stored_bytes", "What those and the marks take in the store.", func(s Shipped) int64 { return s.StoredBytes })
+	count("checked_bytes", "Bytes that were read back from the store.", func(s Shipped) int64 { return s.CheckedBytes })
+	count("damages", "Damage that was found in what the newest mark needs.", func(s Shipped) int64 { return s.Damages })
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

@@ -29,3 +29,9 @@ func TestReadsAreSpreadBetweenMarksAndNeverDelayTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestNoIntervalMakesTheNextShipperWaitLong(t *testing.T) {
+	if waits := deadAfter(time.Hour); waits > 15*time.Second || beatAfter(time.Hour) > waits/2 {
+		t.Errorf("after marks an hour apart it waits for %v, and the shipper beats after %v", waits, beatAfter(time.Hour))
+	}
+}

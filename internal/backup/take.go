@@ -36,6 +36,7 @@ type taking struct {
 	to       destination
 	manifest *api.Manifest
 	number   int                      // in a store
+	mark     int                      // of a base
 	paces    map[string]*rate.Limiter // by address
 	copied   *meter
 	// sources has the node from which each partition last came.
@@ -58,6 +59,12 @@ type destination interface {
 // Take adds a backup to the Store, or makes Dir, which must not exist. It reads at most so many bytes a second from each node.
 // It fetches no file that one of the latest backups in the Store, or beside Dir, already has.
 func (j Job) Take(ctx context.Context, bytesPerS float64) (Summary, error) {
+	if j.base == nil {
+		var err error
+		if j.source, err = j.findSource(ctx); err != nil {
+			return Summary{}, err
+		}
+	}
 	for cuts := 1; ; cuts++ {
 		if taken, err := j.takeOnce(ctx, bytesPerS); !errors.Is(err, catalog.ErrOvertaken) || cuts == maxCuts {
 			return taken, err
@@ -76,7 +83,7 @@ func (j Job) takeOnce(ctx context.Context, bytesPerS float64) (_ Summary, err er
 	defer func() { err = t.to.end(ctx, err) }()
 	j.Addrs = j.answeringFirst(ctx)
 	if j.base != nil {
-		t.manifest, err = j.base.cut(ctx, t.number)
+		t.manifest, t.mark, err = j.base.cut(ctx, t.number)
 	} else {
 		t.manifest, err = j.cut(ctx)
 	}
@@ -86,6 +93,10 @@ func (j Job) takeOnce(ctx context.Context, bytesPerS float64) (_ Summary, err er
 	if err := format.Check("the cluster", t.manifest.Format); err != nil {
 		return Summary{}, err
 	}
+	if j.source, err = j.source.follow(t.manifest); err != nil {
+		return Summary{}, err
+	}
+	t.source = j.source
 	t.manifest.Layout.FormerAddrs = nil // No restore needs them, and the builds of earlier formats would refuse them.
 	t.listen()
 	for _, node := range t.manifest.Layout.Nodes {

@@ -41,11 +41,16 @@ func (s *toStore) prepare(ctx context.Context) (err error) {
 }
 
 func (s *toStore) begin(ctx context.Context) (err error) {
-	earlier := maxEarlier
-	if s.Full {
-		earlier = 0
+	if s.base == nil { // A shipper has done this at its start, and never makes its store anew.
+		if _, err := catalog.Claim(ctx, s.Store, s.source.id); err != nil {
+			return err
+		}
 	}
-	if s.draft, err = catalog.Begin(ctx, s.Store, s.number, s.manifest, earlier, s.copied.warn); err != nil {
+	plan := catalog.Plan{Number: s.number, Manifest: s.manifest, Earlier: maxEarlier, Mark: s.mark}
+	if s.Full {
+		plan.Earlier = 0
+	}
+	if s.draft, err = catalog.Begin(ctx, s.Store, plan, s.copied.warn); err != nil {
 		return err
 	}
 	s.holders, s.turns = map[origin][]catalog.Held{}, newTurns()

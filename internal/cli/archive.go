@@ -69,7 +69,7 @@ func (g *globals) archiveRun() *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
 It stores marks, which are instants that can be restored, and bases, which are backups. It deletes what is too old.
-Run one for each store. It is safe to kill, and the cluster never waits for it. See docs/archive.md.`
+A second one for the same store waits as a spare. It is safe to kill, and the cluster never waits for it. See docs/archive.md.`
 	flags := cmd.Flags()
 	flags.DurationVar(&how.Keep, "keep", 7*24*time.Hour, "how far back instants can be restored; older backups in the store are deleted too")
 	flags.DurationVar(&how.MarkEvery, "mark-every", 5*time.Second, "the time between marks, each of which pauses writes for about one round trip")
@@ -118,12 +118,16 @@ func (g *globals) archiveStatus() *cobra.Command {
 			case spans[0].Last.Number < survey.Newest:
 				s.cmd.PrintErrf("warning: the last %s cannot be restored until a new base is whole\n", counted(survey.Newest-spans[0].Last.Number, "mark"))
 			}
+			for i, span := range spans[1:] {
+				s.cmd.PrintErrf("gap: nothing between %s and %s can be restored\n", marks.Stamp(span.Last.Time()), marks.Stamp(spans[i].First.Time()))
+			}
 			return errors.Join(s.printSpans(spans), problem)
 		})
 	cmd.Long = cmd.Short + `. This needs no cluster.
 
-Each span has a mark every few seconds. AGE is that of its last, so the first is what a restore would lose now.
-It fails if nothing can be restored, or a mark is missing. It reads neither the logs nor the bases' files.`
+A span ends where marks are 20 s apart, or three intervals if that is more.
+AGE is that of its last, so the first is what a restore would lose now.
+It fails if nothing can be restored, or a mark is missing, or the shipper has found its log damaged.`
 	place.add(cmd)
 	return cmd
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,7 +69,7 @@ Backups share files, but each folder is complete, and any of them can be deleted
 	cmd.Flags().Float64Var(&rate, "rate", 50, "the most MiB a second to read from each node")
 	cmd.Flags().IntVar(&pruning.Keep, "keep", 0, "after a success, prune the store to this many backups (default: delete none)")
 	place.add(cmd)
-	cmd.AddCommand(g.backupVerify(), g.backupRewrite(), g.backupList(), g.backupPrune())
+	cmd.AddCommand(g.backupVerify(), g.backupRewrite(), g.backupList(), g.backupPrune(), g.backupAdopt())
 	return cmd
 }
 
@@ -103,8 +102,8 @@ func (g *globals) backupRewrite() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if strings.Contains(args[1], "://") {
-				return fmt.Errorf("a backup is rewritten to a folder, and %s is a store", args[1])
+			if scheme.MatchString(args[1]) { // It is not shown, since it may have a password.
+				return errors.New("a backup is rewritten to a folder, and the new place is an address: put ./ before a folder's name")
 			}
 			rewritten, err := job.Rewrite(s.ctx, filepath.Clean(args[1]))
 			if err != nil {
@@ -123,7 +122,7 @@ func adviseOnDamage(job backup.Job, err error) error {
 		return err
 	}
 	return fmt.Errorf(`%w
-The backups just before and after it share no object with it, unless they overlapped with it: see "keelson backup ls", and name one with --backup.
+Every second backup or so shares no object with it: see "keelson backup ls", and name one with --backup.
 Take the next backup with --full, so that it does not build on this one`, err)
 }
 
@@ -132,6 +131,7 @@ func (g *globals) restoreCommand() *cobra.Command {
 	var replicas uint32
 	var place placeFlags
 	var at, scratch string
+	var acceptLoss bool
 	cmd := g.bareVerb("restore FOLDER|STORE", cobra.ExactArgs(1), "Found a new cluster from a backup or an archive, on running, empty nodes",
 		"  keelson restore /backups/monday --addr db1:7420,db2:7420,db3:7420\n  keelson restore s3://backups/prod --addr db1:7420,db2:7420,db3:7420\n"+
 			"  keelson restore s3://backups/prod --at 2027-01-05T10:00:00Z --addr db1:7420,db2:7420,db3:7420",
@@ -148,14 +148,18 @@ func (g *globals) restoreCommand() *cobra.Command {
 				}
 				job.At = time.UnixMilli(ms)
 			}
+			job.AcceptLoss = acceptLoss
 			s.cmd.PrintErrln(clockRisk)
 			restoration, err := job.Restore(s.ctx, nodes, replicas)
 			s.wrote = err == nil
 			client, _ := s.reach() // backupJob has seen its error
 			switch {
+			case errors.As(err, new(backup.LossError)):
+				return fmt.Errorf(`no cluster was founded: %w
+Give --accept-loss to restore that, or an --at that "keelson archive status" lists`, err)
 			case errors.As(err, new(backup.ReplayError)):
 				return fmt.Errorf(`no cluster was founded: %w
-An earlier --at, or another base with --backup, may do without it: see "keelson archive status"`, err)
+An earlier --at may do without it, or an earlier base: give both --backup and an --at that "keelson archive status" lists`, err)
 			case errors.Is(err, archive.ErrDamaged) && job.Store != nil:
 				return adviseOnDamage(job, fmt.Errorf("no cluster was founded: %w", err))
 			case errors.Is(err, archive.ErrDamaged):
@@ -168,12 +172,16 @@ An earlier --at, or another base with --backup, may do without it: see "keelson 
 				return s.print(restoration, "an earlier restore of this backup founded %s\nTo go back to the backup again, first empty every node's folder.", summary(restoration.Layout))
 			}
 			s.cmd.PrintErrln(restoreWarning(restoration.Layout.Format))
+			if job.Store != nil {
+				s.cmd.PrintErrf("If this cluster takes the old one's place, and is no trial, give it the store: keelson backup adopt %s\n", job.Store)
+			}
 			return s.print(restoration, "restored the state of %s to %s", stamp(restoration.Layout.BackedUpMs), summary(restoration.Layout))
 		})
 	cmd.Long = `Found a new cluster from a backup or an archive, on running, empty nodes. It takes the place of "keelson cluster init".
 
 From a store it takes the newest instant, unless --at or --backup says otherwise. An archive's log is replayed
 on this machine, which needs room for the whole state in --scratch. With --at, --backup names the base.
+If a gap makes the result older than what you ask for, it says by how much, and needs --accept-loss.
 
 Stop the old cluster and its workers first, or both will carry on with the same runs. The whole backup
 is verified before anything is founded. If the command is interrupted, run it again.
@@ -181,7 +189,8 @@ is verified before anything is founded. If the command is interrupted, run it ag
 ` + restoreWarning(format.Newest) + "\n\n" + clockRisk
 	listVar(cmd.Flags(), &nodes, "nodes", foundersUsage)
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1 on one node, else 3 or 5 (default: as before, if the nodes allow)")
-	cmd.Flags().StringVar(&at, "at", "", "restore an archive's last mark up to this time, such as 2027-01-05T10:00:00Z, or 10m for that long ago")
+	cmd.Flags().StringVar(&at, "at", "", "restore a store's last mark or backup up to this time, such as 2027-01-05T10:00:00Z, or 10m for that long ago")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "restore an earlier instant if the one that is asked for falls into a gap, or has no base")
 	cmd.Flags().StringVar(&scratch, "scratch", "", "a folder for the replay of an archive (default: the one for temporary files)")
 	place.addToRead(cmd)
 	return cmd

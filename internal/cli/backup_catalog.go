@@ -35,6 +35,9 @@ func (g *globals) backupList() *cobra.Command {
 					"number": b.Number, "time": stamp(m.TimeMs), "cluster_id": m.Layout.ClusterId, "bytes": archive.Size(m.Copies...),
 				}))
 			}
+			if len(rows) == 0 && damage == nil {
+				return fmt.Errorf("%s %w: check the address", store, catalog.ErrNoBackup)
+			}
 			return errors.Join(damage, printList(s, listOf(rows), 0, []any{"BACKUP", "TIME", "CLUSTER", "SIZE"}, func(row *structpb.Struct) []any {
 				of := row.Fields
 				return []any{int(of["number"].GetNumberValue()), of["time"].GetStringValue(), of["cluster_id"].GetStringValue(),
@@ -68,6 +71,7 @@ func (g *globals) backupPrune() *cobra.Command {
 			}
 			return s.print(jsonObject(map[string]any{
 				"kept": done.Kept, "deleted": done.Deleted, "abandoned": done.Abandoned, "unfinished": done.Unfinished, "freed_bytes": done.Bytes,
+				"hidden_bytes": done.Hidden,
 			}), "%s", describePruned(done))
 		})
 	cmd.Long = cmd.Short + `. This needs no cluster.
@@ -81,15 +85,45 @@ It is safe to interrupt, and beside other commands, but a restore of a backup th
 	return cmd
 }
 
+func (g *globals) backupAdopt() *cobra.Command {
+	var place placeFlags
+	cmd := g.bareVerb("adopt STORE", cobra.ExactArgs(1), "Pass a store to this cluster, which was restored to take the old one's place",
+		"  keelson backup adopt s3://backups/prod --addr new1:7420",
+		func(s *session, args []string) error {
+			if _, err := place.openStore(s, args[0]); err != nil {
+				return err
+			}
+			job, err := s.backupJob(&place, args[0])
+			if err != nil {
+				return err
+			}
+			from, to, err := job.Adopt(s.ctx)
+			if err != nil {
+				return err
+			}
+			s.wrote = from != to
+			return s.print(jsonObject(map[string]any{"former_cluster_id": from, "cluster_id": to}), "%s belongs to cluster %s, and was that of %s", job.Store, to, from)
+		})
+	cmd.Long = cmd.Short + `.
+
+From then on the store refuses the backups and the shipper of its former cluster. What it has stays until it is pruned.
+A trial copy needs a prefix of its own instead.`
+	place.add(cmd)
+	return cmd
+}
+
 func (s *session) prune(store objects.Store, pruning catalog.Pruning) (catalog.Pruned, error) {
 	pruning.Warn = func(err error) { s.cmd.PrintErrln("warning:", err) }
 	done, err := pruning.Run(s.ctx, store)
-	s.wrote = s.wrote || done.Deleted+done.Abandoned > 0 || done.Bytes > 0
+	s.wrote = s.wrote || done.Deleted+done.Abandoned > 0 || done.Bytes+done.Hidden > 0
 	return done, err
 }
 
 func describePruned(done catalog.Pruned) string {
 	text := fmt.Sprintf("kept %s, deleted %d, and freed %.1f MiB", counted(done.Kept, "backup"), done.Deleted, float64(done.Bytes)/mebibyte)
+	if done.Hidden > 0 {
+		text += fmt.Sprintf("; the bucket keeps %.1f MiB as old versions", float64(done.Hidden)/mebibyte)
+	}
 	if done.Abandoned > 0 {
 		text += "; abandoned " + counted(done.Abandoned, "unfinished backup")
 	}

@@ -30,7 +30,7 @@ func (g *globals) verb(use string, args cobra.PositionalArgs, short, example str
 }
 
 // guardFlags are refused if they are given and empty.
-var guardFlags = []string{"idempotency-key", "key", "uid", "namespace", "route", "workflow", "order-key", "run-id", "id", "start", "since", "at"}
+var guardFlags = []string{"idempotency-key", "key", "uid", "namespace", "route", "workflow", "order-key", "run-id", "id", "start", "since", "at", "s3-endpoint", "s3-profile", "s3-region"}
 
 // bareVerb is a verb whose session has no Driver.
 func (g *globals) bareVerb(use string, args cobra.PositionalArgs, short, example string, run func(s *session, args []string) error) *cobra.Command {

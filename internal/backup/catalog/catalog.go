@@ -1,5 +1,6 @@
 // Package catalog is the backups in a store of objects. They are numbered from 1, in the order of their cuts.
 //
+//	heads/N                   whose store it is, and which of the following it has
 //	backups/N.begun           a claim to the number, and to the files of earlier backups that it may share
 //	backups/N.ended           its record: the manifest, and the objects of each file. Or else, that it was abandoned
 //	backups/N.whole           says that the record has existed, so that its loss is noticed
@@ -14,17 +15,13 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"regexp"
-	"slices"
-	"strconv"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
@@ -40,6 +37,8 @@ const (
 	// maxRecordBytes is enough for millions of files.
 	maxRecordBytes = 1 << 30
 	maxFileBytes   = 1 << 50
+	// maxUnheaded bounds the numbers that are asked for beyond those of the head.
+	maxUnheaded = 1 << 20
 )
 
 var recordName = regexp.MustCompile(`^` + recordsGroup + `/(\d{6,9})\.(begun|ended|whole)$`)
@@ -47,6 +46,9 @@ var recordName = regexp.MustCompile(`^` + recordsGroup + `/(\d{6,9})\.(begun|end
 func nameOf(number int, kind string) string {
 	return fmt.Sprintf("%s/%06d.%s", recordsGroup, number, kind)
 }
+
+// ErrNoBackup is about a store that lacks the backup which is asked for.
+var ErrNoBackup = errors.New("has no whole backup")
 
 // errPruned is about a record that was listed, and has gone since.
 var errPruned = errors.New("it has been pruned meanwhile")
@@ -62,7 +64,7 @@ type record struct {
 
 	// Manifest is an api.Manifest, and is absent if the backup was abandoned.
 	Manifest json.RawMessage `json:"manifest,omitempty"`
-	// Side is 0 or 1. Backups share objects only with their own side, and the sides take turns.
+	// Side is 0 or 1. Backups share objects only with their own side, and the sides take turns, as they do among bases.
 	Side int `json:"side,omitempty"`
 	// Full keeps later backups from building on earlier ones.
 	Full bool `json:"full,omitempty"`
@@ -107,35 +109,6 @@ func decodeRecord(where string, number int, data []byte) (r record, err error) {
 	return r, err
 }
 
-// entry is what a listing shows of one number. An object that is absent has no name.
-type entry struct {
-	number              int
-	begun, ended, whole objects.Info
-}
-
-func (e entry) isUnfinished() bool { return e.ended.Name == "" && e.whole.Name == "" }
-
-// listEntries gives the newest first.
-func listEntries(ctx context.Context, store objects.Store) ([]entry, error) {
-	listed, err := store.List(ctx, recordsGroup)
-	if err != nil {
-		return nil, err
-	}
-	entries := map[int]entry{}
-	for _, object := range listed {
-		match := recordName.FindStringSubmatch(object.Name)
-		if match == nil {
-			continue
-		}
-		number, _ := strconv.Atoi(match[1]) // It has at most nine digits.
-		e := entries[number]
-		e.number = number
-		*map[string]*objects.Info{begun: &e.begun, ended: &e.ended, whole: &e.whole}[match[2]] = object
-		entries[number] = e
-	}
-	return slices.SortedFunc(maps.Values(entries), func(a, b entry) int { return cmp.Compare(b.number, a.number) }), nil
-}
-
 func readRecord(ctx context.Context, store objects.Store, number int, object objects.Info) (record, error) {
 	where := fmt.Sprintf("%s/%s", store, object.Name)
 	if object.Size == 0 || object.Size > maxRecordBytes {
@@ -156,9 +129,10 @@ func readRecord(ctx context.Context, store objects.Store, number int, object obj
 type Backup struct {
 	Number   int
 	Manifest *api.Manifest
+	// Side is 0 or 1. Backups of different sides share no object.
+	Side int
 
 	store objects.Store
-	side  int
 	full  bool
 	files map[uint32]map[string]place
 }
@@ -179,7 +153,7 @@ func (e entry) read(ctx context.Context, store objects.Store) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{e.number, manifest, store, r.Side, r.Full, r.Files}
+	b := &Backup{e.number, manifest, r.Side, store, r.Full, r.Files}
 	for file := range b.Files() {
 		if writer, _ := parsePiece(file.piece(0)); writer == 0 || file.Size < 0 || file.Size > maxFileBytes {
 			return nil, archive.Damaged("%s has no place or no size for %s", where, file)
@@ -201,21 +175,21 @@ func backupsOf(ctx context.Context, store objects.Store, entries []entry) iter.S
 
 // Backups yields a store's backups, the newest first. It can go on after an archive.ErrDamaged, which stands for one of them.
 func Backups(ctx context.Context, store objects.Store) iter.Seq2[*Backup, error] {
-	entries, err := listEntries(ctx, store)
+	c, err := readContents(ctx, store)
 	if err != nil {
 		return func(yield func(*Backup, error) bool) { yield(nil, err) }
 	}
-	return backupsOf(ctx, store, entries)
+	return backupsOf(ctx, store, c.entries)
 }
 
-// Open gives the backup with a number, or for 0 the newest, once a listing has shown all of its objects.
+// Open gives the backup with a number, or for 0 the newest, once all of its objects have been found.
 // It never takes an older one for a newest that is damaged.
 func Open(ctx context.Context, store objects.Store, number int) (*Backup, error) {
-	entries, err := listEntries(ctx, store)
+	c, err := readContents(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	for _, e := range entries {
+	for _, e := range c.entries {
 		if number != 0 && e.number != number {
 			continue
 		}
@@ -223,13 +197,13 @@ func Open(ctx context.Context, store objects.Store, number int) (*Backup, error)
 		case err != nil:
 			return nil, err
 		case b != nil:
-			return b, b.blame(ctx, b.checkListed(ctx))
+			return b, b.blame(ctx, b.checkPresent(ctx))
 		}
 	}
 	if number != 0 {
-		return nil, fmt.Errorf(`%s has no whole backup %d: "keelson backup ls" lists those that it has`, store, number)
+		return nil, fmt.Errorf(`%s %w %d: "keelson backup ls" lists those that it has`, store, ErrNoBackup, number)
 	}
-	return nil, fmt.Errorf("%s has no whole backup", store)
+	return nil, fmt.Errorf("%s %w", store, ErrNoBackup)
 }
 
 // blame tells a prune from damage.

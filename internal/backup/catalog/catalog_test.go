@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,6 +79,22 @@ func (m memory) Read(_ context.Context, name string, offset int64, into []byte) 
 	})
 }
 
+func (h held) describe(name string) objects.Info {
+	return objects.Info{Name: name, Size: int64(len(h.data)), Tag: fmt.Sprint(sha256.Sum256(h.data)), Written: h.written}
+}
+
+func (m memory) Stat(_ context.Context, name string) (found objects.Info, err error) {
+	err = m.do("stat", name, func() error {
+		object, exists := m.objects[name]
+		if !exists {
+			return objects.ErrMissing
+		}
+		found = object.describe(name)
+		return nil
+	})
+	return found, err
+}
+
 func (m memory) Delete(_ context.Context, name string) error {
 	return m.do("delete", name, func() error { delete(m.objects, name); return nil })
 }
@@ -86,7 +103,7 @@ func (m memory) List(_ context.Context, group string) (found []objects.Info, err
 	err = m.do("list", group, func() error {
 		for _, name := range slices.Sorted(maps.Keys(m.objects)) {
 			if object := m.objects[name]; strings.HasPrefix(name, group+"/") {
-				found = append(found, objects.Info{Name: name, Size: int64(len(object.data)), Tag: fmt.Sprint(sha256.Sum256(object.data)), Written: object.written})
+				found = append(found, object.describe(name))
 			}
 		}
 		return nil
@@ -129,7 +146,10 @@ func takeAs(store objects.Store, layout *api.Layout, earlier int, names ...strin
 	if err != nil {
 		return nil, err
 	}
-	d, err := Begin(ctx, store, number, &api.Manifest{Format: 12, Backup: id, Layout: layout, Copies: []*api.Copy{c}}, earlier, ignore)
+	if _, err := Claim(ctx, store, layout.ClusterId); err != nil {
+		return nil, err
+	}
+	d, err := Begin(ctx, store, Plan{Number: number, Manifest: &api.Manifest{Format: 12, Backup: id, Layout: layout, Copies: []*api.Copy{c}}, Earlier: earlier}, ignore)
 	if errors.Is(err, ErrOvertaken) {
 		return takeAs(store, layout, earlier, names...)
 	} else if err != nil {
@@ -187,12 +207,12 @@ func requireSound(t *testing.T, m memory) (numbers []int, stems map[string]bool)
 	for b, err := range Backups(t.Context(), m) {
 		check(t, err)
 		check(t, verify(m, b.Number))
-		numbers, sides[b.side] = append(numbers, b.Number), true
+		numbers, sides[b.Side] = append(numbers, b.Number), true
 		for file := range b.Files() {
-			if stems[file.Stem] && sideOf[file.Stem] != b.side {
+			if stems[file.Stem] && sideOf[file.Stem] != b.Side {
 				t.Fatalf("both sides have %s", file.Stem)
 			}
-			stems[file.Stem], sideOf[file.Stem] = true, b.side
+			stems[file.Stem], sideOf[file.Stem] = true, b.Side
 		}
 	}
 	if len(sides) != 2 {
@@ -266,7 +286,7 @@ func TestAnyMissingOrDamagedObjectIsNoticedAndSparesABackup(t *testing.T) {
 				delete(m.objects, name)
 			}
 			third, newest := verify(m, 3), verify(m, 0)
-			if harmless := strings.HasSuffix(name, whole); harmless {
+			if harmless := strings.HasSuffix(name, whole) || strings.HasPrefix(name, headsGroup); harmless {
 				check(t, third, newest)
 			} else if (third == nil) == (newest == nil) || !errors.Is(errors.Join(third, newest), archive.ErrDamaged) {
 				t.Fatalf("with %q in %s, they give %v and %v", data, name, third, newest)
@@ -391,7 +411,9 @@ func TestAnUnfinishedBackupIsAbandonedOnlyOnceItIsIdle(t *testing.T) {
 
 func TestAPruneMakesRoomInAFullStore(t *testing.T) {
 	m := withFour(t)
-	if take(m.killedAfter(15), "x", "y", "z") == nil {
+	if take(m.with(func(verb, name string) error {
+		return map[bool]error{true: errKilled}[verb == "create" && strings.Contains(name, "-z-")]
+	}), "x", "y", "z") == nil {
 		t.Fatal("the backup was not killed")
 	}
 	done, err := prune(m.with(func(verb, _ string) error { return map[string]error{"create": errKilled}[verb] }), 2, 0)
@@ -413,19 +435,117 @@ func TestNoBackupBuildsOnOneBeforeAFullOne(t *testing.T) {
 	}
 }
 
-func TestAStorePassesOnlyToAClusterThatWasRestoredFromIt(t *testing.T) {
+func TestAStorePassesOnlyByAdoptionAndOnlyToARestoredCluster(t *testing.T) {
+	for _, hasHeads := range []bool{true, false} {
+		m := withFour(t)
+		maps.DeleteFunc(m.objects, func(name string, _ held) bool { return !hasHeads && strings.HasPrefix(name, headsGroup) })
+		for i, c := range []struct {
+			id               string
+			from             uint64
+			adopts, accepted bool
+		}{{"staging", 0, false, false}, {"staging", 0, true, false}, {"new", 7, false, false}, {"new", 7, true, true}, {"prod", 0, false, false},
+			{"new", 7, false, true}, {"prod", 0, true, true}, {"new", 7, false, false}} {
+			layout := &api.Layout{ClusterId: c.id, RestoredFrom: c.from}
+			var err error
+			if c.adopts {
+				_, err = Adopt(t.Context(), m, layout)
+			}
+			if err == nil {
+				_, err = takeAs(m, layout, 8, "old")
+			}
+			if (err == nil) != c.accepted || err != nil && !strings.Contains(err.Error(), "a prefix of its own") {
+				t.Errorf("backup %d, of %s, gives %v", i, c.id, err)
+			}
+		}
+	}
+}
+
+// tampered passes each list through a function.
+type tampered struct {
+	memory
+	list func(group string, listed []objects.Info) []objects.Info
+}
+
+func (s tampered) List(ctx context.Context, group string) ([]objects.Info, error) {
+	listed, err := s.memory.List(ctx, group)
+	return s.list(group, listed), err
+}
+
+func TestNoListMakesACommandLoseOrMissABackup(t *testing.T) {
+	for seed := range uint64(100) {
+		m, random := withFour(t), rand.New(rand.NewPCG(seed, 0))
+		store := tampered{m, func(_ string, listed []objects.Info) []objects.Info {
+			return listed[:random.IntN(2)*random.IntN(len(listed)+1)]
+		}}
+		check(t, Pin{1, 1}.Create(t.Context(), m), take(m, "old"))
+		for number := 6; number < 9; number++ {
+			check(t, take(store, "old", fmt.Sprint(number)), errorOf(prune(store, 2, time.Hour)))
+			newest, err := Open(t.Context(), store, 0)
+			if numbers, _ := requireSound(t, m); err != nil || newest.Number != number || !slices.Equal(numbers, []int{number, number - 1, 1}) {
+				t.Fatalf("with seed %d the store has %v, and the newest is %v: %v", seed, numbers, newest, err)
+			}
+		}
+	}
+}
+
+// absent is a server that calls everything missing for a while, and then obeys the deletes that have waited.
+type absent struct {
+	memory
+	isAway func() bool
+}
+
+func (s absent) here() memory {
+	if s.isAway() {
+		return newMemory()
+	}
+	return s.memory
+}
+
+func (s absent) List(ctx context.Context, group string) ([]objects.Info, error) {
+	return s.here().List(ctx, group)
+}
+
+func (s absent) Stat(ctx context.Context, name string) (objects.Info, error) {
+	return s.here().Stat(ctx, name)
+}
+
+func (s absent) Read(ctx context.Context, name string, offset int64, into []byte) error {
+	return s.here().Read(ctx, name, offset, into)
+}
+
+func TestAPruneLosesNothingToAServerThatGoesAwayAtAnyCall(t *testing.T) {
+	for _, hasHeads := range []bool{true, false} {
+		before := withFour(t)
+		maps.DeleteFunc(before.objects, func(name string, _ held) bool { return !hasHeads && strings.HasPrefix(name, headsGroup) })
+		for from, reached := int64(0), true; reached; from++ {
+			m, calls := before.clone(), new(atomic.Int64)
+			_, _ = prune(absent{m, func() bool { return calls.Add(1) > from }}, 9, time.Hour)
+			if numbers, _ := requireSound(t, m); len(numbers) != 4 {
+				t.Fatalf("after %d calls it has left %v", from, numbers)
+			}
+			reached = calls.Load() > from
+		}
+	}
+}
+
+func TestNoBackupSharesAColdObjectAndNoPruneCountsOne(t *testing.T) {
 	m := withFour(t)
-	third, err := Open(t.Context(), m, 3)
-	check(t, err)
-	for i, c := range []struct {
-		id       string
-		from     uint64
-		accepted bool
-	}{{"staging", 0, false}, {"new", third.Manifest.Backup, true}, {"prod", 0, false}, {"new", third.Manifest.Backup, true},
-		{"newer", third.Manifest.Backup, true}, {"new", third.Manifest.Backup, false}} {
-		_, err := takeAs(m, &api.Layout{ClusterId: c.id, RestoredFrom: c.from}, 8, "old")
-		if (err == nil) != c.accepted || err != nil && !strings.Contains(err.Error(), "a prefix of its own") {
-			t.Errorf("backup %d, of %s, gives %v", i, c.id, err)
+	cold := maps.Clone(m.objects)
+	store := tampered{m, func(_ string, listed []objects.Info) []objects.Info {
+		for i := range listed {
+			_, listed[i].Cold = cold[listed[i].Name]
+		}
+		return listed
+	}}
+	check(t, take(store, "old"))
+	if done, err := prune(store, 2, time.Hour); err != nil || done.Kept != 1 || done.Deleted != 0 {
+		t.Errorf("beside one warm backup a prune gives %+v: %v", done, err)
+	}
+	check(t, take(store, "old"), errorOf(prune(store, 2, time.Hour)))
+	_, stems := requireSound(t, m)
+	for stem := range stems {
+		if _, isCold := cold[stem+".0"]; isCold {
+			t.Errorf("%s is still needed", stem)
 		}
 	}
 }
@@ -451,7 +571,7 @@ func TestAStoreOfTheFirstVersionOpens(t *testing.T) {
 		check(t, err)
 		for file := range b.Files() {
 			check(t, b.Read(t.Context(), file.Partition, file.CopyFile, func(data []byte) error {
-				found = append(found, fmt.Sprint(b.Number, b.side, " ", string(data)))
+				found = append(found, fmt.Sprint(b.Number, b.Side, " ", string(data)))
 				return nil
 			}))
 		}

@@ -20,9 +20,6 @@ var ErrMayBeWhole = &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: 
 // ErrOvertaken means that a backup must begin again from Next, with a new cut.
 var ErrOvertaken = errors.New("another backup has taken its number")
 
-// ErrStranger is about a cluster that a store is not for.
-var ErrStranger = errors.New("give each cluster a prefix of its own")
-
 // Draft is a backup on its way into a store. Any goroutine may write its files.
 type Draft struct {
 	Number int
@@ -31,6 +28,7 @@ type Draft struct {
 
 	store    objects.Store
 	manifest *api.Manifest
+	mark     int
 	side     int
 	full     atomic.Bool
 	listed   listing
@@ -40,32 +38,43 @@ type Draft struct {
 
 // Next gives the number for a backup whose cut is yet to be made. So a later number always has a later cut.
 func Next(ctx context.Context, store objects.Store) (int, error) {
-	entries, err := listEntries(ctx, store)
-	if err != nil || len(entries) == 0 {
-		return 1, err
-	}
-	return entries[0].number + 1, nil
+	c, err := readContents(ctx, store)
+	return c.newest() + 1, err
 }
 
-// Begin claims the number that was Next before a cut, with at most so many Earlier. With none, the backup is full.
-// It warns of each damaged record that it passes over.
-func Begin(ctx context.Context, store objects.Store, number int, manifest *api.Manifest, earlier int, warn func(error)) (*Draft, error) {
-	d := &Draft{Number: number, store: store, manifest: manifest}
-	d.full.Store(earlier == 0)
-	entries, err := listEntries(ctx, store)
+// Plan is what a backup is to be.
+type Plan struct {
+	// Number was Next before the cut.
+	Number   int
+	Manifest *api.Manifest
+	// Earlier is the most backups that it builds on. With none, it is full.
+	Earlier int
+	// Mark is that at its cut, if it is a base of the archive. That and its pin must exist before it finishes.
+	Mark int
+}
+
+// Begin claims a number, in a store that the cluster has a Claim to. It warns of each damaged record that it passes over.
+func Begin(ctx context.Context, store objects.Store, plan Plan, warn func(error)) (*Draft, error) {
+	d := &Draft{Number: plan.Number, store: store, manifest: plan.Manifest, mark: plan.Mark}
+	d.full.Store(plan.Earlier == 0)
+	c, err := readContents(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	if len(entries) > 0 && entries[0].number >= number {
+	if c.newest() >= d.Number {
 		return nil, ErrOvertaken
 	}
-	if err := d.checkSuccession(ctx, entries); err != nil {
+	if err := d.checkOwner(ctx, c); err != nil {
 		return nil, err
 	}
-	if err := d.findEarlier(ctx, entries, earlier, warn); err != nil {
+	if err := d.findEarlier(ctx, c.entries, plan.Earlier, warn); err != nil {
 		return nil, err
 	}
-	if entries, err = d.claim(ctx); err != nil {
+	if err := d.faceLastBase(ctx, c); err != nil {
+		return nil, err
+	}
+	entries, err := d.claim(ctx)
+	if err != nil {
 		return nil, err
 	}
 	// A prune that deletes one of these from now on sees the claim afterwards.
@@ -80,42 +89,25 @@ func Begin(ctx context.Context, store objects.Store, number int, manifest *api.M
 	return d, nil
 }
 
-// CheckSuccession fails as Begin would for a cluster with this layout.
-func CheckSuccession(ctx context.Context, store objects.Store, layout *api.Layout) error {
-	entries, err := listEntries(ctx, store)
-	if err != nil {
-		return err
+func (d *Draft) checkOwner(ctx context.Context, c contents) error {
+	if c.head.Number == 0 {
+		return fmt.Errorf("%s has lost its head: it has been emptied, or its volume or its server is away", d.store)
 	}
-	return (&Draft{store: store, manifest: &api.Manifest{Layout: layout}}).checkSuccession(ctx, entries)
+	return c.checkOwner(ctx, d.store, d.manifest.Layout.ClusterId)
 }
 
-// checkSuccession lets a store pass from a cluster only to one that was restored from it, and never back.
-// Otherwise one cluster's backups would push out another's, and the newest could be a stranger's.
-func (d *Draft) checkSuccession(ctx context.Context, entries []entry) error {
-	layout := d.manifest.Layout
-	var newest *Backup
-	for b, err := range backupsOf(ctx, d.store, entries) {
-		if errors.Is(err, archive.ErrDamaged) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		own := b.Manifest.Layout.ClusterId == layout.ClusterId
-		if own && newest == nil || b.hasFounded(layout.RestoredFrom) {
-			return nil
-		}
-		if newest == nil {
-			newest = b
-		}
-		if own {
-			break
-		}
-	}
-	if newest == nil {
+// faceLastBase gives a base the side that the one before it does not have, whatever backups lie between them.
+func (d *Draft) faceLastBase(ctx context.Context, c contents) error {
+	if d.mark == 0 {
 		return nil
 	}
-	return fmt.Errorf("the newest backup in %s is of cluster %s, and this is %s: %w",
-		d.store, newest.Manifest.Layout.ClusterId, layout.ClusterId, ErrStranger)
+	pinned, err := c.readPinned(ctx, d.store)
+	for _, p := range pinned {
+		if p.Whole != nil {
+			d.side = 1 - p.Whole.Side
+		}
+	}
+	return err
 }
 
 func (d *Draft) findEarlier(ctx context.Context, entries []entry, most int, warn func(error)) error {
@@ -127,7 +119,7 @@ func (d *Draft) findEarlier(ctx context.Context, entries []entry, most int, warn
 			return err
 		}
 		if len(d.Earlier) == 0 {
-			d.side = 1 - b.side
+			d.side = 1 - b.Side
 		}
 		if len(d.Earlier) == most || b.Manifest.Layout.ClusterId != d.manifest.Layout.ClusterId {
 			break
@@ -159,14 +151,14 @@ func (d *Draft) claim(ctx context.Context) ([]entry, error) {
 	if again != nil && !errors.Is(again, objects.ErrExists) {
 		return nil, again
 	}
-	entries, err := listEntries(ctx, d.store)
+	c, err := readContents(ctx, d.store)
 	if err != nil {
 		return nil, err
 	}
 	// Another backup may have had the number since the last listing. Then its end is there, or a later one that has let it be pruned.
-	isStale := slices.ContainsFunc(entries, func(e entry) bool { return e.number >= d.Number && !e.isUnfinished() })
+	isStale := slices.ContainsFunc(c.entries, func(e entry) bool { return e.number >= d.Number && !e.isUnfinished() })
 	if !isStale && again != nil {
-		return entries, nil
+		return c.entries, nil
 	}
 	if err := d.store.Delete(ctx, name); err != nil {
 		return nil, err
@@ -204,9 +196,9 @@ func (d *Draft) Share(ctx context.Context, holders []Held) (File, error) {
 	var unchanged []File
 	var reason error
 	for _, held := range holders {
-		if err := d.listed.checkUnchanged(d.store, held.File); err != nil {
+		if err := d.checkShareable(ctx, held.File); err != nil {
 			reason = err
-		} else if held.By.side == d.side {
+		} else if held.By.Side == d.side {
 			return held.File, nil
 		} else {
 			unchanged = append(unchanged, held.File)
@@ -221,6 +213,15 @@ func (d *Draft) Share(ctx context.Context, holders []Held) (File, error) {
 		d.full.Store(true)
 	}
 	return to, err
+}
+
+// checkShareable also asks for the file's first piece, since a bucket that moves objects by their use lists none as cold.
+func (d *Draft) checkShareable(ctx context.Context, f File) error {
+	if err := d.listed.checkUnchanged(ctx, f); err != nil || f.Pieces() == 0 {
+		return err
+	}
+	_, err := d.store.Stat(ctx, f.piece(0))
+	return err
 }
 
 // copy checks the sum, since a server may copy rotten bytes, and then both sides would have them.
@@ -257,31 +258,34 @@ func (d *Draft) View(ctx context.Context, files []File) (*View, error) {
 // Finish makes the backup whole. The manifest must list just these files.
 func (d *Draft) Finish(ctx context.Context, files []File, warn func(error)) error {
 	end := record{Number: d.Number, Side: d.side, Full: d.full.Load(), Files: map[uint32]map[string]place{}}
-	entries, err := listEntries(ctx, d.store)
-	if err != nil {
-		return err
-	}
-	if err := d.checkSuccession(ctx, entries); err != nil {
-		return err
-	}
 	listed, err := listFiles(ctx, d.store)
 	if err != nil {
 		return err
 	}
-	for _, file := range files {
-		tag, err := listed.tagOf(d.store, file)
-		if err == nil && file.Tag != "" {
-			err = listed.checkUnchanged(d.store, file)
+	tags, err := objects.AskEach(ctx, files, func(ctx context.Context, file File) (string, error) {
+		if file.Tag != "" {
+			return file.Tag, listed.checkUnchanged(ctx, file)
 		}
-		if err != nil {
-			return err
-		}
+		_, tag, err := listed.pieces(ctx, file)
+		return tag, err
+	})
+	if err != nil {
+		return err
+	}
+	for i, file := range files {
 		if end.Files[file.Partition] == nil {
 			end.Files[file.Partition] = map[string]place{}
 		}
-		end.Files[file.Partition][file.Name] = place{file.Stem, tag}
+		end.Files[file.Partition][file.Name] = place{file.Stem, tags[i]}
 	}
 	if end.Manifest, err = api.EncodeJSON(d.manifest); err != nil {
+		return err
+	}
+	var own []Pin
+	if d.mark != 0 {
+		own = append(own, Pin{d.mark, d.Number})
+	}
+	if _, err := writeHead(ctx, d.store, d.manifest.Layout.ClusterId, func(c contents) (bool, error) { return true, d.checkOwner(ctx, c) }, own...); err != nil {
 		return err
 	}
 	d.mayBeWhole = true
@@ -320,12 +324,12 @@ func (d *Draft) Abandon(ctx context.Context) error {
 		return err
 	}
 	var own []string
-	for name := range listed {
+	for name := range listed.objects {
 		if writer, _ := parsePiece(name); writer == d.Number {
 			own = append(own, name)
 		}
 	}
-	if err := DeleteAll(ctx, d.store, own); err != nil {
+	if err := objects.DeleteAll(ctx, d.store, own); err != nil {
 		return err
 	}
 	return abandon(ctx, d.store, d.Number)

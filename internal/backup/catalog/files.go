@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"keelson.dev/keelson/api"
@@ -89,40 +90,63 @@ func (f File) stream(ctx context.Context, store objects.Store, take func(piece [
 	return nil
 }
 
-// listing has the objects of all files, by name.
-type listing map[string]objects.Info
+// listing spares a request for each object of the files. Those that it lacks are asked for by their names.
+type listing struct {
+	store   objects.Store
+	objects map[string]objects.Info
+}
 
 func listFiles(ctx context.Context, store objects.Store) (listing, error) {
 	listed, err := store.List(ctx, filesGroup)
-	found := make(listing, len(listed))
+	found := listing{store, make(map[string]objects.Info, len(listed))}
 	for _, object := range listed {
-		found[object.Name] = object
+		found.objects[object.Name] = object
 	}
 	return found, err
 }
 
-// tagOf fails unless all of a file's pieces are listed with their sizes.
-func (l listing) tagOf(store objects.Store, f File) (string, error) {
+// pieces fails unless all of a file's are there with their sizes. It gives them, and the sum of their tags.
+func (l listing) pieces(ctx context.Context, f File) (pieces []objects.Info, tag string, _ error) {
 	sum := sha256.New()
 	for i := range f.Pieces() {
-		switch object, listed := l[f.piece(i)]; {
-		case !listed:
-			return "", archive.Damaged("%s/%s is missing", store, f.piece(i))
-		case object.Size != f.PieceSize(i):
-			return "", archive.Damaged("%s/%s has %d bytes, and should have %d", store, object.Name, object.Size, f.PieceSize(i))
-		default:
-			fmt.Fprintln(sum, object.Tag)
+		object, listed := l.objects[f.piece(i)]
+		if !listed {
+			var err error
+			if object, err = l.store.Stat(ctx, f.piece(i)); errors.Is(err, objects.ErrMissing) {
+				return nil, "", archive.Damaged("%s/%s is missing", l.store, f.piece(i))
+			} else if err != nil {
+				return nil, "", err
+			}
 		}
+		if object.Size != f.PieceSize(i) {
+			return nil, "", archive.Damaged("%s/%s has %d bytes, and should have %d", l.store, object.Name, object.Size, f.PieceSize(i))
+		}
+		pieces = append(pieces, object)
+		fmt.Fprintln(sum, object.Tag)
 	}
-	return hex.EncodeToString(sum.Sum(nil)[:8]), nil
+	return pieces, hex.EncodeToString(sum.Sum(nil)[:8]), nil
 }
 
 // checkUnchanged is as much as can be known of a file without reading it.
-func (l listing) checkUnchanged(store objects.Store, f File) error {
-	tag, err := l.tagOf(store, f)
-	if err == nil && tag != f.Tag {
-		return archive.Damaged("%s/%s.* has been written again", store, f.Stem)
+func (l listing) checkUnchanged(ctx context.Context, f File) error {
+	pieces, tag, err := l.pieces(ctx, f)
+	if i := slices.IndexFunc(pieces, func(piece objects.Info) bool { return piece.Cold }); i >= 0 {
+		return fmt.Errorf("%s/%s: %w", l.store, pieces[i].Name, objects.ErrCold)
 	}
+	if err == nil && tag != f.Tag {
+		return archive.Damaged("%s/%s.* has been written again", l.store, f.Stem)
+	}
+	return err
+}
+
+// IsUnusable tells an error that is about a backup from one that is about its store.
+func IsUnusable(err error) bool {
+	return errors.Is(err, archive.ErrDamaged) || errors.Is(err, objects.ErrCold)
+}
+
+// each checks several of a backup's files at a time.
+func (b *Backup) each(ctx context.Context, check func(context.Context, File) error) error {
+	_, err := objects.AskEach(ctx, slices.Collect(b.Files()), func(ctx context.Context, f File) (struct{}, error) { return struct{}{}, check(ctx, f) })
 	return err
 }
 
@@ -143,18 +167,16 @@ func (b *Backup) file(partition uint32, file *api.CopyFile) File {
 	return File{file, partition, b.files[partition][file.Name]}
 }
 
-// checkListed ignores the tags, which differ in a store that has been copied as a whole.
-func (b *Backup) checkListed(ctx context.Context) error {
+// checkPresent ignores the tags, which differ in a store that has been copied as a whole.
+func (b *Backup) checkPresent(ctx context.Context) error {
 	listed, err := listFiles(ctx, b.store)
 	if err != nil {
 		return err
 	}
-	for file := range b.Files() {
-		if _, err := listed.tagOf(b.store, file); err != nil {
-			return err
-		}
-	}
-	return nil
+	return b.each(ctx, func(ctx context.Context, f File) error {
+		_, _, err := listed.pieces(ctx, f)
+		return err
+	})
 }
 
 // Read gives a file's bytes in order, but not all of them unless its sum is right. They are valid only during each call.

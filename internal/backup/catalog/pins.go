@@ -1,14 +1,15 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"regexp"
 	"slices"
 	"strconv"
 
+	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/backup/objects"
 )
 
@@ -17,7 +18,10 @@ const pinsGroup = "pins"
 var pinName = regexp.MustCompile(`^` + pinsGroup + `/(\d{10})-(\d{6,9})$`)
 
 // Pin keeps a backup from being pruned, since an archive has it for a base, with the mark of that number at its cut.
-type Pin struct{ Mark, Backup int }
+type Pin struct {
+	Mark   int `json:"mark"`
+	Backup int `json:"backup"`
+}
 
 func (p Pin) name() string { return fmt.Sprintf("%s/%010d-%06d", pinsGroup, p.Mark, p.Backup) }
 
@@ -31,9 +35,18 @@ func (p Pin) Delete(ctx context.Context, store objects.Store) error {
 	return store.Delete(ctx, p.name())
 }
 
-// Pins are in the order of their marks.
-func Pins(ctx context.Context, store objects.Store) (pins []Pin, err error) {
+// Exists is false once a prune has given up the base.
+func (p Pin) Exists(ctx context.Context, store objects.Store) (bool, error) {
+	return objects.Exists(ctx, store, p.name())
+}
+
+// findPins asks for those that the head or a list has, and for some more. It gives them in the order of their marks.
+func (h Head) findPins(ctx context.Context, store objects.Store, more ...Pin) ([]Pin, error) {
 	listed, err := store.List(ctx, pinsGroup)
+	if err != nil {
+		return nil, err
+	}
+	pins := slices.Concat(h.Pins, more)
 	for _, object := range listed {
 		if match := pinName.FindStringSubmatch(object.Name); match != nil {
 			mark, _ := strconv.Atoi(match[1]) // Both are short enough.
@@ -41,42 +54,53 @@ func Pins(ctx context.Context, store objects.Store) (pins []Pin, err error) {
 			pins = append(pins, Pin{mark, backup})
 		}
 	}
-	return pins, err
-}
-
-// Pinned is a pin whose backup is whole, and has this id.
-type Pinned struct {
-	Pin
-	ID uint64
-}
-
-// ReadPinned passes over pins without a whole backup. It can go on after an archive.ErrDamaged, which comes with its Pin.
-func ReadPinned(ctx context.Context, store objects.Store, pins []Pin) iter.Seq2[Pinned, error] {
-	return func(yield func(Pinned, error) bool) {
-		entries, err := listEntries(ctx, store)
-		if err != nil {
-			yield(Pinned{}, err)
-			return
-		}
-		for _, pin := range pins {
-			i := slices.IndexFunc(entries, func(e entry) bool { return e.number == pin.Backup })
-			if i < 0 {
-				continue
-			}
-			switch b, err := entries[i].read(ctx, store); {
-			case b != nil && !yield(Pinned{pin, b.Manifest.Backup}, nil):
-				return
-			case err != nil && !errors.Is(err, errPruned) && !yield(Pinned{Pin: pin}, err):
-				return
-			}
+	slices.SortFunc(pins, func(a, b Pin) int { return cmp.Or(a.Mark-b.Mark, a.Backup-b.Backup) })
+	pins = slices.Compact(pins)
+	there, err := objects.AskEach(ctx, pins, func(ctx context.Context, p Pin) (bool, error) { return p.Exists(ctx, store) })
+	var found []Pin
+	for i, pin := range pins {
+		if there[i] {
+			found = append(found, pin)
 		}
 	}
+	return found, err
+}
+
+// Pinned is a pin, and its backup if that is whole. Damage says why that cannot be read.
+type Pinned struct {
+	Pin
+	Whole  *Backup
+	Damage error
+}
+
+// ReadPinned gives a store's head, and its pins in the order of their marks.
+func ReadPinned(ctx context.Context, store objects.Store) (Head, []Pinned, error) {
+	c, err := readContents(ctx, store)
+	if err != nil {
+		return Head{}, nil, err
+	}
+	all, err := c.readPinned(ctx, store)
+	return c.head, all, err
+}
+
+func (c contents) readPinned(ctx context.Context, store objects.Store) ([]Pinned, error) {
+	pins, err := c.head.findPins(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return objects.AskEach(ctx, pins, func(ctx context.Context, pin Pin) (p Pinned, err error) {
+		p.Pin = pin
+		if i := slices.IndexFunc(c.entries, func(e entry) bool { return e.number == pin.Backup }); i >= 0 {
+			p.Whole, err = c.entries[i].read(ctx, store)
+		}
+		if errors.Is(err, archive.ErrDamaged) {
+			p.Damage = err
+		} else if !errors.Is(err, errPruned) {
+			return p, err
+		}
+		return p, nil
+	})
 }
 
 // ReplayedID is the id of the backup that a replay makes of a base and a mark's number. It shows which base that was.
 func ReplayedID(base uint64, mark int) uint64 { return base + uint64(mark) }
-
-// hasFounded tells whether a cluster was restored from the backup, or from a replay of it.
-func (b *Backup) hasFounded(restoredFrom uint64) bool {
-	return restoredFrom != 0 && restoredFrom-b.Manifest.Backup < 1<<32
-}

@@ -1,13 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/backup/objects"
@@ -19,7 +18,6 @@ const (
 	// DefaultAbandonAfter is far longer than a command waits for a node or a store, and than a store lets clocks differ.
 	DefaultAbandonAfter = time.Hour
 
-	deletesAtOnce = 16
 	// maxSurveys bounds how often a prune begins again because other commands have changed the records.
 	maxSurveys = 20
 )
@@ -39,7 +37,8 @@ type Pruning struct {
 // Pruned is what a prune has done.
 type Pruned struct {
 	Kept, Deleted, Abandoned, Unfinished int
-	Bytes                                int64
+	// Bytes were freed. Hidden ones stay in a bucket that keeps versions.
+	Bytes, Hidden int64
 }
 
 // Check refuses what Run would.
@@ -58,82 +57,87 @@ func (p Pruning) Run(ctx context.Context, store objects.Store) (done Pruned, err
 	if err := p.Check(); err != nil {
 		return done, err
 	}
-	entries, err := listEntries(ctx, store)
+	c, err := readContents(ctx, store)
 	if err != nil {
 		return done, err
+	} else if c.isNothing() {
+		return done, ErrNothing(store)
 	}
 	// Only these may go. Their writers had claims before this listing, so the later survey has them all.
 	listed, err := listFiles(ctx, store)
 	if err != nil {
 		return done, err
 	}
-	if err := p.dropOld(ctx, store, entries, listed, &done); err != nil {
+	kept, err := p.dropOld(ctx, store, c, listed, &done)
+	if err != nil {
 		return done, err
 	}
 	// This needs room in the store, so a failure must not keep the rest from making some.
-	notAbandoned := p.abandonIdle(ctx, store, entries, listed, &done)
-	needed, err := survey(ctx, store)
+	notAbandoned := p.abandonIdle(ctx, store, c.entries, listed, &done)
+	needed, err := survey(ctx, store, c)
 	if err != nil {
 		return done, err
 	}
 	var waste []string
-	for name, object := range listed {
-		if writer, stem := parsePiece(name); writer > needed.allUpTo && !needed.writers[writer] && !needed.stems[stem] {
+	for name, object := range listed.objects {
+		writer, stem := parsePiece(name)
+		if needed.allUpTo < writer && writer <= needed.newest && !needed.writers[writer] && !needed.stems[stem] && !kept[stem] {
 			waste, done.Bytes = append(waste, name), done.Bytes+object.Size
 		}
 	}
 	done.Unfinished = len(needed.writers)
-	return done, errors.Join(DeleteAll(ctx, store, waste), notAbandoned)
+	err = objects.DeleteAll(ctx, store, waste)
+	if versioned, ok := store.(objects.Versioned); ok && versioned.KeepsVersions() {
+		done.Bytes, done.Hidden = 0, done.Bytes
+	}
+	return done, errors.Join(err, notAbandoned)
 }
 
-func (p Pruning) dropOld(ctx context.Context, store objects.Store, entries []entry, listed listing, done *Pruned) error {
-	pins, err := Pins(ctx, store)
+// dropOld gives the stems of the files of the backups that stay.
+func (p Pruning) dropOld(ctx context.Context, store objects.Store, c contents, listed listing, done *Pruned) (map[string]bool, error) {
+	pins, err := c.head.findPins(ctx, store)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isHeld := func(number int) bool {
 		return p.KeepFrom != 0 && number >= p.KeepFrom || slices.ContainsFunc(pins, func(pin Pin) bool { return pin.Backup == number })
 	}
 	var old []int
-	sides := map[int]bool{}
-	for _, e := range entries {
+	sides, kept := map[int]bool{}, map[string]bool{}
+	for _, e := range c.entries {
 		b, err := e.read(ctx, store)
 		switch isDamaged := errors.Is(err, archive.ErrDamaged); {
 		case errors.Is(err, errPruned), b == nil && err == nil:
 			continue
 		case err != nil && !isDamaged:
-			return err
+			return nil, err
 		case done.Kept >= p.Keep && len(sides) == 2 && !isHeld(e.number):
 			old = append(old, e.number)
 			continue
 		case !isDamaged:
-			err = b.checkUnchanged(listed)
+			for file := range b.Files() {
+				kept[file.Stem] = true
+			}
+			err = b.each(ctx, listed.checkUnchanged)
 		}
-		if err != nil {
+		if IsUnusable(err) {
 			p.Warn(fmt.Errorf("backup %d stays, and does not count: %w", e.number, err))
 			continue
+		} else if err != nil {
+			return nil, err
 		}
-		done.Kept, sides[b.side] = done.Kept+1, true
+		done.Kept, sides[b.Side] = done.Kept+1, true
 	}
 	for _, number := range slices.Backward(old) {
 		// In this order, what a kill leaves is still a whole backup. One that is only just ending may mark itself meanwhile.
 		for _, kind := range []string{begun, whole, ended, whole} {
 			if err := store.Delete(ctx, nameOf(number, kind)); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		done.Deleted++
 	}
-	return nil
-}
-
-func (b *Backup) checkUnchanged(listed listing) error {
-	for file := range b.Files() {
-		if err := listed.checkUnchanged(b.store, file); err != nil {
-			return err
-		}
-	}
-	return nil
+	return kept, nil
 }
 
 func (p Pruning) abandonIdle(ctx context.Context, store objects.Store, entries []entry, listed listing, done *Pruned) error {
@@ -141,14 +145,14 @@ func (p Pruning) abandonIdle(ctx context.Context, store objects.Store, entries [
 		return p.AbandonAfter > 0 && time.Since(object.Written) < p.AbandonAfter
 	}
 	active := map[int]bool{}
-	for name, object := range listed {
+	for name, object := range listed.objects {
 		if writer, _ := parsePiece(name); isRecent(object) {
 			active[writer] = true
 		}
 	}
 	for _, e := range entries {
 		if e.isUnfinished() && !active[e.number] && !isRecent(e.begun) {
-			if err := abandon(ctx, store, e.number); err != nil {
+			if err := cmp.Or(objects.Found(ctx, store), abandon(ctx, store, e.number)); err != nil {
 				return err
 			}
 			done.Abandoned++
@@ -164,22 +168,27 @@ type needs struct {
 	writers map[int]bool
 	// allUpTo is the highest number whose record is damaged. It may need any object from before it.
 	allUpTo int
+	// newest is the highest number that is known. An object of a higher one shows that records are hidden.
+	newest int
 }
 
 // survey gives the needs as they were at one instant. A file passes from a record to a claim and on to the next record,
 // so a look at each in turn could miss it.
-func survey(ctx context.Context, store objects.Store) (needs, error) {
-	entries, err := listEntries(ctx, store)
+func survey(ctx context.Context, store objects.Store, first contents) (needs, error) {
+	c, err := readContents(ctx, store)
 	for range maxSurveys {
 		if err != nil {
 			return needs{}, err
+		} else if c.head.Number < first.head.Number || c.isNothing() {
+			return needs{}, fmt.Errorf("%s no longer has what it had just now, so no file is deleted", store)
 		}
-		found, unread := readNeeds(ctx, store, entries)
+		found, unread := readNeeds(ctx, store, c.entries)
 		if unread != nil && !errors.Is(unread, errPruned) {
 			return needs{}, unread
 		}
-		before := entries
-		if entries, err = listEntries(ctx, store); err == nil && unread == nil && slices.EqualFunc(before, entries, entry.isAs) {
+		before := c
+		if c, err = readContents(ctx, store); err == nil && unread == nil && slices.EqualFunc(before.entries, c.entries, entry.isAs) {
+			found.newest = c.newest()
 			return found, nil
 		}
 	}
@@ -214,19 +223,4 @@ func readNeeds(ctx context.Context, store objects.Store, entries []entry) (needs
 		}
 	}
 	return found, nil
-}
-
-// DeleteAll deletes several objects at a time.
-func DeleteAll(ctx context.Context, store objects.Store, names []string) error {
-	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(deletesAtOnce)
-	for _, name := range names {
-		all.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			return store.Delete(ctx, name)
-		})
-	}
-	return all.Wait()
 }

@@ -1,6 +1,8 @@
 // Package marks is an archive as it lies in a store of objects, beside the catalog's backups. Marks are numbered from 1, without holes.
 //
 //	marks/N           an instant: the layout, each partition's last entry and digest, and the packs that lead there from mark N-1
+//	marks/N.beat-K    a sign that the shipper was alive, while the mark after N was late
+//	marks/N.spoiled   a note that the mark or one of its packs could not be read back
 //	logs/N-SHA256     such a pack, of the entries of any partitions
 //
 // A mark is created after its packs, and only if it does not exist, so a history has one writer at a time. A stretch is marks between
@@ -30,6 +32,8 @@ const (
 	version = 1
 	// maxMarkBytes is enough for a hundred thousand partitions.
 	maxMarkBytes = 256 << 20
+	// minLongPause leaves room for a change of leader, or of shipper.
+	minLongPause = 20 * time.Second
 )
 
 // numbered matches a mark, a pack, and the draft of either that a folder may have been left with.
@@ -52,6 +56,8 @@ type Mark struct {
 	Number int `json:"number"`
 	// Since is the number of the first mark of its stretch. That one has no packs.
 	Since int `json:"since"`
+	// Steady is the number of the first mark since the last LongPause. It is 0 in marks from before that was noted.
+	Steady int `json:"steady,omitempty"`
 	// Shipper tells a person who has written it, and EveryMs how soon the next is due.
 	Shipper string `json:"shipper"`
 	EveryMs int64  `json:"everyMs"`
@@ -76,6 +82,23 @@ type Entry struct {
 // Time is by the cluster's clock.
 func (m *Mark) Time() time.Time { return time.UnixMilli(m.Manifest.TimeMs) }
 
+// Every is how soon the next was due.
+func (m *Mark) Every() time.Duration { return time.Duration(m.EveryMs) * time.Millisecond }
+
+// Cluster is the id of the one that it is of.
+func (m *Mark) Cluster() string { return m.Manifest.Layout.ClusterId }
+
+// LongPause is the time after an instant from which it no longer stands in for a later one. That of a backup has no mark.
+func LongPause(after *Mark) time.Duration {
+	if after == nil {
+		return minLongPause
+	}
+	return max(minLongPause, 3*after.Every())
+}
+
+// Stamp shows a time as the command line takes it.
+func Stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+
 type record struct {
 	Version int `json:"version"`
 	*Mark
@@ -98,7 +121,7 @@ func decode(where string, number int, data []byte) (*Mark, error) {
 		return nil, err
 	}
 	m := r.Mark
-	if m.Number != number || m.Since < 1 || m.Since > number || r.Manifest == nil || slices.ContainsFunc(m.Packs, PackName.isMalformed) {
+	if m.Number != number || m.Since < 1 || m.Since > number || m.Steady > number || r.Manifest == nil || slices.ContainsFunc(m.Packs, PackName.isMalformed) {
 		return nil, archive.Damaged("%s is not mark %d", where, number)
 	}
 	var err error
@@ -141,19 +164,34 @@ var ErrOverwrites = errors.New("lets an object be created twice, so shippers cou
 
 // Exists asks for one mark, which costs far less than a Survey.
 func Exists(ctx context.Context, store objects.Store, number int) (bool, error) {
-	err := store.Read(ctx, nameOf(number), 0, make([]byte, 1))
-	if errors.Is(err, objects.ErrMissing) {
-		return false, nil
-	}
-	return err == nil, err
+	return objects.Exists(ctx, store, nameOf(number))
 }
 
-// readWhole blames the archive for an object that is missing or short.
+// Read gives a mark that should exist.
+func Read(ctx context.Context, store objects.Store, number int) (*Mark, error) {
+	data, err := objects.ReadAll(ctx, store, nameOf(number), maxMarkBytes)
+	if err != nil {
+		return nil, blame(err)
+	}
+	return decode(fmt.Sprintf("%s/%s", store, nameOf(number)), number, data)
+}
+
+const spoiledSuffix = ".spoiled"
+
+// NoteSpoiled has Spans leave out a mark, and those that are replayed through it.
+func NoteSpoiled(ctx context.Context, store objects.Store, number int) error {
+	return objects.Put(ctx, store, nameOf(number)+spoiledSuffix, []byte("\n"))
+}
+
 func readWhole(ctx context.Context, store objects.Store, name string, size int64) ([]byte, error) {
 	data := make([]byte, size)
-	err := store.Read(ctx, name, 0, data)
+	return data, blame(store.Read(ctx, name, 0, data))
+}
+
+// blame takes an object that is missing or short for damage.
+func blame(err error) error {
 	if errors.Is(err, objects.ErrMissing) || errors.Is(err, objects.ErrShort) {
-		return nil, archive.Damaged("%v", err)
+		return archive.Damaged("%v", err)
 	}
-	return data, err
+	return err
 }

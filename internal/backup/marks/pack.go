@@ -95,14 +95,25 @@ func (p Pack) Store(ctx context.Context, store objects.Store, mark int) (PackNam
 	return name, objects.Put(ctx, store, name.object(mark), compressed)
 }
 
+func (n PackName) fetch(ctx context.Context, store objects.Store, mark int) ([]byte, error) {
+	compressed, err := readWhole(ctx, store, n.object(mark), n.Size)
+	if err == nil && packNameOf(compressed) != n {
+		return nil, archive.Damaged("%s/%s does not match its checksum", store, n.object(mark))
+	}
+	return compressed, err
+}
+
+// Check is Read that unpacks nothing.
+func (n PackName) Check(ctx context.Context, store objects.Store, mark int) error {
+	_, err := n.fetch(ctx, store, mark)
+	return err
+}
+
 // Read gives the pieces of a pack of the mark with a number, if its sum is right.
 func (n PackName) Read(ctx context.Context, store objects.Store, mark int) ([]Piece, error) {
-	compressed, err := readWhole(ctx, store, n.object(mark), n.Size)
+	compressed, err := n.fetch(ctx, store, mark)
 	if err != nil {
 		return nil, err
-	}
-	if packNameOf(compressed) != n {
-		return nil, archive.Damaged("%s/%s does not match its checksum", store, n.object(mark))
 	}
 	pieces, err := unpack(compressed)
 	if err != nil {

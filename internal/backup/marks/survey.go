@@ -13,8 +13,12 @@ import (
 	"keelson.dev/keelson/internal/backup/objects"
 )
 
-// Survey is an archive as a listing has shown it. Any goroutine may use it.
+// ErrNoInstant means that an archive has nothing to restore up to a time, and that no damage is the reason.
+var ErrNoInstant = errors.New(`see "keelson archive status" and "keelson backup ls"`)
+
+// Survey is an archive at one time. Any goroutine may use it.
 type Survey struct {
+	Head catalog.Head
 	// Newest is the highest number of a mark, or 0.
 	Newest int
 	// Bases are those that are whole, the oldest first.
@@ -23,51 +27,89 @@ type Survey struct {
 	Damage []error
 
 	store objects.Store
-	sizes map[int]int64
-	pins  []catalog.Pin
+	// sizes and spoiled are what a list has shown of the marks.
+	sizes   map[int]int64
+	spoiled map[int]bool
+	pins    []catalog.Pinned
 	// damagedBases has the same as Damage, by the number of the base's mark.
 	damagedBases map[int]error
 }
 
 // Base is a backup and the mark at its cut.
 type Base struct {
-	Backup int
-	Mark   *Mark
+	Backup, Side int
+	Mark         *Mark
 }
 
-// Look lists the marks, and reads the records and the marks of the bases.
-func Look(ctx context.Context, store objects.Store) (*Survey, error) {
-	s := &Survey{store: store, sizes: map[int]int64{}, damagedBases: map[int]error{}}
-	listed, err := store.List(ctx, marksGroup)
-	if err != nil {
+// Look reads the records and the marks of the bases, and follows the marks to their end.
+func Look(ctx context.Context, store objects.Store) (_ *Survey, err error) {
+	s := &Survey{store: store, sizes: map[int]int64{}, spoiled: map[int]bool{}, damagedBases: map[int]error{}}
+	if s.Head, s.pins, err = catalog.ReadPinned(ctx, store); err != nil {
 		return nil, err
 	}
-	for _, object := range listed {
-		if number := numberOf(object.Name); number != 0 && object.Name == nameOf(number) {
-			s.sizes[number], s.Newest = object.Size, max(s.Newest, number)
-		}
-	}
-	if s.pins, err = catalog.Pins(ctx, store); err != nil {
+	if err := s.findNewest(ctx); err != nil {
 		return nil, err
 	}
-	for pin, err := range catalog.ReadPinned(ctx, store, s.pins) {
-		var mark *Mark
-		if err == nil && pin.Mark <= s.Newest { // Otherwise its mark is yet to be stored.
-			mark, err = s.Read(ctx, pin.Mark)
-		}
-		switch {
-		case errors.Is(err, archive.ErrDamaged):
-			s.Damage, s.damagedBases[pin.Mark] = append(s.Damage, err), err
-		case err != nil:
+	for _, pin := range s.pins {
+		if err := s.addBase(ctx, pin); err != nil {
 			return nil, err
-		case mark != nil && mark.Manifest.Backup == pin.ID: // A shipper that has failed may leave a pin whose numbers others take.
-			s.Bases = append(s.Bases, Base{pin.Backup, mark})
 		}
 	}
 	if err := s.findUnpinned(ctx); err != nil {
 		return nil, err
 	}
+	// What was missing is so only if the store still has its head.
+	if _, err := s.Head.IsNewest(ctx, store); err != nil {
+		return nil, err
+	}
 	return s, nil
+}
+
+func (s *Survey) findNewest(ctx context.Context) error {
+	listed, err := s.store.List(ctx, marksGroup)
+	if err != nil {
+		return err
+	}
+	s.Newest = s.Head.Mark
+	for _, object := range listed {
+		switch number := numberOf(object.Name); object.Name {
+		case nameOf(number):
+			s.sizes[number], s.Newest = object.Size, max(s.Newest, number)
+		case nameOf(number) + spoiledSuffix:
+			s.spoiled[number] = true
+		}
+	}
+	for _, pin := range s.pins {
+		if pin.Mark <= s.Newest {
+			continue
+		}
+		if there, err := Exists(ctx, s.store, pin.Mark); err != nil {
+			return err
+		} else if there {
+			s.Newest = pin.Mark
+		}
+	}
+	s.Newest, err = objects.LastAfter(ctx, s.store, s.Newest, nameOf)
+	return err
+}
+
+func (s *Survey) addBase(ctx context.Context, pin catalog.Pinned) error {
+	var mark *Mark
+	err := pin.Damage
+	if pin.Whole != nil && pin.Mark <= s.Newest { // Otherwise its mark is yet to be stored.
+		mark, err = s.Read(ctx, pin.Mark)
+	}
+	switch {
+	case errors.Is(err, archive.ErrDamaged):
+		isKept, unknown := pin.Exists(ctx, s.store) // A prune may have given it up meanwhile.
+		if isKept {
+			s.Damage, s.damagedBases[pin.Mark] = append(s.Damage, err), err
+		}
+		return unknown
+	case mark != nil && mark.Manifest.Backup == pin.Whole.Manifest.Backup: // A shipper that has failed may leave a pin whose numbers others take.
+		s.Bases = append(s.Bases, Base{pin.Backup, pin.Whole.Side, mark})
+	}
+	return err
 }
 
 // findUnpinned adds the newest bases if their pins are lost. They would pass for plain backups, and a restore would stop at them.
@@ -89,7 +131,7 @@ func (s *Survey) findUnpinned(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if mark != nil && mark.Manifest.Backup == b.Manifest.Backup {
-			s.Bases = slices.Insert(s.Bases, pinned, Base{b.Number, mark})
+			s.Bases = slices.Insert(s.Bases, pinned, Base{b.Number, b.Side, mark})
 		}
 	}
 	return nil
@@ -97,73 +139,61 @@ func (s *Survey) findUnpinned(ctx context.Context) error {
 
 // Read gives a mark that should exist.
 func (s *Survey) Read(ctx context.Context, number int) (*Mark, error) {
-	where := fmt.Sprintf("%s/%s", s.store, nameOf(number))
-	size, listed := s.sizes[number]
-	if !listed {
-		return nil, archive.Damaged("%s is missing", where)
-	} else if size == 0 || size > maxMarkBytes {
-		return nil, archive.Damaged("%s has %d bytes", where, size)
+	size := s.sizes[number]
+	if size == 0 || size > maxMarkBytes {
+		return Read(ctx, s.store, number)
 	}
 	data, err := readWhole(ctx, s.store, nameOf(number), size)
 	if err != nil {
 		return nil, err
 	}
-	return decode(where, number, data)
+	return decode(fmt.Sprintf("%s/%s", s.store, nameOf(number)), number, data)
 }
 
-// BaseOf gives the latest base from which the listed marks lead to one, if there is any.
-func (s *Survey) BaseOf(m *Mark) (Base, bool) {
-	first := s.firstBefore(m)
+// missing asks for each mark in a range that the list has lacked.
+func (s *Survey) missing(ctx context.Context, first, last int) (map[int]bool, error) {
+	var unlisted []int
+	for number := first; number <= last; number++ {
+		if s.sizes[number] == 0 {
+			unlisted = append(unlisted, number)
+		}
+	}
+	there, err := objects.AskEach(ctx, unlisted, func(ctx context.Context, number int) (bool, error) { return Exists(ctx, s.store, number) })
+	missing := map[int]bool{}
+	for i, number := range unlisted {
+		if !there[i] {
+			missing[number] = true
+		}
+	}
+	return missing, err
+}
+
+// checkChain fails with archive.ErrDamaged if a mark between a base and another is missing.
+func (s *Survey) checkChain(ctx context.Context, base Base, m *Mark) error {
+	missing, err := s.missing(ctx, base.Mark.Number, m.Number)
+	if err == nil && len(missing) > 0 {
+		return archive.Damaged("%s/%s is missing", s.store, nameOf(slices.Max(slices.Collect(maps.Keys(missing)))))
+	}
+	return err
+}
+
+// BaseOf gives the latest base from which the marks lead to one. It is the zero Base if there is none.
+func (s *Survey) BaseOf(ctx context.Context, m *Mark) (Base, error) {
 	for _, base := range slices.Backward(s.Bases) {
-		if first <= base.Mark.Number && base.Mark.Number <= m.Number {
-			return base, true
-		}
-	}
-	return Base{}, false
-}
-
-// firstBefore is the number of the first mark in a stretch from which all are listed, up to m.
-func (s *Survey) firstBefore(m *Mark) int {
-	first := m.Number
-	for first > m.Since && s.sizes[first-1] != 0 {
-		first--
-	}
-	return first
-}
-
-// Span is marks in a row that can all be restored, as far as a listing shows.
-type Span struct {
-	First, Last *Mark
-	// Backups has the numbers of its bases.
-	Backups []int
-}
-
-// Spans gives the newest first. It passes over marks that are missing or cannot be read, and tells of them.
-func (s *Survey) Spans(ctx context.Context) (spans []Span, damage []error, err error) {
-	for number := s.Newest; len(s.Bases) > 0 && number >= s.Bases[0].Mark.Number; number-- {
-		last, err := s.Read(ctx, number)
-		if errors.Is(err, archive.ErrDamaged) {
-			for damage = append(damage, err); number > s.Bases[0].Mark.Number && s.sizes[number-1] == 0; {
-				number--
-			}
+		if base.Mark.Number > m.Number || base.Mark.Number < m.Since {
 			continue
-		} else if err != nil {
-			return nil, nil, err
 		}
-		number = s.firstBefore(last)
-		span := Span{Last: last}
-		for _, base := range s.Bases {
-			if number <= base.Mark.Number && base.Mark.Number <= last.Number {
-				if span.Backups = append(span.Backups, base.Backup); span.First == nil {
-					span.First = base.Mark
-				}
+		for number := range s.spoiled {
+			if base.Mark.Number <= number && number <= m.Number {
+				return Base{}, nil
 			}
 		}
-		if span.First != nil {
-			spans = append(spans, span)
+		if err := s.checkChain(ctx, base, m); !errors.Is(err, archive.ErrDamaged) {
+			return base, err
 		}
+		break
 	}
-	return spans, damage, nil
+	return Base{}, nil
 }
 
 // Target is a mark, and the base to replay it from.
@@ -178,7 +208,12 @@ type Target struct {
 // Find passes over marks that have never had a base, and says so. It never passes over damage.
 func (s *Survey) Find(ctx context.Context, at time.Time, backup int) (t Target, err error) {
 	if len(s.Bases) == 0 {
-		return t, errors.Join(append(s.Damage, fmt.Errorf(`%s has no archive with a whole base: see "keelson backup ls"`, s.store))...)
+		if len(s.Damage) == 0 && s.Newest > 0 {
+			if t.Later, err = s.search(ctx, at); err != nil && !errors.Is(err, ErrNoInstant) {
+				return t, err
+			}
+		}
+		return t, s.errNoInstant(at)
 	}
 	wanted, err := s.search(ctx, at)
 	if err != nil {
@@ -187,13 +222,11 @@ func (s *Survey) Find(ctx context.Context, at time.Time, backup int) (t Target, 
 	for t.Mark = wanted; ; t.Later = wanted {
 		bases := slices.DeleteFunc(slices.Clone(s.Bases), func(b Base) bool { return b.Mark.Number > t.Mark.Number || backup != 0 && b.Backup != backup })
 		if len(bases) > 0 && bases[len(bases)-1].Mark.Number >= t.Mark.Since {
-			if t.Base = bases[len(bases)-1]; s.firstBefore(t.Mark) > t.Base.Mark.Number {
-				_, err = s.Read(ctx, s.firstBefore(t.Mark)-1)
-			}
-			return t, err
+			t.Base = bases[len(bases)-1]
+			return t, s.checkChain(ctx, t.Base, t.Mark)
 		}
 		if backup != 0 {
-			return t, fmt.Errorf(`backup %d is no base for the mark of %s: see "keelson archive status"`, backup, stamp(t.Mark.Time()))
+			return t, fmt.Errorf(`backup %d is no base for the mark of %s: see "keelson archive status"`, backup, Stamp(t.Mark.Time()))
 		}
 		for number, err := range s.damagedBases {
 			if t.Mark.Since <= number && number <= t.Mark.Number {
@@ -201,7 +234,7 @@ func (s *Survey) Find(ctx context.Context, at time.Time, backup int) (t Target, 
 			}
 		}
 		if len(bases) == 0 {
-			return t, s.errTooEarly(at)
+			return Target{Later: wanted}, s.errNoInstant(at)
 		}
 		if t.Mark, err = s.Read(ctx, t.Mark.Since-1); err != nil {
 			return t, err
@@ -218,11 +251,11 @@ func (s *Survey) search(ctx context.Context, at time.Time) (found *Mark, err err
 		return nil, err
 	}
 	if found == nil {
-		return nil, errors.Join(append(s.Damage, s.errTooEarly(at))...)
+		return nil, s.errNoInstant(at)
 	}
 	if found.Number < s.Newest && found.Time().Before(at) {
 		if _, err := s.Read(ctx, found.Number+1); err != nil {
-			return nil, fmt.Errorf("%w\nThe mark before it is of %s", err, stamp(found.Time()))
+			return nil, fmt.Errorf("%w\nThe mark before it is of %s", err, Stamp(found.Time()))
 		}
 	}
 	return found, nil
@@ -230,7 +263,7 @@ func (s *Survey) search(ctx context.Context, at time.Time) (found *Mark, err err
 
 // lastUpTo passes over damaged marks, and gives nil if all others are later.
 func (s *Survey) lastUpTo(ctx context.Context, at time.Time) (found *Mark, _ error) {
-	for numbers := slices.Sorted(maps.Keys(s.sizes)); len(numbers) > 0; {
+	for numbers := s.candidates(); len(numbers) > 0; {
 		i := len(numbers) / 2
 		switch m, err := s.Read(ctx, numbers[i]); {
 		case errors.Is(err, archive.ErrDamaged):
@@ -246,8 +279,35 @@ func (s *Survey) lastUpTo(ctx context.Context, at time.Time) (found *Mark, _ err
 	return found, nil
 }
 
-func (s *Survey) errTooEarly(at time.Time) error {
-	return fmt.Errorf("%s begins at %s, which is after %s", s.store, stamp(s.Bases[0].Mark.Time()), stamp(at))
+func (s *Survey) errNoInstant(at time.Time) error {
+	switch {
+	case len(s.Damage) > 0:
+		return errors.Join(s.Damage...)
+	case len(s.Bases) == 0:
+		return fmt.Errorf("%s has no archive with a whole base: %w", s.store, ErrNoInstant)
+	}
+	return fmt.Errorf("%s begins at %s, which is after %s: %w", s.store, Stamp(s.Bases[0].Mark.Time()), Stamp(at), ErrNoInstant)
 }
 
-func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
+// candidates are the numbers of the marks that a list has shown, and of all since the oldest base.
+func (s *Survey) candidates() []int {
+	numbers, first := slices.Collect(maps.Keys(s.sizes)), s.Newest
+	for _, pin := range s.pins {
+		first = min(first, pin.Mark)
+	}
+	for number := max(first, 1); number <= s.Newest; number++ {
+		numbers = append(numbers, number)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// IsPruned tells whether a prune has given up a base since the survey.
+func (s *Survey) IsPruned(ctx context.Context, base Base) bool {
+	pin := catalog.Pin{Mark: base.Mark.Number, Backup: base.Backup}
+	if !slices.ContainsFunc(s.pins, func(p catalog.Pinned) bool { return p.Pin == pin }) {
+		return false
+	}
+	isKept, err := pin.Exists(ctx, s.store)
+	return err == nil && !isKept
+}

@@ -65,7 +65,7 @@ func Register(mux *access.Mux, n *Node) {
 	mux.Service(access.Methods{
 		"Cut": admin, "KeepCopies": admin, "ListCopy": admin, "ReadCopy": admin,
 		"Record": admin, "Restore": admin, "StageCopy": admin, "WriteCopy": admin, "Mark": admin, "ReadLog": admin,
-	})(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, options))
+	})(n.naming(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, options)))
 }
 
 // refuseIdempotencyKey keeps a caller from counting on a key, which no method here remembers. A read is safe to repeat without one.

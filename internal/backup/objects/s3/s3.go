@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ const (
 // Bucket is the objects under a prefix.
 type Bucket struct {
 	client       *minio.Core
+	answers      *wary
 	name, prefix string
 	patience     time.Duration
 	hasAnswered  atomic.Bool
@@ -74,27 +76,64 @@ func (b *Bucket) Read(ctx context.Context, name string, offset int64, into []byt
 	})
 }
 
-// List is part of objects.Store.
+// Stat is part of objects.Store. It reads a byte, since the answer to a HEAD does not say who has missed what, nor that an object is cold.
+func (b *Bucket) Stat(ctx context.Context, name string) (found objects.Info, err error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(0, 0); err != nil {
+		return found, err
+	}
+	err = b.try(ctx, "read", name, func() error {
+		body, info, header, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		_, _ = io.CopyN(io.Discard, body, 2) // The connection can then be used again.
+		if _, size, isPart := strings.Cut(header.Get("Content-Range"), "/"); isPart {
+			info.Size, err = strconv.ParseInt(size, 10, 64)
+		}
+		found = objects.Info{Name: name, Size: info.Size, Tag: info.ETag, Written: info.LastModified}
+		return err
+	})
+	if errors.Is(err, objects.ErrShort) { // It has no first byte.
+		return objects.Info{Name: name}, nil
+	}
+	return found, err
+}
+
+// List is part of objects.Store. After a failure it goes on from its last name, and with new patience if it has come further.
 func (b *Bucket) List(ctx context.Context, group string) ([]objects.Info, error) {
 	var found []objects.Info
-	err := b.try(ctx, "list", group, func() error {
-		found = nil
-		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + group + "/"}) {
-			if object.Err != nil {
-				return object.Err
+	options := minio.ListObjectsOptions{Prefix: b.prefix + group + "/"}
+	for isWhole := false; !isWhole; {
+		err := b.try(ctx, "list", group, func() error {
+			from := options.StartAfter
+			for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+				if object.Err != nil && options.StartAfter == from {
+					return object.Err
+				} else if object.Err != nil {
+					return nil
+				}
+				if options.StartAfter = max(options.StartAfter, object.Key); !strings.HasSuffix(object.Key, "/") {
+					found = append(found, objects.Info{
+						Name: strings.TrimPrefix(object.Key, b.prefix), Size: object.Size, Tag: object.ETag, Written: object.LastModified,
+						Cold: object.StorageClass == "GLACIER" || object.StorageClass == "DEEP_ARCHIVE",
+					})
+				}
 			}
-			if !strings.HasSuffix(object.Key, "/") {
-				found = append(found, objects.Info{Name: strings.TrimPrefix(object.Key, b.prefix), Size: object.Size, Tag: object.ETag, Written: object.LastModified})
-			}
+			isWhole = true
+			return ctx.Err() // The library ends a list early then, without an error.
+		})
+		if err != nil {
+			return nil, err
 		}
-		return ctx.Err() // The library ends a list early then, without an error.
-	})
-	if err != nil {
-		return nil, err
 	}
 	slices.SortFunc(found, func(a, b objects.Info) int { return strings.Compare(a.Name, b.Name) }) // Not every kind of bucket does.
-	return found, nil
+	return slices.CompactFunc(found, func(a, b objects.Info) bool { return a.Name == b.Name }), nil
 }
+
+// KeepsVersions is part of objects.Versioned.
+func (b *Bucket) KeepsVersions() bool { return b.answers.keepsVersions.Load() }
 
 // Delete is part of objects.Store.
 func (b *Bucket) Delete(ctx context.Context, name string) error {
@@ -110,10 +149,7 @@ func (b *Bucket) Copy(ctx context.Context, from, to string) error {
 	ctx, cancel := context.WithTimeout(ctx, objectTime)
 	defer cancel()
 	return b.try(ctx, "copy", from, func() error {
-		copied, err := b.client.CopyObject(ctx, b.name, b.prefix+from, b.name, b.prefix+to, nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})
-		if err == nil && copied.ETag == "" { // S3 reports a late failure in an answer whose status is OK.
-			return io.ErrUnexpectedEOF
-		}
+		_, err := b.client.CopyObject(ctx, b.name, b.prefix+from, b.name, b.prefix+to, nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})
 		return err
 	})
 }
@@ -134,7 +170,7 @@ func (b *Bucket) try(ctx context.Context, verb, name string, request func() erro
 			patience = min(patience, firstPatience)
 		}
 		if !mayPass(err) || time.Since(began) > patience || pause.Wait(ctx) != nil {
-			return fmt.Errorf("%s %s/%s at %s: %w", verb, b, name, b.client.EndpointURL(), explain(err))
+			return fmt.Errorf("%s %s/%s at %s: %w", verb, b, name, b.client.EndpointURL(), explain(verb, err))
 		}
 	}
 }
@@ -149,11 +185,25 @@ func mayPass(err error) bool {
 		}
 		return answer.StatusCode >= 500 || slices.Contains([]string{"RequestTimeout", "ConditionalRequestConflict", "OperationAborted", "BadDigest"}, answer.Code)
 	}
-	return errors.As(err, new(net.Error)) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+	return errors.As(err, new(net.Error)) || errors.Is(err, errNotS3) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+}
+
+func isRefusal(err error) bool {
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	return answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusUnauthorized
+}
+
+// rights are those that each kind of request needs. Without the right to list, a server may refuse to say that an object is missing.
+var rights = map[string]string{
+	"read":   "s3:GetObject, and s3:ListBucket on the whole bucket",
+	"list":   "s3:ListBucket",
+	"write":  "s3:PutObject",
+	"copy":   "s3:GetObject and s3:PutObject",
+	"delete": "s3:DeleteObject",
 }
 
 // explain gives the errors of package objects, and says what to do about the commonest others.
-func explain(err error) error {
+func explain(verb string, err error) error {
 	answer, ok := errors.AsType[minio.ErrorResponse](err)
 	switch {
 	case !ok:
@@ -166,8 +216,10 @@ func explain(err error) error {
 		return objects.ErrShort
 	case answer.Code == minio.NoSuchBucket:
 		return errors.New("there is no such bucket: create it, or correct its name")
-	case answer.StatusCode == http.StatusForbidden, answer.StatusCode == http.StatusUnauthorized:
-		return fmt.Errorf("the store refuses, so check the credentials and their rights: %s: %w", answer.Code, err)
+	case answer.Code == "InvalidObjectState":
+		return objects.ErrCold
+	case isRefusal(err):
+		return fmt.Errorf("the store refuses, so check the credentials, which need %s: %s: %w", rights[verb], answer.Code, err)
 	case answer.StatusCode >= 500:
 		return fmt.Errorf("the store has failed, and may be full: %s: %w", answer.Code, err)
 	}

@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+
 	"keelson.dev/keelson/internal/backup/objects"
 	"keelson.dev/keelson/internal/backup/objects/s3"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
@@ -46,7 +48,14 @@ func open(t *testing.T, options s3.Options) *s3.Bucket {
 }
 
 func eachStore(t *testing.T, test func(*testing.T, objects.Store)) {
-	t.Run("folder", func(t *testing.T) { test(t, objects.Folder(filepath.Join(t.TempDir(), "new"))) })
+	t.Run("folder", func(t *testing.T) {
+		folder := objects.Folder(filepath.Join(t.TempDir(), "new"))
+		if folder.Create(t.Context(), "files/a", []byte{1}) == nil {
+			t.Fatal("a write has made the store")
+		}
+		check(t, folder.Found(t.Context()))
+		test(t, folder)
+	})
 	t.Run("bucket", func(t *testing.T) { test(t, open(t, s3.Options{Endpoint: s3test.Shared(t).Endpoint})) })
 }
 
@@ -66,6 +75,7 @@ func TestAFolderAndABucketBehaveAlike(t *testing.T) {
 			{s.Read(ctx, "files/b", 4, got), objects.ErrShort},
 			{s.Read(ctx, "files/b", 9, got), objects.ErrShort},
 			{s.Read(ctx, "files/b", 2, got), nil},
+			{errorOf(s.Stat(ctx, "files/c")), objects.ErrMissing},
 			{s.Delete(ctx, "files/c"), nil},
 		} {
 			if !errors.Is(c.got, c.want) {
@@ -75,6 +85,9 @@ func TestAFolderAndABucketBehaveAlike(t *testing.T) {
 		listed, err := s.List(ctx, "files")
 		if string(got) != "cde" || err != nil || len(listed) != 2 || listed[0].Name != "files/a" || listed[1].Size != 6 || time.Since(listed[1].Written).Abs() > time.Hour {
 			t.Fatalf("it has read %q, and listed %v: %v", got, listed, err)
+		}
+		if named, err := s.Stat(ctx, "files/b"); err != nil || named.Size != 6 || named.Tag != listed[1].Tag {
+			t.Fatalf("by its name it is %v, and in the list %v: %v", named, listed[1], err)
 		}
 		check(t, s.Delete(ctx, "files/a"))
 		if after, err := s.List(ctx, "files"); err != nil || len(after) != 1 || after[0].Tag != listed[1].Tag || after[0].Tag == "" {
@@ -108,15 +121,24 @@ func TestEachRaceToCreateHasOneWinner(t *testing.T) {
 	})
 }
 
-func TestAListHasMoreThanOnePage(t *testing.T) {
-	s := open(t, s3.Options{Endpoint: s3test.Shared(t).Endpoint})
+func TestAListHasMoreThanOnePageAndGoesOnAfterAFailure(t *testing.T) {
+	var firstPages atomic.Int32
+	s := open(t, s3.Options{Endpoint: through(t, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if query := r.URL.Query(); query.Has("continuation-token") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		} else if query.Has("list-type") && query.Get("start-after") == "" {
+			firstPages.Add(1)
+		}
+		server.ServeHTTP(w, r)
+	})})
 	check(t, parallel.Each([]byte("abcdefgh"), func(writer byte) (err error) {
 		for i := 0; i < 130 && err == nil; i++ {
 			err = s.Create(t.Context(), fmt.Sprintf("files/%c%d", writer, i), []byte{1})
 		}
 		return err
 	}))
-	if listed, err := s.List(t.Context(), "files"); len(listed) != 8*130 || err != nil {
+	if listed, err := s.List(t.Context(), "files"); len(listed) != 8*130 || firstPages.Load() != 1 || err != nil {
 		t.Fatalf("it lists %d: %v", len(listed), err)
 	}
 }
@@ -137,6 +159,10 @@ func TestARequestIsRepeatedAfterAFailureThatMayPass(t *testing.T) {
 		"the server is busy": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		},
+		"an error has the status OK": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			fmt.Fprint(w, "<Error><Code>InternalError</Code></Error>")
+		},
+		"a gateway has no route": func(w http.ResponseWriter, r *http.Request, _ http.Handler) { http.NotFound(w, r) },
 		"the answer is lost": func(_ http.ResponseWriter, r *http.Request, server http.Handler) {
 			server.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
@@ -222,8 +248,21 @@ func TestAStoreThatCannotServeGivesAClearError(t *testing.T) {
 		t.Errorf("a bucket that does not exist gives %v", err)
 	}
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	if _, err := open(t, options).List(t.Context(), "files"); err == nil || !strings.Contains(err.Error(), "check the credentials") {
+	if _, err := open(t, options).List(t.Context(), "files"); err == nil || !strings.Contains(err.Error(), "check the credentials, which need s3:ListBucket") {
 		t.Errorf("a wrong key gives %v", err)
+	}
+}
+
+func TestABucketNoticesThatItKeepsVersions(t *testing.T) {
+	server := s3test.Shared(t)
+	check(t, server.Client.MakeBucket(t.Context(), "versioned", minio.MakeBucketOptions{}), server.Client.EnableVersioning(t.Context(), "versioned"))
+	for address, keeps := range map[string]bool{newAddress(): false, "s3://versioned/prod": true} {
+		s, err := s3.Open(address, s3.Options{Endpoint: server.Endpoint})
+		check(t, err)
+		check(t, s.Create(t.Context(), "files/a", []byte{1}), s.Delete(t.Context(), "files/a"))
+		if _, err := s.Stat(t.Context(), "files/a"); s.KeepsVersions() != keeps || !errors.Is(err, objects.ErrMissing) {
+			t.Errorf("%s keeps versions: %t, and gives %v", address, s.KeepsVersions(), err)
+		}
 	}
 }
 

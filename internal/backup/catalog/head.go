@@ -1,0 +1,208 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/backup/objects"
+)
+
+const (
+	headsGroup = "heads"
+	// maxHeadRaces bounds how often a command begins again because others have written a head.
+	maxHeadRaces = 100
+)
+
+var (
+	headName = regexp.MustCompile(`^` + headsGroup + `/(\d{10})$`)
+
+	// ErrStranger is about a cluster that a store is not for.
+	ErrStranger = errors.New(`give each cluster a prefix of its own, or pass the store to one that was restored with "keelson backup adopt"`)
+	errRacing   = errors.New("other commands keep changing the store: try again")
+)
+
+// Head says whose store it is, and which names to ask for. So nothing depends on what a list lacks.
+//
+// Heads are numbered from 1 and never deleted, so the newest is the one without a next. One is written before each backup is whole,
+// and when the store passes to another cluster. Only one of two can create a number, so a backup ends only while the store is its cluster's.
+type Head struct {
+	Version int `json:"version"`
+	// Number is 0 in a store that has no head.
+	Number  int    `json:"number"`
+	Cluster string `json:"cluster"`
+	// Backups are the numbers that were in use, the highest first. Higher ones follow without a hole, since none of them is whole yet.
+	Backups []int `json:"backups,omitempty"`
+	// Pins were there, in the order of their marks.
+	Pins []Pin `json:"pins,omitempty"`
+	// Mark is that of the newest base. No prune deletes it or a later one.
+	Mark int `json:"mark,omitempty"`
+}
+
+func nameOfHead(number int) string { return fmt.Sprintf("%s/%010d", headsGroup, number) }
+
+func (h Head) newestBackup() int {
+	if len(h.Backups) == 0 {
+		return 0
+	}
+	return h.Backups[0]
+}
+
+// ReadHead gives the newest. For one that is damaged it gives what the last sound one says, and lists must make up for the rest.
+func ReadHead(ctx context.Context, store objects.Store) (Head, error) {
+	listed, err := store.List(ctx, headsGroup)
+	if err != nil {
+		return Head{}, err
+	}
+	newest := 0
+	for _, object := range listed {
+		if match := headName.FindStringSubmatch(object.Name); match != nil {
+			newest, _ = strconv.Atoi(match[1]) // It has ten digits.
+		}
+	}
+	if newest, err = objects.LastAfter(ctx, store, newest, nameOfHead); err != nil {
+		return Head{}, err
+	}
+	for number := newest; number > 0; number-- {
+		var h Head
+		data, err := objects.ReadAll(ctx, store, nameOfHead(number), maxRecordBytes)
+		if err == nil {
+			err = DecodeRecord(fmt.Sprintf("%s/%s", store, nameOfHead(number)), data, version, &h)
+		}
+		if !errors.Is(err, archive.ErrDamaged) && !errors.Is(err, objects.ErrShort) {
+			h.Number = newest
+			return h, err
+		}
+	}
+	return Head{Number: newest}, nil
+}
+
+// IsNewest fails if the head itself has gone. So a true answer also shows that the store has not just been calling everything missing.
+func (h Head) IsNewest(ctx context.Context, store objects.Store) (bool, error) {
+	if followed, err := objects.Exists(ctx, store, nameOfHead(h.Number+1)); err != nil || followed || h.Number == 0 {
+		return !followed, err
+	}
+	there, err := objects.Exists(ctx, store, nameOfHead(h.Number))
+	if err == nil && !there {
+		err = fmt.Errorf("%s no longer has %s: it has been emptied, or its volume or its server is away", store, nameOfHead(h.Number))
+	}
+	return true, err
+}
+
+// Owner gives the id of a store's cluster, or "" if it is nobody's yet.
+func Owner(ctx context.Context, store objects.Store) (string, error) {
+	c, err := readContents(ctx, store)
+	if err != nil {
+		return "", err
+	}
+	return c.owner(ctx, store)
+}
+
+// owner goes by the newest backup in a store from before there were heads.
+func (c contents) owner(ctx context.Context, store objects.Store) (string, error) {
+	if c.head.Cluster != "" {
+		return c.head.Cluster, nil
+	}
+	for b, err := range backupsOf(ctx, store, c.entries) {
+		if err == nil {
+			return b.Manifest.Layout.ClusterId, nil
+		} else if !errors.Is(err, archive.ErrDamaged) {
+			return "", err
+		}
+	}
+	return "", nil
+}
+
+// Stranger is the error for a cluster that is not a store's owner.
+func Stranger(store objects.Store, owner, cluster string) error {
+	return fmt.Errorf("%s belongs to cluster %s, and this is %s: %w", store, owner, cluster, ErrStranger)
+}
+
+func (c contents) checkOwner(ctx context.Context, store objects.Store, cluster string) error {
+	owner, err := c.owner(ctx, store)
+	if err == nil && owner != "" && owner != cluster {
+		return Stranger(store, owner, cluster)
+	}
+	return err
+}
+
+// Claim comes once, as a command begins to write. It makes a store that is nobody's the cluster's, and refuses one that is another's.
+func Claim(ctx context.Context, store objects.Store, cluster string) (Head, error) {
+	return writeHead(ctx, store, cluster, func(c contents) (bool, error) {
+		if err := c.checkOwner(ctx, store, cluster); err != nil {
+			return false, err
+		}
+		return c.head.Cluster == "", objects.Found(ctx, store)
+	})
+}
+
+// Adopt passes a store to a cluster, and gives its former owner. One that was never restored gets only a store that has backups of it,
+// or none at all. Otherwise an empty cluster that was founded by mistake could push out the backups of the real one.
+func Adopt(ctx context.Context, store objects.Store, layout *api.Layout) (former string, err error) {
+	_, err = writeHead(ctx, store, layout.ClusterId, func(c contents) (_ bool, err error) {
+		if former, err = c.owner(ctx, store); err != nil {
+			return false, err
+		} else if former == "" {
+			return false, ErrNothing(store)
+		}
+		isAlien := false
+		for b, err := range backupsOf(ctx, store, c.entries) {
+			if err != nil && !errors.Is(err, archive.ErrDamaged) {
+				return false, err
+			}
+			if isAlien = err != nil || b.Manifest.Layout.ClusterId != layout.ClusterId; !isAlien {
+				break
+			}
+		}
+		if isAlien && layout.RestoredFrom == 0 {
+			return false, fmt.Errorf("%s has the backups of cluster %s, and %s was not restored from any: give it a prefix of its own", store, former, layout.ClusterId)
+		}
+		return c.head.Cluster != layout.ClusterId, objects.Found(ctx, store)
+	})
+	return former, err
+}
+
+// ErrNothing is the error for an address to which nothing has been written.
+func ErrNothing(store objects.Store) error {
+	return fmt.Errorf("%s has no backups and no archive: check the address", store)
+}
+
+// writeHead adds a head for a cluster if that is wanted, and gives the newest. Its own pins come on top of the store's.
+func writeHead(ctx context.Context, store objects.Store, cluster string, isWanted func(contents) (bool, error), own ...Pin) (Head, error) {
+	for range maxHeadRaces {
+		c, err := readContents(ctx, store)
+		if err != nil {
+			return Head{}, err
+		}
+		if wanted, err := isWanted(c); err != nil || !wanted {
+			return c.head, err
+		}
+		next := Head{Version: version, Number: c.head.Number + 1, Cluster: cluster, Mark: c.head.Mark}
+		for _, pin := range own {
+			next.Mark = max(next.Mark, pin.Mark)
+		}
+		for _, e := range c.entries {
+			next.Backups = append(next.Backups, e.number)
+		}
+		if next.newestBackup() < c.newest() {
+			next.Backups = slices.Insert(next.Backups, 0, c.newest())
+		}
+		if next.Pins, err = c.head.findPins(ctx, store, own...); err != nil {
+			return Head{}, err
+		}
+		if isNewest, err := c.head.IsNewest(ctx, store); err != nil {
+			return Head{}, err
+		} else if !isNewest {
+			continue
+		}
+		if err := objects.Put(ctx, store, nameOfHead(next.Number), EncodeRecord(next)); !errors.Is(err, objects.ErrExists) {
+			return next, err
+		}
+	}
+	return Head{}, errRacing
+}

@@ -1,0 +1,156 @@
+package backup_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/internal/backup"
+	"keelson.dev/keelson/internal/backup/objects"
+)
+
+func TestAShipperFindsRotAndTakesABase(t *testing.T) {
+	t.Parallel()
+	for _, group := range []string{"logs", "files"} {
+		t.Run(group, func(t *testing.T) {
+			t.Parallel()
+			s, folder := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+			c, sh := s.newChain(), s.ship(folder)
+			sh.catchUp()
+			s.check(sh.stop())
+			listed, err := folder.List(t.Context(), group)
+			s.check(err)
+			var noBases atomic.Bool
+			noBases.Store(true)
+			store := failing{rotten{folder, func(name string) bool { return name == listed[0].Name }}, func(name string, create func() error) error {
+				if noBases.Load() && strings.HasPrefix(name, "files/") {
+					return errFull
+				}
+				return create()
+			}}
+			began := time.Now()
+			sh = s.ship(store)
+			sh.await("the damage", func(now backup.Shipped) bool { return now.Damages > 0 && now.Marks > 1 })
+			if now := sh.Shipped(); now.Restorable.After(began) {
+				t.Errorf("an instant after the damage counts as restorable: %+v", now)
+			}
+			noBases.Store(false)
+			length := c.grow(5)
+			sh.catchUp()
+			s.check(sh.stop())
+			replayed(t, store, time.Time{}).requireChain(length)
+			if _, damage, err := s.look(store).Spans(t.Context()); err != nil || group == "logs" && len(damage) != 1 {
+				t.Errorf("the spans have %v: %v", damage, err)
+			}
+		})
+	}
+}
+
+func TestBasesInARowShareNoObjectWhateverLiesBetween(t *testing.T) {
+	t.Parallel()
+	s, store := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+	for range 3 {
+		sh := s.ship(store, func(how *backup.Shipping) { how.BaseEvery = how.MarkEvery })
+		sh.await("a base", func(now backup.Shipped) bool { return now.Bases > 0 })
+		s.check(sh.stop())
+		s.takeTo(store)
+	}
+	bases := s.look(store).Bases
+	for i, base := range bases[1:] {
+		if base.Side == bases[i].Side {
+			t.Errorf("bases %d and %d are on one side", bases[i].Backup, base.Backup)
+		}
+	}
+}
+
+func (s site) requireLoss(job backup.Job, says string) site {
+	s.Helper()
+	if _, err := job.Restore(s.Context(), s.Addrs, 0); !errors.As(err, new(backup.LossError)) || !strings.Contains(err.Error(), says) || s.Node(0).Layout() != nil {
+		s.Fatalf("a restore that gives up instants ends with %v", err)
+	}
+	job.AcceptLoss, job.Progress = true, func(backup.Progress) {}
+	s.check(errorOf(job.Restore(s.Context(), s.Addrs, 0)))
+	return s
+}
+
+func TestAnOutageOfTheShipperIsAGapInTheStatusAndForARestore(t *testing.T) {
+	t.Parallel()
+	s, dir := startInMemory(t, oneSmallNode), t.TempDir()
+	store, c := objects.Folder(dir), s.newChain()
+	sh := s.ship(store)
+	sh.catchUp()
+	before := c.grow(5)
+	sh.catchUp()
+	s.check(sh.stop())
+	// All that it has stored is made an hour older.
+	survey := s.look(store)
+	for number := 1; number <= survey.Newest; number++ {
+		m, err := survey.Read(t.Context(), number)
+		s.check(err)
+		m.Manifest.TimeMs -= time.Hour.Milliseconds()
+		data, err := m.Encode()
+		s.check(err, os.WriteFile(filepath.Join(dir, fmt.Sprintf("marks/%010d", number)), data, 0o600))
+	}
+	length := c.grow(5)
+	sh = s.ship(store)
+	sh.catchUp()
+	sh.require(0, 0)
+	s.check(sh.stop())
+	if spans, _, err := s.look(store).Spans(t.Context()); err != nil || len(spans) != 2 || spans[1].Last.Number != survey.Newest || spans[0].First.Number != survey.Newest+1 {
+		t.Errorf("the spans are %v: %v", spans, err)
+	}
+	within, beyond, bare := startInMemory(t, emptyNode), startInMemory(t, emptyNode), startInMemory(t, emptyNode)
+	within.requireLoss(within.replayJob(store, time.Now().Add(-time.Hour/2)), "falls into a gap").requireChain(before)
+	beyond.requireLoss(beyond.replayJob(store, time.Now().Add(time.Hour)), "after the store's end").requireChain(length)
+	job := bare.replayJob(store, time.Time{})
+	job.Number = 1
+	bare.requireLoss(job, "none of the").requireChain(0)
+}
+
+func TestASpareWaitsWhileAShipperLivesThoughItsMarksAreLate(t *testing.T) {
+	t.Parallel()
+	s, folder := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+	var isSlow atomic.Bool
+	var beats atomic.Int64
+	var uplink sync.RWMutex
+	c := s.newChain()
+	first := s.ship(failing{folder, func(name string, create func() error) error {
+		if strings.Contains(name, ".beat-") && isSlow.Load() {
+			beats.Add(1)
+		} else if strings.HasPrefix(name, "logs/") {
+			uplink.RLock()
+			defer uplink.RUnlock()
+		}
+		return create()
+	}})
+	first.catchUp()
+	// On a crowded machine the first may look dead at the start. Then it is the one that waits, and a new spare is tried.
+	var spare shipping
+	for spare.Shipper == nil || spare.Shipped().Marks > 0 {
+		spare = s.ship(folder, func(how *backup.Shipping) { how.SpareAfter = 3 * time.Second })
+		spare.await("its wait", func(now backup.Shipped) bool { return now.IsSpare || now.Marks > 0 })
+		if spare.Shipped().Marks > 0 {
+			s.check(spare.stop())
+			first.catchUp()
+		}
+	}
+	uplink.Lock()
+	isSlow.Store(true)
+	first.await("beats for longer than the spare waits", func(backup.Shipped) bool { return beats.Load() > 70 })
+	uplink.Unlock()
+	if first.catchUp(); spare.Shipped().Marks > 0 {
+		t.Fatal("the spare has deposed a shipper that was at work")
+	}
+	s.check(first.stop())
+	length := c.grow(5)
+	spare.catchUp()
+	spare.require(0, 0)
+	s.check(spare.stop())
+	replayed(t, folder, time.Time{}).requireChain(length)
+}

@@ -1,0 +1,113 @@
+package backup_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/internal/backup"
+	"keelson.dev/keelson/internal/backup/catalog"
+	"keelson.dev/keelson/internal/backup/objects"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+var oneSmallNode = nodetest.Options{Nodes: 1, Partitions: 1}
+
+func (s site) adopt(store objects.Store) {
+	s.Helper()
+	_, _, err := s.storeJob(store, nil).Adopt(s.Context())
+	s.check(err)
+}
+
+func TestATrialCopyAtTheFirstAddressIsNeitherBackedUpNorShipped(t *testing.T) {
+	t.Parallel()
+	s, store := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+	s.takeTo(store)
+	trial, c := replayed(t, store, time.Time{}), s.newChain()
+	length := c.grow(5)
+	job := s.storeJob(store, nil)
+	job.Addrs = slices.Concat(trial.Addrs, s.Addrs)
+	s.check(errorOf(job.Take(t.Context(), unpaced)))
+	replayed(t, store, time.Time{}).requireChain(length)
+
+	sh := s.shipJob(job)
+	length = c.grow(5)
+	sh.catchUp()
+	missed := sh.Shipped().MissedMarks
+	s.Stop(0)
+	sh.await("attempts", func(now backup.Shipped) bool { return now.MissedMarks > missed+4 })
+	s.check(sh.stop())
+	replayed(t, store, time.Time{}).requireChain(length)
+
+	s.Restart(0)
+	folder, newStore := s.job(filepath.Join(t.TempDir(), "monday")), job
+	folder.Addrs, newStore.Store = job.Addrs, objects.Folder(t.TempDir())
+	for _, ambiguous := range []backup.Job{folder, newStore} {
+		if _, err := ambiguous.Take(t.Context(), unpaced); !errors.Is(err, backup.ErrTwoClusters) {
+			t.Errorf("with nothing to say which cluster is meant, a backup gives %v", err)
+		}
+	}
+}
+
+func TestAShipperTakesNoLogFromAnotherCluster(t *testing.T) {
+	t.Parallel()
+	s, other, store := startInMemory(t, oneSmallNode), startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+	other.newChain().grow(300)
+	var reads atomic.Int64
+	sh := s.shipJob(s.detouredJob(store, other, func(r *http.Request) bool { return path.Base(r.URL.Path) == "ReadLog" && reads.Add(1)%3 == 0 }))
+	c := s.newChain()
+	for range 4 {
+		c.grow(3)
+		sh.catchUp()
+	}
+	sh.require(1, 0)
+	s.check(sh.stop())
+	replayed(t, store, time.Time{}).requireChain(c.grow(0))
+}
+
+func TestAnAdoptionEndsTheFormerClustersShipperAndOutranksItsMarks(t *testing.T) {
+	t.Parallel()
+	old, dir := startInMemory(t, oneSmallNode), t.TempDir()
+	store := objects.Folder(dir)
+	sh := old.ship(store)
+	sh.catchUp()
+	heir := replayed(t, store, time.Time{})
+	length := heir.newChain().grow(5)
+	heir.adopt(store)
+	if <-sh.ended; !errors.Is(sh.stop(), catalog.ErrStranger) {
+		t.Fatalf("the old cluster's shipper gives %v", sh.stop())
+	}
+	// A shipper that knows of no heads goes on, in what is here a copy of the store.
+	unaware := t.TempDir()
+	old.check(os.CopyFS(unaware, os.DirFS(dir)), os.RemoveAll(filepath.Join(unaware, "heads")))
+	heir.takeTo(store)
+	sh = old.ship(objects.Folder(unaware))
+	sh.catchUp()
+	old.check(sh.stop())
+	for _, group := range []string{"marks", "logs"} {
+		old.check(os.RemoveAll(filepath.Join(dir, group)), os.Rename(filepath.Join(unaware, group), filepath.Join(dir, group)))
+	}
+	replayed(t, store, time.Time{}).requireChain(length)
+	replayed(t, store, time.Now()).requireChain(length)
+}
+
+func TestAShipperWaitsForAFolderThatIsAway(t *testing.T) {
+	t.Parallel()
+	s, dir := startInMemory(t, oneSmallNode), filepath.Join(t.TempDir(), "archive")
+	store, c := objects.Folder(dir), s.newChain()
+	sh := s.ship(store)
+	sh.catchUp()
+	s.check(os.Rename(dir, dir+".away"))
+	sh.await("failures", func(now backup.Shipped) bool { return now.StoreFailures > 2 })
+	s.check(os.Rename(dir+".away", dir))
+	length := c.grow(5)
+	sh.catchUp()
+	s.check(sh.stop())
+	replayed(t, store, time.Time{}).requireChain(length)
+}
