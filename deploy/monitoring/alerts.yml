@@ -232,7 +232,7 @@ groups:
           runbook: docs/monitoring.md#keelsonbackupold
 
       - alert: KeelsonArchiveOld
-        # With a spare shipper, one of the two is down.
+        # A spare shipper knows only an old instant.
         expr: min by (job) (timestamp(keelson_archive_restorable_timestamp_seconds) - keelson_archive_restorable_timestamp_seconds) > 30 or max by (job) (up{job=~".*archive.*"}) == 0
         for: 30s
         labels: {severity: critical}

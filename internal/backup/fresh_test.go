@@ -23,12 +23,13 @@ func TestAShipperFindsRotAndTakesABase(t *testing.T) {
 			s, folder := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
 			c, sh := s.newChain(), s.ship(folder)
 			sh.catchUp()
-			s.check(sh.stop())
+			sh.catchUp()
 			listed, err := folder.List(t.Context(), group)
-			s.check(err)
+			sh.catchUp()
+			s.check(err, sh.stop())
 			var noBases atomic.Bool
 			noBases.Store(true)
-			store := failing{rotten{folder, func(name string) bool { return name == listed[0].Name }}, func(name string, create func() error) error {
+			store := failing{rotten{folder, func(name string) bool { return name == listed[len(listed)-1].Name }}, func(name string, create func() error) error {
 				if noBases.Load() && strings.HasPrefix(name, "files/") {
 					return errFull
 				}

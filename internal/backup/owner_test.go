@@ -35,6 +35,13 @@ func TestATrialCopyAtTheFirstAddressIsNeitherBackedUpNorShipped(t *testing.T) {
 	job.Addrs = slices.Concat(trial.Addrs, s.Addrs)
 	s.check(errorOf(job.Take(t.Context(), unpaced)))
 	replayed(t, store, time.Time{}).requireChain(length)
+	folder, newStore := s.job(filepath.Join(t.TempDir(), "monday")), job
+	folder.Addrs, newStore.Store = job.Addrs, objects.Folder(t.TempDir())
+	for _, ambiguous := range []backup.Job{folder, newStore} {
+		if _, err := ambiguous.Take(t.Context(), unpaced); !errors.Is(err, backup.ErrTwoClusters) {
+			t.Errorf("with nothing to say which cluster is meant, a backup gives %v", err)
+		}
+	}
 
 	sh := s.shipJob(job)
 	length = c.grow(5)
@@ -44,15 +51,6 @@ func TestATrialCopyAtTheFirstAddressIsNeitherBackedUpNorShipped(t *testing.T) {
 	sh.await("attempts", func(now backup.Shipped) bool { return now.MissedMarks > missed+4 })
 	s.check(sh.stop())
 	replayed(t, store, time.Time{}).requireChain(length)
-
-	s.Restart(0)
-	folder, newStore := s.job(filepath.Join(t.TempDir(), "monday")), job
-	folder.Addrs, newStore.Store = job.Addrs, objects.Folder(t.TempDir())
-	for _, ambiguous := range []backup.Job{folder, newStore} {
-		if _, err := ambiguous.Take(t.Context(), unpaced); !errors.Is(err, backup.ErrTwoClusters) {
-			t.Errorf("with nothing to say which cluster is meant, a backup gives %v", err)
-		}
-	}
 }
 
 func TestAShipperTakesNoLogFromAnotherCluster(t *testing.T) {

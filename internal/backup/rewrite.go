@@ -11,11 +11,12 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/storage/store"
 )
 
-// Rewrite copies the backup to a new folder, row by row. So the copy has no byte of what was deleted before the backup.
+// Rewrite copies the backup to a new folder, row by row. So the copy has no byte of what was deleted or erased before the backup.
 func (j Job) Rewrite(ctx context.Context, dir string) (_ Summary, err error) {
 	from, err := j.open(ctx)
 	if err != nil {
@@ -73,8 +74,26 @@ func (j Job) rewriteCopy(ctx context.Context, from opened, c *api.Copy, dir stri
 			return err
 		}
 	}
+	if err := forget(ctx, j.FS, old); err != nil {
+		return err
+	}
 	if err := store.Rewrite(ctx, j.FS, old, dir); err != nil {
 		return err
 	}
 	return replica.VerifyCopy(j.FS, dir, c.Index)
+}
+
+// forget deletes the rows of a copy that only wait for their turn.
+func forget(ctx context.Context, disk vfs.FS, dir string) (err error) {
+	var views partition.Replayed
+	copied, err := replica.OpenReplay(disk, dir, store.Options{}, &views)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, copied.Close()) }()
+	err = views.Forget(copied.Stamp(), func() error { return errors.Join(ctx.Err(), copied.FlushOver(maxReplayFlushBytes)) })
+	if err != nil {
+		return err
+	}
+	return copied.FlushOver(-1)
 }

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"errors"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/view"
@@ -30,4 +32,10 @@ func (m *Replayed) Apply(index uint64, at replica.Stamp, data []byte) error {
 	defer m.supervisor.progress.End()
 	_, err := m.views.Apply(ViewTime(at, m.format), at.Term, data)
 	return err
+}
+
+// Forget is view.Machine's, for a state whose format is not a frozen one.
+func (m *Replayed) Forget(at replica.Stamp, between func() error) (err error) {
+	defer func() { err = errors.Join(store.Recovered(recover()), err) }()
+	return m.views.(*view.Machine).Forget(ViewTime(at, m.format), between)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -49,7 +50,8 @@ func Rewrite(ctx context.Context, fs vfs.FS, from, to string) (err error) {
 	return cmp.Or(old.guard.err(), fresh.writeMarker(to))
 }
 
-// copyPlainRows copies all that Pebble has outside the segments, the store's own rows included.
+// copyPlainRows copies all that Pebble has outside the segments. Of the store's own rows, the filters and the places of the purges
+// may have the keys of deleted rows. Filters are built again, and the purges have ended.
 func (d *disk) copyPlainRows(ctx context.Context, to *disk) (err error) {
 	it, err := d.db.NewIter(&pebble.IterOptions{UpperBound: segmentKeys})
 	if err != nil {
@@ -61,7 +63,15 @@ func (d *disk) copyPlainRows(ctx context.Context, to *disk) (err error) {
 		b := to.db.NewBatch()
 		for ; more && err == nil && b.Len() < rewriteBatchBytes; more = it.Next() {
 			var value []byte
-			if value, err = it.ValueAndErr(); err == nil {
+			switch value, err = it.ValueAndErr(); {
+			case err != nil, bytes.HasPrefix(it.Key(), filtersKey):
+			case bytes.Equal(it.Key(), purgesKey):
+				var kept [ownTable]Slots
+				for table := range kept {
+					kept[table] = d.purger.kept(byte(table))
+				}
+				err = d.addPurges(b, &kept)
+			default:
 				err = b.Set(it.Key(), value, nil)
 			}
 		}

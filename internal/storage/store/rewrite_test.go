@@ -84,3 +84,33 @@ func TestARewrittenStoreHasEveryRowAndNoDeadByte(t *testing.T) {
 		succeed(t, s.Close())
 	}
 }
+
+func TestARewrittenStoreHasNoDeletedNameInItsFilters(t *testing.T) {
+	t.Parallel()
+	const count, table = 200, 9
+	fs, opts := vfs.NewMem(), Options{FilterPieceKeys: 4, Repeatable: true, Strict: true}
+	s, err := Open(fs, dir, opts)
+	succeed(t, err)
+	key := func(n int) []byte { return append(append([]byte{table}, noise(n, 40)...), 0, 0) }
+	for n := range count {
+		s.Get(key(n)) // Reads in vain bring the filter about.
+		if s.Put(key(n), []byte{1}); n%20 == 19 {
+			mustFlush(t, s)
+		}
+	}
+	for n := range count / 2 {
+		s.Delete(key(n))
+	}
+	mustFlush(t, s)
+	succeed(t, s.Close())
+	succeed(t, Rewrite(t.Context(), fs, dir, "new"))
+	files := bytesOfFiles(t, fs, "new")
+	s, err = Open(fs, "new", opts)
+	succeed(t, err)
+	for n := range count {
+		if _, found := s.Get(key(n)); found != (n >= count/2) || !found && bytes.Contains(files, key(n)[8:32]) {
+			t.Fatalf("key %d is found: %t, or its name is in the files", n, found)
+		}
+	}
+	succeed(t, s.Close())
+}

@@ -163,6 +163,15 @@ func readPEM(path string) ([]byte, error) {
 	return bytes.ReplaceAll(text, []byte("----------BEGIN"), []byte("-----\n-----BEGIN")), err
 }
 
+// ReadPool reads a file of certificates, however it was saved.
+func ReadPool(path string) (*x509.CertPool, error) {
+	text, err := readPEM(path)
+	if err != nil {
+		return nil, err
+	}
+	return parsePool(text)
+}
+
 // parsePool is strict, since a bundle that is half written would lock out the holders of the rest.
 func parsePool(text []byte) (*x509.CertPool, error) {
 	pool, found := x509.NewCertPool(), 0

@@ -1,7 +1,10 @@
 package s3
 
 import (
+	"encoding/pem"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,4 +66,69 @@ func TestASecretIsReadWholeAndNeverShown(t *testing.T) {
 	if _, err := Open("s3://keelson", options); err == nil || strings.Contains(err.Error(), "hunter2") {
 		t.Errorf("a line without = gives %v", err)
 	}
+}
+
+func TestEachProfileStandsAloneHoweverItIsWritten(t *testing.T) {
+	script := filepath.Join(t.TempDir(), "my keys")
+	if err := os.WriteFile(script, []byte(`#!/bin/sh`+"\n"+`echo '{"Version": 1, "AccessKeyId": "k", "SecretAccessKey": "run"}'`), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	const keys = "\naws_access_key_id = k\naws_secret_access_key = "
+	for _, c := range []struct{ profile, config, secret string }{
+		{"prod.eu", "[profile prod]" + keys + "wrong\n[profile prod.eu]" + keys + "own", "own"},
+		{"prod.eu", "[profile prod]" + keys + "wrong\n[profile prod.eu]\nregion = eu", ""},
+		{"my team", `[profile  "my team"] # not [this]` + keys + "`a\\", "`a\\"},
+		{"default", "[default]\nregion = eu\n[profile default]" + keys + "own", "own"},
+		{"default", "\xff\xfe" + strings.Join(strings.Split("[default]"+keys+"wide", ""), "\x00") + "\x00", "wide"},
+		{"default", "[default]\ncredential_process = \"" + script + `"`, "run"},
+		{"default", "[default]\nrole_arn = arn:aws:iam::1:role/backups" + keys + "wrong", ""},
+	} {
+		useFile(t, "AWS_CONFIG_FILE", c.config)
+		var secret string
+		bucket, err := Open("s3://keelson", Options{Endpoint: "http://127.0.0.1:1", Profile: c.profile})
+		if err == nil {
+			creds, _ := bucket.client.GetCreds()
+			secret = creds.SecretAccessKey
+		}
+		if secret != c.secret || (err == nil) != (c.secret != "") {
+			t.Errorf("%q gives the secret %q: %v", c.config, secret, err)
+		}
+	}
+}
+
+func TestAFileThatIsNotNeededStopsNothing(t *testing.T) {
+	t.Setenv("AWS_CONFIG_FILE", "")
+	t.Setenv("HOME", os.DevNull)
+	for profile, opens := range map[string]bool{"": true, "default": false} {
+		if _, err := Open("s3://keelson", Options{Endpoint: "http://127.0.0.1:1", Profile: profile}); (err == nil) != opens {
+			t.Errorf("with the profile %q it gives %v", profile, err)
+		}
+	}
+}
+
+func TestACABundleIsReadAsItWasSaved(t *testing.T) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	useFile(t, "AWS_CA_BUNDLE", "\ufeff"+string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+	transport, err := newTransport(time.Minute, os.Getenv("AWS_CA_BUNDLE"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer, err := (&http.Client{Transport: transport}).Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = answer.Body.Close()
+}
+
+func FuzzAnAWSFileIsReadOrRefusedWithoutItsText(f *testing.F) {
+	for _, seed := range []string{"[profile a] ; b\r\ns3 =\n  k: 'v'\n", "k=\"", "[", "hunter2"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		sections, err := parseAWSFile(text + "\n[last]\nname = value")
+		if err == nil && sections["last"]["name"] != "value" || err != nil && strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("it gives %v: %v", sections, err)
+		}
+	})
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"keelson.dev/keelson/internal/backup/objects"
 	"keelson.dev/keelson/internal/client/driver"
@@ -28,12 +29,15 @@ const (
 	firstPatience = 2 * time.Second
 	// objectTime ends the transfer of an object that only trickles. The nodes hold on to a backup's files meanwhile.
 	objectTime = 10 * time.Minute
+	// coldCode is that of a read of an object that must first be thawed.
+	coldCode = "InvalidObjectState"
 )
 
 // Bucket is the objects under a prefix.
 type Bucket struct {
 	client       *minio.Core
 	answers      *wary
+	creds        *credentials.Credentials
 	name, prefix string
 	patience     time.Duration
 	hasAnswered  atomic.Bool
@@ -159,6 +163,9 @@ func (b *Bucket) try(ctx context.Context, verb, name string, request func() erro
 	var pause driver.Backoff
 	for began := time.Now(); ; {
 		err := request()
+		if isRefusal(err) && b.hasNewKeys() {
+			err = request()
+		}
 		if err == nil || errors.As(err, new(minio.ErrorResponse)) {
 			b.hasAnswered.Store(true)
 		}
@@ -173,6 +180,14 @@ func (b *Bucket) try(ctx context.Context, verb, name string, request func() erro
 			return fmt.Errorf("%s %s/%s at %s: %w", verb, b, name, b.client.EndpointURL(), explain(verb, err))
 		}
 	}
+}
+
+// hasNewKeys looks for them at their source, where they may have been rotated.
+func (b *Bucket) hasNewKeys() bool {
+	before, err1 := b.creds.GetWithContext(nil)
+	b.creds.Expire()
+	after, err2 := b.creds.GetWithContext(nil)
+	return errors.Join(err1, err2) == nil && after != before
 }
 
 func mayPass(err error) bool {
@@ -190,7 +205,7 @@ func mayPass(err error) bool {
 
 func isRefusal(err error) bool {
 	answer, _ := errors.AsType[minio.ErrorResponse](err)
-	return answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusUnauthorized
+	return answer.StatusCode == http.StatusForbidden && answer.Code != coldCode || answer.StatusCode == http.StatusUnauthorized || answer.Code == "ExpiredToken"
 }
 
 // rights are those that each kind of request needs. Without the right to list, a server may refuse to say that an object is missing.
@@ -216,7 +231,7 @@ func explain(verb string, err error) error {
 		return objects.ErrShort
 	case answer.Code == minio.NoSuchBucket:
 		return errors.New("there is no such bucket: create it, or correct its name")
-	case answer.Code == "InvalidObjectState":
+	case answer.Code == coldCode:
 		return objects.ErrCold
 	case isRefusal(err):
 		return fmt.Errorf("the store refuses, so check the credentials, which need %s: %s: %w", rights[verb], answer.Code, err)

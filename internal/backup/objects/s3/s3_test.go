@@ -296,6 +296,17 @@ func TestSettingsComeFromAWSsFiles(t *testing.T) {
 	check(t, open(t, s3.Options{Profile: "backups"}).Create(t.Context(), "files/a", []byte{1}))
 }
 
+func TestKeysAreReadAgainAfterARefusal(t *testing.T) {
+	keys := filepath.Join(t.TempDir(), "credentials")
+	save := func(secret string) error {
+		return os.WriteFile(keys, []byte("[default]\naws_access_key_id = "+s3test.AccessKey+"\naws_secret_access_key = "+secret), 0o600)
+	}
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", keys)
+	check(t, save("old"))
+	s := open(t, s3.Options{Endpoint: s3test.Shared(t).Endpoint, Profile: "default"})
+	check(t, save(s3test.SecretKey), s.Create(t.Context(), "files/a", []byte{1}))
+}
+
 func TestAnInstanceIsAskedForCredentialsOnlyIfAFlagSaysSo(t *testing.T) {
 	var asked sync.Map
 	agent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -40,3 +40,16 @@ func (s *stream) endOfShared(tx *state.Tx, epoch uint64) uint64 {
 	}
 	return max(s.First, s.endOfEpoch(epoch))
 }
+
+// Forget deletes the next rows of a stream's records that no read gives any more, without waiting for Trim.
+func Forget(tx *state.Tx, head state.Key) (more bool) {
+	parts := head.Parts()
+	s := load(tx, parts.Name())
+	s.object.Edit()
+	if s.Stored == s.First {
+		s.advanceFirst(tx)
+	}
+	rows := s.deleteDropped(tx)
+	s.save(tx)
+	return rows > 0
+}

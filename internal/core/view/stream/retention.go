@@ -112,11 +112,16 @@ func Trim(tx *state.Tx, key state.Key, at int64) (rows int) {
 	if s.Stored == s.First {
 		s.advanceFirst(tx)
 	}
+	rows = s.deleteDropped(tx)
+	s.save(tx)
+	return rows
+}
+
+func (s *stream) deleteDropped(tx *state.Tx) (rows int) {
 	for ; s.Stored < s.First && rows < state.StepRows; rows++ {
 		tx.Delete(s.recordKey(tx, s.Stored))
 		s.Stored++
 	}
-	s.save(tx)
 	return rows
 }
 
