@@ -560,6 +560,61 @@ func (x *MarkedEntry) GetDigest() uint64 {
 	return 0
 }
 
+// KeepLogs says how far an archive has come. It replaces what that archive has said before.
+type KeepLogs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tells the archives of one cluster apart.
+	Archive uint64 `protobuf:"fixed64,1,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The last that it has of each partition. Only the partitions and the indexes are needed.
+	Entries       []*MarkedEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepLogs) Reset() {
+	*x = KeepLogs{}
+	mi := &file_api_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepLogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepLogs) ProtoMessage() {}
+
+func (x *KeepLogs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepLogs.ProtoReflect.Descriptor instead.
+func (*KeepLogs) Descriptor() ([]byte, []int) {
+	return file_api_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeepLogs) GetArchive() uint64 {
+	if x != nil {
+		return x.Archive
+	}
+	return 0
+}
+
+func (x *KeepLogs) GetEntries() []*MarkedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // LogRange names the entries after one, up to and including to_index.
 type LogRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -573,7 +628,7 @@ type LogRange struct {
 
 func (x *LogRange) Reset() {
 	*x = LogRange{}
-	mi := &file_api_backup_proto_msgTypes[8]
+	mi := &file_api_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +640,7 @@ func (x *LogRange) String() string {
 func (*LogRange) ProtoMessage() {}
 
 func (x *LogRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[8]
+	mi := &file_api_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +653,7 @@ func (x *LogRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
 func (*LogRange) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogRange) GetPartition() uint32 {
@@ -639,7 +694,7 @@ type LogEntries struct {
 
 func (x *LogEntries) Reset() {
 	*x = LogEntries{}
-	mi := &file_api_backup_proto_msgTypes[9]
+	mi := &file_api_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +706,7 @@ func (x *LogEntries) String() string {
 func (*LogEntries) ProtoMessage() {}
 
 func (x *LogEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[9]
+	mi := &file_api_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +719,7 @@ func (x *LogEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntries.ProtoReflect.Descriptor instead.
 func (*LogEntries) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogEntries) GetEntries() []*LogEntry {
@@ -686,7 +741,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_backup_proto_msgTypes[10]
+	mi := &file_api_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +753,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[10]
+	mi := &file_api_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +766,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -752,7 +807,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_backup_proto_msgTypes[11]
+	mi := &file_api_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +819,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[11]
+	mi := &file_api_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +832,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restore) GetManifest() *Manifest {
@@ -821,7 +876,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_api_backup_proto_msgTypes[12]
+	mi := &file_api_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +888,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[12]
+	mi := &file_api_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +901,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Restoration) GetLayout() *Layout {
@@ -887,7 +942,7 @@ type CutOrder struct {
 
 func (x *CutOrder) Reset() {
 	*x = CutOrder{}
-	mi := &file_api_backup_proto_msgTypes[13]
+	mi := &file_api_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +954,7 @@ func (x *CutOrder) String() string {
 func (*CutOrder) ProtoMessage() {}
 
 func (x *CutOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_api_backup_proto_msgTypes[13]
+	mi := &file_api_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +967,7 @@ func (x *CutOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutOrder.ProtoReflect.Descriptor instead.
 func (*CutOrder) Descriptor() ([]byte, []int) {
-	return file_api_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CutOrder) GetPauseMs() uint32 {
@@ -994,7 +1049,10 @@ const file_api_backup_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\x06R\x06digest\"\x83\x01\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\"W\n" +
+	"\bKeepLogs\x12\x18\n" +
+	"\aarchive\x18\x01 \x01(\x06R\aarchive\x121\n" +
+	"\aentries\x18\x02 \x03(\v2\x17.keelson.v1.MarkedEntryR\aentries\"\x83\x01\n" +
 	"\bLogRange\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n" +
 	"\n" +
@@ -1023,7 +1081,7 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x02 \x01(\x06R\x06backup\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04mark\x18\x05 \x01(\bR\x04mark2\x90\x04\n" +
+	"\x04mark\x18\x05 \x01(\bR\x04mark2\xc5\x04\n" +
 	"\aBackups\x12.\n" +
 	"\x03Cut\x12\x11.keelson.v1.Empty\x1a\x14.keelson.v1.Manifest\x127\n" +
 	"\n" +
@@ -1032,7 +1090,8 @@ const file_api_backup_proto_rawDesc = "" +
 	"\bReadCopy\x12\x11.keelson.v1.Chunk\x1a\x11.keelson.v1.Chunk\x121\n" +
 	"\x06Record\x12\x14.keelson.v1.Manifest\x1a\x11.keelson.v1.Empty\x121\n" +
 	"\x04Mark\x12\x17.keelson.v1.MarkRequest\x1a\x10.keelson.v1.Mark\x127\n" +
-	"\aReadLog\x12\x14.keelson.v1.LogRange\x1a\x16.keelson.v1.LogEntries\x127\n" +
+	"\aReadLog\x12\x14.keelson.v1.LogRange\x1a\x16.keelson.v1.LogEntries\x123\n" +
+	"\bKeepLogs\x12\x14.keelson.v1.KeepLogs\x1a\x11.keelson.v1.Empty\x127\n" +
 	"\aRestore\x12\x13.keelson.v1.Restore\x1a\x17.keelson.v1.Restoration\x12/\n" +
 	"\tStageCopy\x12\x10.keelson.v1.Copy\x1a\x10.keelson.v1.Copy\x121\n" +
 	"\tWriteCopy\x12\x11.keelson.v1.Chunk\x1a\x11.keelson.v1.EmptyB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
@@ -1049,7 +1108,7 @@ func file_api_backup_proto_rawDescGZIP() []byte {
 	return file_api_backup_proto_rawDescData
 }
 
-var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_backup_proto_goTypes = []any{
 	(*Manifest)(nil),    // 0: keelson.v1.Manifest
 	(*Copy)(nil),        // 1: keelson.v1.Copy
@@ -1059,49 +1118,53 @@ var file_api_backup_proto_goTypes = []any{
 	(*MarkRequest)(nil), // 5: keelson.v1.MarkRequest
 	(*Mark)(nil),        // 6: keelson.v1.Mark
 	(*MarkedEntry)(nil), // 7: keelson.v1.MarkedEntry
-	(*LogRange)(nil),    // 8: keelson.v1.LogRange
-	(*LogEntries)(nil),  // 9: keelson.v1.LogEntries
-	(*LogEntry)(nil),    // 10: keelson.v1.LogEntry
-	(*Restore)(nil),     // 11: keelson.v1.Restore
-	(*Restoration)(nil), // 12: keelson.v1.Restoration
-	(*CutOrder)(nil),    // 13: keelson.v1.CutOrder
-	(*Layout)(nil),      // 14: keelson.v1.Layout
-	(*Empty)(nil),       // 15: keelson.v1.Empty
+	(*KeepLogs)(nil),    // 8: keelson.v1.KeepLogs
+	(*LogRange)(nil),    // 9: keelson.v1.LogRange
+	(*LogEntries)(nil),  // 10: keelson.v1.LogEntries
+	(*LogEntry)(nil),    // 11: keelson.v1.LogEntry
+	(*Restore)(nil),     // 12: keelson.v1.Restore
+	(*Restoration)(nil), // 13: keelson.v1.Restoration
+	(*CutOrder)(nil),    // 14: keelson.v1.CutOrder
+	(*Layout)(nil),      // 15: keelson.v1.Layout
+	(*Empty)(nil),       // 16: keelson.v1.Empty
 }
 var file_api_backup_proto_depIdxs = []int32{
-	14, // 0: keelson.v1.Manifest.layout:type_name -> keelson.v1.Layout
+	15, // 0: keelson.v1.Manifest.layout:type_name -> keelson.v1.Layout
 	1,  // 1: keelson.v1.Manifest.copies:type_name -> keelson.v1.Copy
 	2,  // 2: keelson.v1.Copy.files:type_name -> keelson.v1.CopyFile
 	0,  // 3: keelson.v1.Mark.manifest:type_name -> keelson.v1.Manifest
 	7,  // 4: keelson.v1.Mark.entries:type_name -> keelson.v1.MarkedEntry
-	10, // 5: keelson.v1.LogEntries.entries:type_name -> keelson.v1.LogEntry
-	0,  // 6: keelson.v1.Restore.manifest:type_name -> keelson.v1.Manifest
-	14, // 7: keelson.v1.Restoration.layout:type_name -> keelson.v1.Layout
-	15, // 8: keelson.v1.Backups.Cut:input_type -> keelson.v1.Empty
-	4,  // 9: keelson.v1.Backups.KeepCopies:input_type -> keelson.v1.KeepCopies
-	1,  // 10: keelson.v1.Backups.ListCopy:input_type -> keelson.v1.Copy
-	3,  // 11: keelson.v1.Backups.ReadCopy:input_type -> keelson.v1.Chunk
-	0,  // 12: keelson.v1.Backups.Record:input_type -> keelson.v1.Manifest
-	5,  // 13: keelson.v1.Backups.Mark:input_type -> keelson.v1.MarkRequest
-	8,  // 14: keelson.v1.Backups.ReadLog:input_type -> keelson.v1.LogRange
-	11, // 15: keelson.v1.Backups.Restore:input_type -> keelson.v1.Restore
-	1,  // 16: keelson.v1.Backups.StageCopy:input_type -> keelson.v1.Copy
-	3,  // 17: keelson.v1.Backups.WriteCopy:input_type -> keelson.v1.Chunk
-	0,  // 18: keelson.v1.Backups.Cut:output_type -> keelson.v1.Manifest
-	15, // 19: keelson.v1.Backups.KeepCopies:output_type -> keelson.v1.Empty
-	1,  // 20: keelson.v1.Backups.ListCopy:output_type -> keelson.v1.Copy
-	3,  // 21: keelson.v1.Backups.ReadCopy:output_type -> keelson.v1.Chunk
-	15, // 22: keelson.v1.Backups.Record:output_type -> keelson.v1.Empty
-	6,  // 23: keelson.v1.Backups.Mark:output_type -> keelson.v1.Mark
-	9,  // 24: keelson.v1.Backups.ReadLog:output_type -> keelson.v1.LogEntries
-	12, // 25: keelson.v1.Backups.Restore:output_type -> keelson.v1.Restoration
-	1,  // 26: keelson.v1.Backups.StageCopy:output_type -> keelson.v1.Copy
-	15, // 27: keelson.v1.Backups.WriteCopy:output_type -> keelson.v1.Empty
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 5: keelson.v1.KeepLogs.entries:type_name -> keelson.v1.MarkedEntry
+	11, // 6: keelson.v1.LogEntries.entries:type_name -> keelson.v1.LogEntry
+	0,  // 7: keelson.v1.Restore.manifest:type_name -> keelson.v1.Manifest
+	15, // 8: keelson.v1.Restoration.layout:type_name -> keelson.v1.Layout
+	16, // 9: keelson.v1.Backups.Cut:input_type -> keelson.v1.Empty
+	4,  // 10: keelson.v1.Backups.KeepCopies:input_type -> keelson.v1.KeepCopies
+	1,  // 11: keelson.v1.Backups.ListCopy:input_type -> keelson.v1.Copy
+	3,  // 12: keelson.v1.Backups.ReadCopy:input_type -> keelson.v1.Chunk
+	0,  // 13: keelson.v1.Backups.Record:input_type -> keelson.v1.Manifest
+	5,  // 14: keelson.v1.Backups.Mark:input_type -> keelson.v1.MarkRequest
+	9,  // 15: keelson.v1.Backups.ReadLog:input_type -> keelson.v1.LogRange
+	8,  // 16: keelson.v1.Backups.KeepLogs:input_type -> keelson.v1.KeepLogs
+	12, // 17: keelson.v1.Backups.Restore:input_type -> keelson.v1.Restore
+	1,  // 18: keelson.v1.Backups.StageCopy:input_type -> keelson.v1.Copy
+	3,  // 19: keelson.v1.Backups.WriteCopy:input_type -> keelson.v1.Chunk
+	0,  // 20: keelson.v1.Backups.Cut:output_type -> keelson.v1.Manifest
+	16, // 21: keelson.v1.Backups.KeepCopies:output_type -> keelson.v1.Empty
+	1,  // 22: keelson.v1.Backups.ListCopy:output_type -> keelson.v1.Copy
+	3,  // 23: keelson.v1.Backups.ReadCopy:output_type -> keelson.v1.Chunk
+	16, // 24: keelson.v1.Backups.Record:output_type -> keelson.v1.Empty
+	6,  // 25: keelson.v1.Backups.Mark:output_type -> keelson.v1.Mark
+	10, // 26: keelson.v1.Backups.ReadLog:output_type -> keelson.v1.LogEntries
+	16, // 27: keelson.v1.Backups.KeepLogs:output_type -> keelson.v1.Empty
+	13, // 28: keelson.v1.Backups.Restore:output_type -> keelson.v1.Restoration
+	1,  // 29: keelson.v1.Backups.StageCopy:output_type -> keelson.v1.Copy
+	16, // 30: keelson.v1.Backups.WriteCopy:output_type -> keelson.v1.Empty
+	20, // [20:31] is the sub-list for method output_type
+	9,  // [9:20] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_backup_proto_init() }
@@ -1116,7 +1179,7 @@ func file_api_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_backup_proto_rawDesc), len(file_api_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

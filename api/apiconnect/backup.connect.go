@@ -47,6 +47,8 @@ const (
 	BackupsMarkProcedure = "/keelson.v1.Backups/Mark"
 	// BackupsReadLogProcedure is the fully-qualified name of the Backups's ReadLog RPC.
 	BackupsReadLogProcedure = "/keelson.v1.Backups/ReadLog"
+	// BackupsKeepLogsProcedure is the fully-qualified name of the Backups's KeepLogs RPC.
+	BackupsKeepLogsProcedure = "/keelson.v1.Backups/KeepLogs"
 	// BackupsRestoreProcedure is the fully-qualified name of the Backups's Restore RPC.
 	BackupsRestoreProcedure = "/keelson.v1.Backups/Restore"
 	// BackupsStageCopyProcedure is the fully-qualified name of the Backups's StageCopy RPC.
@@ -72,6 +74,8 @@ type BackupsClient interface {
 	// It fails with NOT_FOUND if the replica has dropped them, with CONFLICT if it has another entry at after_index,
 	// and with UNAVAILABLE if they may yet come.
 	ReadLog(context.Context, *api.LogRange) (*api.LogEntries, error)
+	// KeepLogs is about the node that is called. Its replicas keep what an archive lacks for a day, within their share of the disk.
+	KeepLogs(context.Context, *api.KeepLogs) (*api.Empty, error)
 	// Restore founds a cluster from a backup, once its nodes have their copies. It is safe to repeat.
 	Restore(context.Context, *api.Restore) (*api.Restoration, error)
 	// These two are about the empty node that is called. StageCopy answers with the files that it
@@ -133,6 +137,12 @@ func NewBackupsClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(backupsMethods.ByName("ReadLog")),
 			connect.WithClientOptions(opts...),
 		),
+		keepLogs: connect.NewClient[api.KeepLogs, api.Empty](
+			httpClient,
+			baseURL+BackupsKeepLogsProcedure,
+			connect.WithSchema(backupsMethods.ByName("KeepLogs")),
+			connect.WithClientOptions(opts...),
+		),
 		restore: connect.NewClient[api.Restore, api.Restoration](
 			httpClient,
 			baseURL+BackupsRestoreProcedure,
@@ -163,6 +173,7 @@ type backupsClient struct {
 	record     *connect.Client[api.Manifest, api.Empty]
 	mark       *connect.Client[api.MarkRequest, api.Mark]
 	readLog    *connect.Client[api.LogRange, api.LogEntries]
+	keepLogs   *connect.Client[api.KeepLogs, api.Empty]
 	restore    *connect.Client[api.Restore, api.Restoration]
 	stageCopy  *connect.Client[api.Copy, api.Copy]
 	writeCopy  *connect.Client[api.Chunk, api.Empty]
@@ -231,6 +242,15 @@ func (c *backupsClient) ReadLog(ctx context.Context, req *api.LogRange) (*api.Lo
 	return nil, err
 }
 
+// KeepLogs calls keelson.v1.Backups.KeepLogs.
+func (c *backupsClient) KeepLogs(ctx context.Context, req *api.KeepLogs) (*api.Empty, error) {
+	response, err := c.keepLogs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Restore calls keelson.v1.Backups.Restore.
 func (c *backupsClient) Restore(ctx context.Context, req *api.Restore) (*api.Restoration, error) {
 	response, err := c.restore.CallUnary(ctx, connect.NewRequest(req))
@@ -275,6 +295,8 @@ type BackupsHandler interface {
 	// It fails with NOT_FOUND if the replica has dropped them, with CONFLICT if it has another entry at after_index,
 	// and with UNAVAILABLE if they may yet come.
 	ReadLog(context.Context, *api.LogRange) (*api.LogEntries, error)
+	// KeepLogs is about the node that is called. Its replicas keep what an archive lacks for a day, within their share of the disk.
+	KeepLogs(context.Context, *api.KeepLogs) (*api.Empty, error)
 	// Restore founds a cluster from a backup, once its nodes have their copies. It is safe to repeat.
 	Restore(context.Context, *api.Restore) (*api.Restoration, error)
 	// These two are about the empty node that is called. StageCopy answers with the files that it
@@ -332,6 +354,12 @@ func NewBackupsHandler(svc BackupsHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(backupsMethods.ByName("ReadLog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	backupsKeepLogsHandler := connect.NewUnaryHandlerSimple(
+		BackupsKeepLogsProcedure,
+		svc.KeepLogs,
+		connect.WithSchema(backupsMethods.ByName("KeepLogs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	backupsRestoreHandler := connect.NewUnaryHandlerSimple(
 		BackupsRestoreProcedure,
 		svc.Restore,
@@ -366,6 +394,8 @@ func NewBackupsHandler(svc BackupsHandler, opts ...connect.HandlerOption) (strin
 			backupsMarkHandler.ServeHTTP(w, r)
 		case BackupsReadLogProcedure:
 			backupsReadLogHandler.ServeHTTP(w, r)
+		case BackupsKeepLogsProcedure:
+			backupsKeepLogsHandler.ServeHTTP(w, r)
 		case BackupsRestoreProcedure:
 			backupsRestoreHandler.ServeHTTP(w, r)
 		case BackupsStageCopyProcedure:
@@ -407,6 +437,10 @@ func (UnimplementedBackupsHandler) Mark(context.Context, *api.MarkRequest) (*api
 
 func (UnimplementedBackupsHandler) ReadLog(context.Context, *api.LogRange) (*api.LogEntries, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Backups.ReadLog is not implemented"))
+}
+
+func (UnimplementedBackupsHandler) KeepLogs(context.Context, *api.KeepLogs) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Backups.KeepLogs is not implemented"))
 }
 
 func (UnimplementedBackupsHandler) Restore(context.Context, *api.Restore) (*api.Restoration, error) {
