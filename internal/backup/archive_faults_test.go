@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup"
@@ -39,10 +41,17 @@ func (f failing) Found(ctx context.Context) error { return objects.Found(ctx, f.
 
 var errFull = errors.New("the store is full")
 
+// smallDisk has a quarter of itself, which is 16 MiB, for the logs.
+type smallDisk struct{ vfs.FS }
+
+func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: 64 << 20}, nil
+}
+
 func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
 	t.Parallel()
 	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1, Configure: func(_ int, cfg *node.Config) {
-		cfg.KeepLog = 1 << 20
+		cfg.KeepLog, cfg.FS = 1<<20, smallDisk{vfs.Default}
 		cfg.Tune = func(cfg *replica.Config) { cfg.FlushBytes, cfg.Log.SegmentBytes = 512<<10, 256<<10 }
 	}})
 	var noWrites, noBases atomic.Bool
@@ -54,9 +63,11 @@ func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
 	}}
 	c, sh := s.newChain(), s.ship(store)
 	sh.catchUp()
+	sh.catchUp()
 	noWrites.Store(true)
 	sh.await("a failure", func(now backup.Shipped) bool { return now.StoreFailures > 0 })
-	before := c.grow(10)
+	before, records := c.grow(10), 24 // These are over four times the log that followers get.
+	s.appendParcels(0, records)
 	noWrites.Store(false)
 	beforeAt := sh.catchUp()
 	sh.require(1, 0)
@@ -68,7 +79,6 @@ func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
 	marked := s.look(store).Newest
 	last, err := s.look(store).Read(t.Context(), marked)
 	s.check(err)
-	records := 0
 	s.Await("the log to be dropped", func() bool {
 		s.appendParcels(records, records+4)
 		records += 4

@@ -87,7 +87,7 @@ It ignores SIGHUP, and drops lines of its log rather than wait for their reader.
 	flags.Var(&cfg.Memory, "memory",
 		"what the node may take, such as 8GiB, which sizes its caches and buffers (default: its container's limit; without one, they are sized for 4GiB or a smaller machine)")
 	flags.Var(&cfg.KeepLog, "keep-log",
-		"how much log each replica keeps for followers and an archive that fall behind; all logs together take a quarter of the disk at most (default 640MiB)")
+		"how much log each replica keeps for followers that fall behind; all logs together take a quarter of the disk at most (default 640MiB)")
 	flags.DurationVar(&cfg.ScrubEvery, "scrub-every", hosting.DefaultScrubEvery, "how often each replica reads all of its files, to find damage")
 	flags.Var(&cfg.Rows, "follower-rows",
 		"when followers take their leader's rows and need not execute the log, which saves cores and reads for more traffic: auto (while the node is short of those), always or never")

@@ -45,7 +45,7 @@ var routeNeeds = map[access.Need]string{
 	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations /metrics`,
 	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/VouchAll Cluster/Scrub Cluster/SumRows Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
 		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
-		Backups/Mark Backups/ReadLog
+		Backups/Mark Backups/ReadLog Backups/KeepLogs
 		Cluster/Refuse Cluster/Reopen Cluster/Recover Cluster/Upgrade Tokens/Create Tokens/List Tokens/Revoke Tokens/Reinstate /debug/pprof/ /debug/pprof/profile /debug/pprof/trace`,
 	access.Peer: `/keelson.node/links/{partition}/{purpose} /keelson.node.Founding/Reserve /keelson.node.Founding/Found
 		/keelson.node.Admission/Admit /keelson.node.Gossip/Compare /keelson.node.Gossip/Confirm /keelson.node.Gossip/Relink

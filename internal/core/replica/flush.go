@@ -155,7 +155,7 @@ func (r *Replica) truncate() {
 			upTo = min(upTo, max(p.match, r.indexLeaving(keep+extra)))
 		}
 	}
-	r.log.Truncate(upTo)
+	r.log.Truncate(r.leavingUnshipped(upTo))
 }
 
 // indexLeaving returns the highest index with at least that much log after it, if there is one.

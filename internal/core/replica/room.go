@@ -27,7 +27,7 @@ func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
 		r.flusher.dueTick = min(r.flusher.dueTick, r.ticks)
 	}
 	// Otherwise only a flush truncates, and an idle replica makes none.
-	if limits.KeepLog < r.cfg.KeepLogBytes && r.log.BytesAfter(0) > limits.KeepLog+limits.KeepLog/4 && !r.standsAside() {
+	if (limits.KeepLog < r.cfg.KeepLogBytes || len(r.unshipped) > 0) && r.log.BytesAfter(0) > limits.KeepLog+limits.KeepLog/4 && !r.standsAside() {
 		r.truncate()
 	}
 	return r.log.BytesAfter(0)

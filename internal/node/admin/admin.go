@@ -65,6 +65,7 @@ func Register(mux *access.Mux, n *Node) {
 	mux.Service(access.Methods{
 		"Cut": admin, "KeepCopies": admin, "ListCopy": admin, "ReadCopy": admin,
 		"Record": admin, "Restore": admin, "StageCopy": admin, "WriteCopy": admin, "Mark": admin, "ReadLog": admin,
+		"KeepLogs": admin,
 	})(n.naming(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, options)))
 }
 

@@ -10,7 +10,7 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 )
 
-// These two are all that the nodes do for an archive. They keep nothing for it, and do not know of it.
+// These three are all that the nodes do for an archive.
 
 func (s backupService) Mark(ctx context.Context, wish *api.MarkRequest) (*api.Mark, error) {
 	m, err := s.Member()
@@ -30,6 +30,27 @@ func (s backupService) Mark(ctx context.Context, wish *api.MarkRequest) (*api.Ma
 		return nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "%v", err)
 	}
 	return mark, nil
+}
+
+// KeepLogs keeps the whole log of a partition that the archive does not know yet.
+func (s backupService) KeepLogs(ctx context.Context, keep *api.KeepLogs) (*api.Empty, error) {
+	if err := s.requireCurrentCaller(ctx, api.Code_CODE_UNAVAILABLE); err != nil {
+		return nil, err
+	}
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
+	}
+	shipped := map[uint32]uint64{}
+	for _, e := range keep.Entries {
+		shipped[e.Partition] = e.Index
+	}
+	for _, p := range m.Layout().Partitions {
+		if hosted, err := s.replica(p.Id); err == nil {
+			_ = hosted.KeepUnshipped(ctx, keep.Archive, shipped[p.Id]) // One that has stopped drops nothing.
+		}
+	}
+	return &api.Empty{}, nil
 }
 
 func (s backupService) ReadLog(ctx context.Context, wanted *api.LogRange) (*api.LogEntries, error) {

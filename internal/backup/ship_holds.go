@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/backup/marks"
+)
+
+// keepHolding tells all nodes how far the archive has come, so that they keep the rest of their logs through an outage of the store
+// or of this process. It says so again and again, since a node forgets at a restart. If a call fails, the worst is a gap.
+func (s *Shipper) keepHolding(ctx context.Context) error {
+	for {
+		var last *marks.Mark
+		var layout *api.Layout
+		j := s.currentJob()
+		if s.locked(func() { last, layout = s.last, s.layout }); last != nil && last.Cluster() == layout.GetClusterId() {
+			keep := &api.KeepLogs{Archive: xxhash.Sum64String(j.Store.String())}
+			for _, e := range last.Entries {
+				keep.Entries = append(keep.Entries, &api.MarkedEntry{Partition: e.Partition, Index: e.Index})
+			}
+			var telling sync.WaitGroup
+			for _, node := range layout.Nodes {
+				telling.Go(func() { _, _ = call(ctx, j, node.Addr, questionTime, apiconnect.BackupsClient.KeepLogs, keep) })
+			}
+			telling.Wait()
+		}
+		if err := sleep(ctx, min(s.MarkEvery, maxPulse)); err != nil {
+			return err
+		}
+	}
+}
