@@ -209,6 +209,7 @@ In about the order of the work.
 | [review-of-tests-for-format-11](review-of-tests-for-format-11.md) | A review of the tests that changed for format 11 |
 | [review-of-tests-for-format-12](review-of-tests-for-format-12.md) | A review of the tests that changed for format 12 |
 | [buckets](buckets.md) | Backups in a bucket |
+| [heads](heads.md) | Heads: a store that trusts no list |
 | [archive](archive.md) | Marks and logs in a bucket, and their replay |
 | [consume-into-a-pipe](consume-into-a-pipe.md) | A pipe is no acknowledgment |
 | [format-13](format-13.md) | Format 13: gates that name their format, and no code for old SDKs |
