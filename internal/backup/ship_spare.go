@@ -51,6 +51,14 @@ func (s *Shipper) beat(ctx context.Context, after marks.Pulse) (marks.Pulse, err
 	return latest.Beat(ctx, s.job.Store)
 }
 
+// isStalled tries a beat. A server that has just started may answer reads and hold up writes, which silences a shipper that lives.
+func (s *Shipper) isStalled(ctx context.Context, pulse *marks.Pulse) bool {
+	began := time.Now()
+	var err error
+	*pulse, err = pulse.Beat(ctx, s.job.Store)
+	return err != nil || time.Since(began) > retryRest
+}
+
 // awaitTurn returns once the store has answered for a while, and shown no sign of another shipper's life.
 // It tells whether there have been any marks since the last that this one knows.
 func (s *Shipper) awaitTurn(ctx context.Context, isSpare bool) (hasMoved bool, _ error) {
@@ -67,7 +75,7 @@ func (s *Shipper) awaitTurn(ctx context.Context, isSpare bool) (hasMoved bool, _
 	if isSpare {
 		waitAsSpare()
 	}
-	pulse, isFirst := marks.Pulse{Mark: s.number}, true
+	pulse, isFirst, wasStalled := marks.Pulse{Mark: s.number}, true, false
 	for since := time.Now(); ; isFirst = false {
 		asked := time.Now()
 		latest, err := pulse.Latest(ctx, s.job.Store)
@@ -85,8 +93,11 @@ func (s *Shipper) awaitTurn(ctx context.Context, isSpare bool) (hasMoved bool, _
 				isSpare = true
 				waitAsSpare()
 			}
-			pulse, since = latest, time.Now()
-		case asked.Sub(since) >= patience:
+			pulse, since, wasStalled = latest, time.Now(), false
+		case asked.Sub(since) < patience:
+		case isSpare && !wasStalled && s.isStalled(ctx, &pulse): // Only once, since a full store needs a shipper to prune it.
+			wasStalled, since = true, time.Now()
+		default:
 			return max(pulse.Mark, s.head.Mark) != s.number, nil
 		}
 		if err := sleep(ctx, min(retryRest, patience/8)); err != nil {

@@ -695,6 +695,15 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [converted-values](converted-values.md) | Values that a type converts |
 | [refunds-in-format-13](refunds-in-format-13.md) | Owed refunds in format 13: three wrong answers |
 | [fixes-of-runs-in-format-13](fixes-of-runs-in-format-13.md) | Holes in the fixes of the barrier, of popped jobs and of owed refunds |
+| [AR8](AR8-lists-that-lack-objects.md) | Commands believed what a list lacked. |
+| [AR1](AR1-a-store-went-to-another-cluster.md) | A store took another cluster for its own. |
+| [PB12](PB12-beneath-a-mount.md) | The shipper wrote beneath a mount that had gone. |
+| [AR6](AR6-fresh-but-not-restorable.md) | An archive looked fresh and could not be restored. |
+| [PB11](PB11-a-restore-went-back-silently.md) | A restore went back further than it said. |
+| [OP15](OP15-a-spare-deposed-the-shipper.md) | Shippers deposed each other, or waited in silence. |
+| [AR4](AR4-a-rewrite-kept-erased-data.md) | A rewritten backup kept erased records and deleted names. |
+| [PB14](PB14-settings-for-buckets.md) | AWS's settings were not read as people have them. |
+| [KO31](KO31-a-short-outage-left-a-gap.md) | A store that was out for a minute left a gap. |
 | [buckets-in-format-13](buckets-in-format-13.md) | Backups in a bucket: what an independent test found |
 | [instruments-in-format-13](instruments-in-format-13.md) | Ways in which the instruments for cold state misled |
 | [lost-turns](lost-turns.md) | Four ways in which a turn on a key was never ended |

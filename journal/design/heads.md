@@ -24,6 +24,8 @@ can hide that store's backups from it. Later heads add whatever later lists show
 
 A spare cannot ask the cluster whether the shipper lives, since that one may be cut off from the store. So a shipper whose mark is a
 quarter late stores a beat, named after the last mark and pruned with it. One that is on time stores none.
+At first a spare took over during each restart of SeaweedFS, which answers reads 15 s before it takes writes. It now tries a beat first, and
+waits once more if that is slow.
 
 ## Reading back
 
