@@ -21,7 +21,6 @@ import (
 	"keelson.dev/keelson/internal/backup/objects"
 	"keelson.dev/keelson/internal/backup/objects/s3"
 	"keelson.dev/keelson/internal/lab/kit/s3test"
-	"keelson.dev/keelson/internal/node/nodetest"
 )
 
 // dice are seeded, and any goroutine may roll them.
@@ -142,27 +141,32 @@ func TestNothingIsLostToALyingStoreOrToASecondClusterAtTheSameAddress(t *testing
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, steps, calls := startInMemory(t, nodetest.Options{Nodes: 1, Partitions: 1}), newDice(seed, 0), newDice(seed, 1)
+			s, steps, calls := startInMemory(t, oneSmallNode), newDice(seed, 0), newDice(seed, 1)
 			honest, lying := s.newLyingBucket(newDice(seed, 2))
 			c := s.newChain()
 			s.takeTo(lying)
-			// The trial has the same partitions, and a longer log.
-			trial := replayed(t, lying, time.Time{})
-			trial.newChain().grow(500)
-			job := s.detouredJob(lying, trial, func(*http.Request) bool { return calls.roll(8) == 0 })
+			// The other is a restored copy, or a twin with the same terms. It has the same partitions, and a longer log.
+			var other site
+			if seed%2 == 0 {
+				other = replayed(t, lying, time.Time{})
+			} else {
+				other = startInMemory(t, oneSmallNode)
+			}
+			other.newChain().grow(500)
+			job := s.detouredJob(lying, other, func(*http.Request) bool { return calls.roll(8) == 0 })
 
 			var safe []confirmed
-			for step := range 12 {
-				switch length := c.grow(1 + steps.roll(3)); steps.roll(2) {
+			for step := range 8 {
+				switch length := c.grow(1 + steps.roll(3)); steps.roll(3) {
 				case 0:
-					if _, err := job.Take(t.Context(), unpaced); err != nil { // It may have met only the trial.
+					if _, err := job.Take(t.Context(), unpaced); err != nil { // It may have met only the other.
 						t.Log(err)
 					}
 					s.check(errorOf(catalog.Pruning{Keep: 2, AbandonAfter: time.Hour, Warn: func(err error) { t.Error(err) }}.Run(t.Context(), lying)))
-				case 1:
+				default:
 					safe = append(safe, confirmed{s.shipABase(job), length})
 				}
-				if step == 7 && len(safe) > 2 {
+				if step >= 5 && len(safe) > 2 {
 					safe = safe[len(safe)-2:]
 					s.check(s.look(lying).Prune(t.Context(), safe[0].at, func(err error) { t.Error(err) }))
 				}
@@ -174,7 +178,7 @@ func TestNothingIsLostToALyingStoreOrToASecondClusterAtTheSameAddress(t *testing
 				s.check(err)
 				reading.Number = b.Number
 				if s.check(errorOf(reading.Verify(t.Context()))); b.Manifest.Layout.ClusterId != s.Layout.ClusterId {
-					t.Errorf("backup %d is of the trial", b.Number)
+					t.Errorf("backup %d is of the other cluster", b.Number)
 				}
 			}
 			if _, damage, err := s.look(lying).Spans(t.Context()); damage != nil || err != nil {
@@ -204,7 +208,9 @@ func (s site) shipABase(job backup.Job) (at time.Time) {
 			return now.Bases > 0 && at.After(now.Based)
 		})
 		if err := sh.stop(); !errors.Is(err, catalog.ErrStranger) {
-			s.check(err)
+			if s.check(err); sh.Shipped().Gaps > 0 {
+				s.Error("the archive has had a gap")
+			}
 			return at
 		}
 	}
