@@ -4,7 +4,7 @@ An independent reader of the views listed these.
 
 | lead | verdict | test |
 |---|---|---|
-| A terminate lists nothing once the commit after a signal is open. | True: the ledger of messages showed it in a quarter of its seeds. A signal before a commit that keeps failing is unread, and one before a call that is being retried is in doubt. | `TestATerminateListsASignalWhoseNextStepKeepsFailing` |
+| A terminate lists nothing once the commit after a signal is open. | True: the ledger of messages showed it in a quarter of its seeds. Such a signal is now set aside. To list one before an open call as in doubt too was tried, and taken back: the code has acted on that, and two audits rightly counted two fates. | `TestATerminateListsASignalWhoseCommitHasNotApplied` |
 | A child's remote step replaces its own id while a successor waits, and leaves a row among the runs that are still ending. | True. The second successor lacked the time by which the first had been indexed. | `TestAStepThatReplacesItsOwnRunsSuccessorLeavesNoRowOfThat` |
 | A run expires while its outbox waits. | True, and [mended](OP13-a-short-retention-forgot-a-stray-call.md). | `TestARefundWaitsForWhatTheRunBeforeHasSent` |
 | Signals were seen twice, or seen and listed, in loads with forks. | The ledger finds both in format 13, and neither in 14. The records of those loads were not examined. | `TestFamilies` |

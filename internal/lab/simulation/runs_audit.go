@@ -135,10 +135,6 @@ func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {
 				r.canceled && i+1 < len(r.steps) && r.steps[i+1].wasKeptFromActing() {
 				c.counts["signals that a cancel left in doubt"]++
 				undelivered = undelivered[1:]
-			} else if len(undelivered) > 0 && undelivered[0].Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT &&
-				r.terminated && i+1 < len(r.steps) && r.steps[i+1].event == nil { // From format 14 on, so it is if that step was still open.
-				c.counts["signals that a terminate left in doubt"]++
-				undelivered = undelivered[1:]
 			}
 			unread--
 			c.require(unread == 0, requestsOnce, "%s read a signal more often than it accepted it", r.id)

@@ -49,9 +49,6 @@ func (r *run) terminate(why string, copied int) {
 	events := r.events()
 	r.tx.Spend(len(events) * eventWork)
 	r.setAsideUnusedSignals(events[copied:])
-	if r.tx.HasFormat(14) {
-		r.listSignalsOfOpenSteps(events[copied:])
-	}
 	if r.tx.HasFormat(12) {
 		r.listLosersSignals()
 	}

@@ -81,16 +81,24 @@ func retryingCommit() *api.Command {
 	return cmd
 }
 
-func TestATerminateListsASignalWhoseNextStepKeepsFailing(t *testing.T) {
-	for letter, next := range map[string]*api.Command{
-		"unread:signal=paid": retryingCommit(), "in_doubt:signal=paid": yielding(retry("book", minute)), "": yielding(sleep(minute)),
+func TestATerminateListsASignalWhoseCommitHasNotApplied(t *testing.T) {
+	for name, tc := range map[string]struct {
+		next    *api.Command
+		letters int
+	}{
+		"it keeps failing":           {retryingCommit(), 1},
+		"its site goes on to refuse": {swap(in(site, "seat"), "free", "taken"), 1},
+		"its site goes on to apply":  {commit("book", add(in(site, "booked"))), 0},
 	} {
-		c, _, h := anotherStory(t)
-		c.send(keyed(h.id(), "paid"))
-		h.read("0")
-		h.step("1", next)
-		c.control(h.id(), terminate)
-		c.wantUndelivered(letter)
+		t.Run(name, func(t *testing.T) {
+			c, _, h := story(t)
+			c.send(keyed(h.id(), "paid"))
+			h.read("0")
+			h.step("1", tc.next)
+			c.control(h.id(), terminate)
+			c.settle()
+			want(t, "letters", len(c.undelivered()), tc.letters)
+		})
 	}
 }
 

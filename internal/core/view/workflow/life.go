@@ -125,10 +125,8 @@ func (r *run) conclude() {
 		r.Ending, r.Wanted = nil, true
 		return
 	}
-	if r.tx.HasFormat(14) && len(r.Open) > 0 && r.Ending.Status == api.RunStatus_RUN_STATUS_TERMINATED { // Their sites have refused them.
-		events := r.events()
-		r.tx.Spend(len(events) * eventWork)
-		r.listSignalsOfOpenSteps(events)
+	if r.tx.HasFormat(14) && len(r.Open) > 0 && r.Ending.Status == api.RunStatus_RUN_STATUS_TERMINATED {
+		r.setAsideSignalsOfRefusedSteps()
 	}
 	if r.tx.HasFormat(12) {
 		r.listCanceledSignals()

@@ -381,7 +381,7 @@ func TestASignalThatMayHaveBeenActedOnStaysRead(t *testing.T) {
 			h.read("1")
 			goOn(w, h)
 			c.control(h.id(), terminate)
-			c.wantUndelivered(map[string]string{"a step is open": "in_doubt:signal=paid"}[name])
+			c.wantUndelivered("")
 			want(t, "its repeat", c.send(keyed(h.id(), "paid")), "duplicate")
 		})
 	}
