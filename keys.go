@@ -128,7 +128,7 @@ func (k Keys[T]) Create(ctx context.Context, c *Client, key string, value T, opt
 func (k Keys[T]) CreateTx(tx *Tx, key string, value T) error { return tx.add(k.swap(key, 0, value)) }
 
 // Swap sets a key that has the given version, or fails with ErrConflict. It returns the new version.
-// It erases no field that T lacks, which costs a read if T has a struct, a float or an interface in it: see [Rest].
+// It erases no field that T lacks, which costs a read unless T is a text, a bool or a whole number: see [Rest].
 func (k Keys[T]) Swap(ctx context.Context, c *Client, key string, version uint64, value T, options ...WriteOptions) (uint64, error) {
 	result, err := c.write(ctx, k.keepingInSwap(ctx, c, k.swap(key, version, value), options), options...)
 	return result.GetPut().GetVersion(), err
@@ -140,21 +140,24 @@ func (k Keys[T]) SwapTx(tx *Tx, key string, version uint64, value T) (Pending[ui
 	return pendingOf[uint64](tx, k.keepingInTx(tx, k.swap(key, version, value)))
 }
 
-// SwapValue is Swap for a key whose value has the same encoding as old.
+// SwapValue is Swap for a key whose value is read as old, however that is spelled. With an idempotency key, it must have the very
+// bytes of old.
 //
 // With a [PayloadCodec] the cluster cannot compare values. The swap is then a transaction, which
 // costs a read, and can have no idempotency key.
 func (k Keys[T]) SwapValue(ctx context.Context, c *Client, key string, old, value T, options ...WriteOptions) (uint64, error) {
-	if c.sealer.codec == nil || k.plain {
-		result, err := c.write(ctx, k.swapValue(key, old, value), options...)
-		return result.GetPut().GetVersion(), err
-	}
 	opts, err := optionsOf(options)
-	if opts.IdempotencyKey != "" {
-		err = invalidf("with a payload codec, a swap by value can have no idempotency key: swap by version, or use TransactOnce")
-	}
 	if err != nil {
 		return 0, err
+	}
+	if c.sealer.codec == nil || k.plain {
+		w := k.swapValue(key, old, value)
+		result, err := c.write(ctx, w, options...)
+		if err == nil || opts.IdempotencyKey != "" || !k.hasMetRespelling(c.sealer, w, err) {
+			return result.GetPut().GetVersion(), err
+		}
+	} else if opts.IdempotencyKey != "" {
+		return 0, invalidf("with a payload codec, a swap by value can have no idempotency key: swap by version, or use TransactOnce")
 	}
 	var version Pending[uint64]
 	if err := c.Transact(ctx, func(tx *Tx) (err error) {
@@ -168,7 +171,7 @@ func (k Keys[T]) SwapValue(ctx context.Context, c *Client, key string, old, valu
 
 // SwapValueTx is [Keys.SwapValue] in a transaction.
 func (k Keys[T]) SwapValueTx(tx *Tx, key string, old, value T) (Pending[uint64], error) {
-	return pendingOf[uint64](tx, k.swapValue(key, old, value))
+	return pendingOf[uint64](tx, k.keepingInSwapValue(tx, k.swapValue(key, old, value)))
 }
 
 func (k Keys[T]) swap(key string, version uint64, value T) write {
@@ -176,17 +179,21 @@ func (k Keys[T]) swap(key string, version uint64, value T) write {
 }
 
 func (k Keys[T]) swapValue(key string, old, value T) write {
-	expected, err := encode(old)
+	expected, err := encodeForKey(old)
 	if err != nil {
 		return write{err: err}
 	}
-	return k.put(&api.Put{IfValue: expected}, key, value)
+	w := k.put(&api.Put{IfValue: expected}, key, value)
+	if put := w.effect.GetPut(); w.err == nil && codec.MayReadInPart[T]() {
+		put.Value, w.err = k.writtenOver(put.Key, expected, put.Value)
+	}
+	return w
 }
 
 func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
 	put.Key = k.prefix + key
 	if put.TtlMs, w.err = k.ttlMs(); w.err == nil {
-		put.Value, w.err = encode(value)
+		put.Value, w.err = encodeForKey(value)
 		put.Value = codec.WithoutDropped[T](put.Value, k.dropping)
 	}
 	w.effect, w.plain, w.ofNothing = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain, isNothing[T]()

@@ -28,7 +28,7 @@ func (wf Workflow[In, Out]) Schedule(ctx context.Context, c *Client, name, cron 
 	if err != nil {
 		return err
 	}
-	data, err := encodeForRun(input)
+	data, err := encodeInput(input)
 	schedule := &api.Schedule{Name: name, Cron: cron, Workflow: wf.name, Input: data, Zone: opts.Zone, OnlyLatest: opts.OnlyLatest}
 	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}}, err: err})
 }

@@ -54,10 +54,10 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
-		checkInputFits(run, data, in, opts.Version, dropping)
+		checkInputFits[In](run, data, opts.Version, dropping)
 		result, err := encodeResult(fn(run, in))
 		if next, again := continuationOf(err); again && next.workflow == wf.name {
-			next.input = nextInput[In](run, data, next.input, opts.Version, dropping)
+			next.input, next.passedOn = nextInput[In](run, data, next.input, opts.Version, dropping)
 			err = next
 		}
 		return run.finish(wf.name, result, err)
@@ -96,7 +96,7 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 		}
 		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}, UndoError: r.undoError(undoErrs)}
 	case again:
-		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0}
+		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0, PassedOn: next.passedOn}
 	}
 	return &api.Finish{Outcome: &api.Finish_Result{Result: result}}
 }
@@ -107,9 +107,9 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 // it does them and ends as canceled instead. Any other cancel stops the first step after the new beginning.
 // If the run fails or is canceled after it has dropped compensations, that is listed as [UndeliveredCompensationFailed].
 //
-// The run is blocked if an In holds only a part of its present input, unless a lower version has made that: see [Rest].
+// The run is blocked if an In would not write back a part of its present input, unless a lower version has made that part: see [Rest].
 func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
-	data, err := encodeForRun(input)
+	data, err := encodeInput(input)
 	if err != nil {
 		return err
 	}
@@ -119,6 +119,7 @@ func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 type continuation struct {
 	workflow string
 	input    []byte
+	passedOn []byte
 }
 
 func (continuation) Error() string { return "the run continues as new" }
@@ -214,7 +215,7 @@ func (wf Workflow[In, Out]) runWithInput(ctx context.Context, c *Client, id stri
 		return ""
 	}
 	stored, err := c.sealer.open(h.Input)
-	if data, _ := encodeForRun(input); err != nil || !bytes.Equal(stored, data) {
+	if data, _ := encodeInput(input); err != nil || !bytes.Equal(stored, data) {
 		return ""
 	}
 	return h.Run.Uid
@@ -233,7 +234,7 @@ func (wf Workflow[In, Out]) start(id string, input In, options []StartOptions) w
 	if opts.IdempotencyKey != "" {
 		return write{err: invalidf("only a start that is a request of its own can have an idempotency key")}
 	}
-	data, err := encodeForRun(input)
+	data, err := encodeInput(input)
 	start := &api.Start{
 		RunId: id, Workflow: wf.name, Input: data, DelayMs: api.Millis(opts.Delay), FairnessKey: opts.FairnessKey,
 		IfRunning: api.IdPolicy(opts.IfRunning), IfEnded: api.IdPolicy(opts.IfEnded), Tags: api.TagsOf(opts.Tags),

@@ -22,10 +22,7 @@ func TestAValueThatWasReadInPartIsNotWrittenBackOrPassedOn(t *testing.T) {
 		for name, test := range map[string]func(string, client, *keelson.Client){"keys": bumpKeys, "inputs": passOnInputs} {
 			t.Run(name, func(t *testing.T) {
 				user := client{s, t, newPlace(c)}
-				observer, err := keelson.Connect(t.Context(), keelson.Options{Addr: c.Nodes[0].Addr, Namespace: user.options["namespace"].(string)})
-				check(t, err)
-				defer observer.Close()
-				test(sdk, user, observer)
+				test(sdk, user, observerOf(t, c, user.options))
 			})
 		}
 	})

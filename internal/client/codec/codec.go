@@ -76,7 +76,7 @@ func encodeByType[T any](value T) ([]byte, error) {
 			return nil, fmt.Errorf("a %T would be stored without %s", value, lost)
 		}
 	}
-	if err := checkComesBack(p, &value, data); err != nil {
+	if err := cmp.Or(checkOwnRests(p, data), checkComesBack(p, &value, data)); err != nil {
 		return nil, fmt.Errorf("a %T %w", value, err)
 	}
 	return data, nil

@@ -45,7 +45,7 @@ func unmarshalDetails(data []byte, into any, readError func([]byte, *error) erro
 		return err
 	}
 	t := reflect.TypeOf(into).Elem()
-	return cmp.Or(checkNumbers(t, data), checkNulls(t, data))
+	return cmp.Or(checkNumbers(t, data), checkNulls(t, data), checkRequired(t, data))
 }
 
 // checkSameJSON fails unless a part of some details and its copy are written alike.

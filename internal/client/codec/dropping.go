@@ -18,6 +18,20 @@ const (
 // pathOf escapes the dots in a name, such as those of an address that is a map's key.
 func pathOf(object, name string) string { return object + "." + strings.ReplaceAll(name, ".", `\.`) }
 
+// partOf gives the path of an object's member or a list's element, and its type if t declares one.
+func partOf(t reflect.Type, path string, of jsontext.Kind, name string) (inner reflect.Type, at string) {
+	if of == '[' {
+		if t != nil && (t.Kind() == reflect.Slice || t.Kind() == reflect.Array) {
+			inner = t.Elem()
+		}
+		return inner, path + "[]"
+	}
+	if t != nil && (t.Kind() == reflect.Struct || t.Kind() == reflect.Map) {
+		inner, _ = memberOf(t, name)
+	}
+	return inner, pathOf(path, name)
+}
+
 // FieldSet matches the paths of some fields. The zero value has none. It can be compared, so that a Keys can.
 type FieldSet struct{ paths *regexp.Regexp }
 
@@ -45,24 +59,6 @@ func NameToDrop(path string) string {
 
 func (dropping FieldSet) has(path string) bool {
 	return dropping.paths != nil && dropping.paths.MatchString(path)
-}
-
-// removeFrom takes the set's fields out of decoded JSON.
-func (dropping FieldSet) removeFrom(path string, value any) {
-	switch value := value.(type) {
-	case map[string]any:
-		for name, field := range value {
-			if dropping.has(pathOf(path, name)) {
-				delete(value, name)
-			} else {
-				dropping.removeFrom(pathOf(path, name), field)
-			}
-		}
-	case []any:
-		for _, element := range value {
-			dropping.removeFrom(path+"[]", element)
-		}
-	}
 }
 
 // WithoutDropped takes the set's fields out of the Rests of a T that has been written.

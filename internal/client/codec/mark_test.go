@@ -11,10 +11,10 @@ func TestJSONMayBeginWithAByteOrderMark(t *testing.T) {
 		t.Errorf("it is read as %v: %v", got, err)
 	}
 	written := []byte(`{"city":"York"}`)
-	if kept, lost := KeepUnknown[order](stored, written, FieldSet{}); string(kept) != `{"city":"York","zip":"LS1"}` {
+	if kept, lost := keepUnknown[order](stored, written, FieldSet{}); string(kept) != `{"city":"York","zip":"LS1"}` {
 		t.Errorf("a put writes %s, and loses %q", kept, lost)
 	}
-	if UnreadInput[order](stored, written, FieldSet{}) == "" {
+	if pathOfLoss(UnreadInput[order](stored, FieldSet{})) == "" {
 		t.Error("a next input may drop its unknown field")
 	}
 	if text, _ := Decode[string](stored); text != string(stored) {

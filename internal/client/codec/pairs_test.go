@@ -105,7 +105,7 @@ func rewrite[T any](t *testing.T, stored []byte, change func(*T)) (kept []byte, 
 	if err != nil {
 		t.Fatal(err)
 	}
-	return KeepUnknown[T](stored, written, FieldSet{})
+	return keepUnknown[T](stored, written, FieldSet{})
 }
 
 // openHaul is older than newerHaul, and has a place for what it lacks.
@@ -200,7 +200,7 @@ func TestATypeWithItsOwnFormIsRefusedIfItLosesSomething(t *testing.T) {
 		lostBy[inGob[olderLeg]](t, newer), lostBy[inText](t, []byte(`"AB;red"`)), lostBy[onlyCards](t, []byte(`["card","bank"]`)),
 		lostBy[inGob[newerLeg]](t, older), lostBy[inText](t, []byte(`"AB"`)), lostBy[onlyCards](t, []byte(`["card","card"]`)),
 	}
-	if want := []string{"value", "value", "value", "", "", ""}; !slices.Equal(got, want) {
+	if want := []string{"value", "value", "value", "value", "", "value"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -26,6 +26,8 @@ type plan struct {
 	timeFields []int
 	// usualBytes is how much room to begin a value's JSON with.
 	usualBytes atomic.Int32
+	// isSteady is set once the type's own encoding has been seen to put a map in order.
+	isSteady atomic.Bool
 }
 
 // noteSize takes the size of a value's JSON. It seldom writes to the plan, which all cores read.

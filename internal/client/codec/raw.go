@@ -2,7 +2,6 @@ package codec
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -13,39 +12,6 @@ import (
 func hasParts(data []byte) bool {
 	data = bytes.TrimSpace(data)
 	return len(data) > 0 && (data[0] == '{' || data[0] == '[')
-}
-
-// sameShape tells, without allocating, whether two JSON values have the same objects with the same names in the same order.
-func sameShape(a, b []byte) bool {
-	for {
-		var x, y []byte
-		x, a = nextOfShape(a)
-		y, b = nextOfShape(b)
-		if same := bytes.Equal(x, y); !same || x == nil {
-			return same
-		}
-	}
-}
-
-// nextOfShape finds the next brace or name.
-func nextOfShape(data []byte) (token, rest []byte) {
-	text := 0
-	for i := 0; i < len(data); i++ {
-		switch data[i] {
-		case '{', '}':
-			return data[i : i+1], data[i+1:]
-		case ':':
-			return data[text : i+1], data[i+1:]
-		case '"':
-			text = i
-			for i++; i < len(data) && data[i] != '"'; i++ {
-				if data[i] == '\\' {
-					i++
-				}
-			}
-		}
-	}
-	return nil, nil
 }
 
 func isNull(data []byte) bool { return data == nil || string(data) == "null" }
@@ -84,7 +50,7 @@ func joinJSON(kind jsontext.Kind, parts []rawPart) []byte {
 		closing = ']'
 	}
 	for _, part := range parts {
-		data = fmt.Appendf(data, "%s%s,", part.label, part.value)
+		data = append(append(append(data, part.label...), part.value...), ',')
 	}
 	return append(bytes.TrimSuffix(data, []byte(",")), closing)
 }

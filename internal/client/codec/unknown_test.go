@@ -26,15 +26,19 @@ func FuzzKeepUnknown(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		decoded, err := Decode[account](stored)
 		written, _ := Encode(decoded)
-		kept, lost := KeepUnknown[account](stored, written, FieldSet{})
+		kept, lost := keepUnknown[account](stored, written, FieldSet{})
 		if err != nil || lost != "" {
 			return
 		}
 		if back, err := Decode[account](kept); err != nil || !bytes.Equal(mustEncode(t, back), written) {
 			t.Errorf("%s has become %s: %v", stored, kept, err)
 		}
-		if part := lostPart(reflect.TypeFor[account](), valueRoot, stored, kept, FieldSet{}); part != "" {
-			t.Errorf("%s has lost %s", stored, part)
+		var c comparison
+		if before := treeOf(withoutMark(stored)); before != nil {
+			c.compare(reflect.TypeFor[account](), valueRoot, before, treeOf(kept))
+		}
+		if len(c.losses) > 0 {
+			t.Errorf("%s has lost %v", stored, &c.losses[0])
 		}
 	})
 }
@@ -52,7 +56,7 @@ func mustEncode[T any](t testing.TB, value T) []byte {
 func wantPut[T any](t *testing.T, stored string, value T, want string, dropping ...string) {
 	t.Helper()
 	set := FieldSet{}.With(dropping)
-	if kept, lost := KeepUnknown[T]([]byte(stored), WithoutDropped[T](mustEncode(t, value), set), set); string(kept)+lost != want {
+	if kept, lost := keepUnknown[T]([]byte(stored), WithoutDropped[T](mustEncode(t, value), set), set); string(kept)+lost != want {
 		t.Errorf("a %T over %s gave %s%s, want %s", value, stored, kept, lost, want)
 	}
 }
@@ -70,9 +74,10 @@ func TestWhatIsPutDoesNotDecideARefusal(t *testing.T) {
 	}
 	wantPut(t, `[{"Load":"acid","Hazard":1}]`, []olderLeg(nil), "value[].Hazard")
 	wantPut(t, `{"a":{"Load":"acid","Hazard":1}}`, map[string]olderLeg{}, "value.a.Hazard")
-	wantPut(t, `{"Load":"acid","LOAD":"milk"}`, olderLeg{}, "value.LOAD")
-	wantPut(t, `{"1":1,"01":2}`, map[int]int{}, "value")
-	wantPut(t, `{"Current":7,"Old":{"Hazard":1}}`, truck{}, `{"Current":null,"Done":null}`)
+	wantPut(t, `{"Load":"acid","LOAD":"milk"}`, olderLeg{}, "value.Load")
+	wantPut(t, `{"Load":"acid","LOAD":"acid"}`, olderLeg{}, "value.LOAD")
+	wantPut(t, `{"1":1,"01":2}`, map[int]int{}, "value.1")
+	wantPut(t, `{"Current":7,"Old":{"Hazard":1}}`, truck{}, "value")
 }
 
 func TestTheFieldsAtTheTopBelongToTheKey(t *testing.T) {
@@ -118,10 +123,11 @@ func (d *defaulted) UnmarshalJSON(data []byte) error {
 
 func TestATypeThatDecodesItselfKnowsWhatItDeclaresOrWritesBack(t *testing.T) {
 	for stored, want := range map[string]string{
-		`[{"Note":"","Rate":0.10}]`:           `[]`,
+		`[{"Note":""}]`:                       "value[].Note",
+		`[{"Rate":0.10}]`:                     `[]`,
 		`[{"Active":false}]`:                  "value[].Active",
 		`[{"Leg":{"Hazard":0}}]`:              "value[].Leg.Hazard",
-		`[{"Rate":1.2345678901234567890123}]`: "value[]",
+		`[{"Rate":1.2345678901234567890123}]`: "value[].Rate",
 	} {
 		wantPut(t, stored, []defaulted{}, want)
 	}
@@ -136,8 +142,8 @@ func (w *weighed) UnmarshalJSON(data []byte) error {
 }
 
 func TestATypeThatDecodesItselfDoesNotRoundToAFloat32(t *testing.T) {
-	wantPut(t, `[{"Tons":1234567.891}]`, []weighed{}, "value[]")
-	wantPut(t, `[{"Tons":0.10},{"Tons":0.10000000149011612}]`, []weighed{}, `[]`)
+	wantPut(t, `[{"Tons":1234567.891}]`, []weighed{}, "value[].Tons")
+	wantPut(t, `[{"Tons":0.10},{"Tons":0.25}]`, []weighed{}, `[]`)
 }
 
 // parcel has floats of both sizes, and one in quotes.
@@ -154,9 +160,9 @@ func (p *parcel) UnmarshalJSON(data []byte) error {
 
 func TestAnotherNumberNeitherHidesNorFeignsARounding(t *testing.T) {
 	for stored, want := range map[string]string{
-		`[{"Tons":1234567.891,"Miles":1234567.891}]`:  "value[]",
-		`[{"Rate":"1.00000000000000000001"}]`:         "value[]",
-		`[{"Tons":1073741824}]`:                       "value[]",
+		`[{"Tons":1234567.891,"Miles":1234567.891}]`:  "value[].Tons",
+		`[{"Rate":"1.00000000000000000001"}]`:         "value[].Rate",
+		`[{"Tons":1073741824}]`:                       "value[].Tons",
 		`[{"Tons":1234567.90,"Miles":1234567.8910}]`:  `[]`,
 		`[{"Miles":1700000000,"Old":1700000030}]`:     `[]`,
 		`[{"Rate":"1.50","Miles":9.300000000000001}]`: `[]`,
@@ -175,8 +181,9 @@ func (s *wholeSeconds) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-func TestATypeWithoutAFloat32MayComeToTheDigitsOfOne(t *testing.T) {
-	wantPut(t, `[1700000000.5,3.0000000000000004]`, []wholeSeconds{}, `[]`)
+func TestANumberThatATypeCutsIsRefused(t *testing.T) {
+	wantPut(t, `[1700000000.5]`, []wholeSeconds{}, "value[]")
+	wantPut(t, `[1700000000.0,3]`, []wholeSeconds{}, `[]`)
 }
 
 func TestABigFloatDoesNotRoundALongerText(t *testing.T) {
@@ -199,7 +206,8 @@ func TestANumberThatWouldBeRoundedIsNotWrittenBack(t *testing.T) {
 	}
 	wantPut(t, `{"N":9007199254740993}`, rate{}, "value.N")
 	wantPut(t, `{"N":9007199254740993}`, rate{}, `{"N":0}`, "N")
-	wantPut(t, `[0.1,0.10000000149011612]`, []float32{}, `[]`)
+	wantPut(t, `[0.1,0.250]`, []float32{}, `[]`)
+	wantPut(t, `[0.10000000149011612]`, []float32{}, "value[]")
 	wantPut(t, `[0.123456789]`, []float32{}, "value[]")
 }
 
@@ -324,8 +332,8 @@ func benchmarkAccount[T any](b *testing.B) {
 		"decode":           func() { _, _ = Decode[T](inOrder) },
 		"decode-reordered": func() { _, _ = Decode[T](reordered) },
 		"encode":           func() { _, _ = Encode(value) },
-		"keep":             func() { KeepUnknown[T](inOrder, inOrder, FieldSet{}) },
-		"keep-reordered":   func() { KeepUnknown[T](reordered, inOrder, FieldSet{}) },
+		"keep":             func() { keepUnknown[T](inOrder, inOrder, FieldSet{}) },
+		"keep-reordered":   func() { keepUnknown[T](reordered, inOrder, FieldSet{}) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -2,7 +2,6 @@ package sdktest_test
 
 import (
 	"cmp"
-	"sync"
 	"testing"
 
 	"keelson.dev/keelson"
@@ -27,24 +26,24 @@ func TestAnEnumsFallbackIsNotWrittenBack(t *testing.T) {
 	const stored = `{"Reminders":0,"State":"refunded"}`
 	f, bills, texts := newFixture(t, inMemory), keelson.NewKeys[remindedBill]("bills/"), keelson.NewKeys[string]("bills/")
 	f.ok(texts.Put(f.ctx, f.client, "a", stored))
-	var writers sync.WaitGroup
-	errs := make([]error, 20)
-	for i := range errs {
-		writers.Go(func() {
-			errs[i] = f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-				bill, err := bills.GetTx(tx, "a")
-				bill.Reminders++
-				return cmp.Or(err, bills.PutTx(tx, "a", bill))
-			})
+	remind := func(bills keelson.Keys[remindedBill]) error {
+		return f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+			bill, err := bills.GetTx(tx, "a")
+			bill.Reminders++
+			return cmp.Or(err, bills.PutTx(tx, "a", bill))
 		})
 	}
-	writers.Wait()
-	f.ok(cmp.Or(errs...))
+	f.fails(remind(bills), keelson.ErrInvalid)
 	read, err := bills.Lookup(f.ctx, f.client, "a")
 	f.ok(err)
-	read.Value.Reminders++
-	f.ok(errorOf(bills.Swap(f.ctx, f.client, "a", read.Version, read.Value)))
-	f.gives(`{"Reminders":21,"State":"refunded"}`)(texts.Get(f.ctx, f.client, "a"))
+	f.fails(errorOf(bills.Swap(f.ctx, f.client, "a", read.Version, read.Value)), keelson.ErrInvalid)
+	f.fails(errorOf(bills.SwapValue(f.ctx, f.client, "a", read.Value, read.Value)), keelson.ErrInvalid)
+	f.gives(stored)(texts.Get(f.ctx, f.client, "a"))
+	f.ok(remind(bills.Dropping("State")))
+	f.gives(`{"Reminders":1,"State":"open"}`)(texts.Get(f.ctx, f.client, "a"))
+
+	f.ok(bills.Put(f.ctx, f.client, "a", remindedBill{})) // The type reads its own zero as open.
+	f.ok(remind(bills))
 
 	loop, raw := keelson.NewWorkflow[remindedBill, int]("remind"), keelson.NewWorkflow[[]byte, int]("remind")
 	serveQuietly(f, loop, func(_ *keelson.Run, bill remindedBill) (int, error) {
@@ -53,8 +52,30 @@ func TestAnEnumsFallbackIsNotWrittenBack(t *testing.T) {
 		}
 		return 1, nil
 	}, keelson.HandleOptions{})
+	f.gives(1)(loop.Execute(f.ctx, f.client, "own", remindedBill{}))
 	f.ok(errorOf(raw.Start(f.ctx, f.client, "r", []byte(stored))))
-	f.gives(1)(raw.Await(f.ctx, f.client, "r"))
-	history, err := f.client.RunHistory(f.ctx, "r")
-	f.gives(`{"Reminders":2,"State":"refunded"}`)(string(history.Input), err)
+	f.fails(f.endedOrBlocked("r").Err, keelson.ErrMismatch)
+}
+
+func TestASwapByValueTakesAnySpellingAndErasesNoField(t *testing.T) {
+	type truck struct {
+		Free int
+		Rest keelson.Rest `json:",embed"`
+	}
+	f, trucks, texts := newFixture(t, inMemory), keelson.NewKeys[truck](""), keelson.NewKeys[string]("")
+	for _, swap := range []func(old truck) error{
+		func(old truck) error { return errorOf(trucks.SwapValue(f.ctx, f.client, "t", old, truck{Free: 9})) },
+		func(old truck) error {
+			return f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return errorOf(trucks.SwapValueTx(tx, "t", old, truck{Free: 9})) })
+		},
+	} {
+		for _, stored := range []string{`{"Axles":3,"Free":10}`, `{"Free":10,"Axles":3}`} {
+			f.ok(texts.Put(f.ctx, f.client, "t", stored))
+			old, err := trucks.Get(f.ctx, f.client, "t")
+			f.ok(err)
+			f.ok(swap(old))
+			f.fails(swap(old), keelson.ErrConflict)
+			f.gives(`{"Free":9,"Axles":3}`)(texts.Get(f.ctx, f.client, "t"))
+		}
+	}
 }

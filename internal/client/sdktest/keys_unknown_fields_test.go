@@ -60,7 +60,8 @@ func TestOlderCodeErasesNoFieldOfAKey(t *testing.T) {
 		{`{"Points":1,"Trips":[{"To":"x","Allowed":false}]}`, "", nil},
 		{`{"Points":1,"Trips":[{"To":"x","Allowed":null}]}`, `{"Points":2,"Trips":[{"To":"x"},{"To":"y"}]}`, nil},
 		{`{"points":1,"since":"2020-01-01T00:00:00Z"}`, `{"Points":2,"Since":"2020-01-01T00:00:00Z"}`, nil},
-		{`{"Points":1,"Since":"0001-01-01T00:00:00Z"}`, `{"Points":2}`, nil},
+		{`{"Points":1,"Since":"0001-01-01T00:00:00Z"}`, "", nil},
+		{`{"Points":1,"Note":""}`, `{"Points":2}`, []string{"Note"}},
 		{`{"points":1,"home":{"city":"x","zip":7}}`, "", nil},
 		{`{"Points":1,"Cards":{"a.b":{"Pin":2}}}`, `{"Points":2,"Cards":{"a.b":{"Limit":0}}}`, []string{"Cards.*.Pin"}},
 	} {
@@ -122,7 +123,8 @@ func TestATypeThatDecodesItselfErasesNoFieldThatIsZero(t *testing.T) {
 	version, err := accountTexts.Swap(f.ctx, f.client, "a", 0, `{"Points":1,"Note":"","Active":false}`)
 	f.ok(err)
 	f.fails(errorOf(accounts.Swap(f.ctx, f.client, "a", version, defaultedAccount{})), keelson.ErrInvalid)
-	f.ok(errorOf(accounts.Dropping("Active").Swap(f.ctx, f.client, "a", version, defaultedAccount{})))
+	f.fails(errorOf(accounts.Dropping("Note").Swap(f.ctx, f.client, "a", version, defaultedAccount{})), keelson.ErrInvalid)
+	f.ok(errorOf(accounts.Dropping("Active", "Note").Swap(f.ctx, f.client, "a", version, defaultedAccount{})))
 }
 
 func TestASwapWithAnIdempotencyKeyErasesNoFieldAndCanBeRepeated(t *testing.T) {

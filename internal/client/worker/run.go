@@ -95,7 +95,7 @@ func (r *run) play() {
 	if r.history.unmatched > 0 {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
 	}
-	if len(finish.GetPassedOn()) > 0 && !r.worker.Driver.HasFormat(openedCallsSince) { // It is from a thin client.
+	if len(finish.GetPassedOn()) > 0 && !r.worker.Driver.HasFormat(openedCallsSince) {
 		finish.PassedOn = nil
 	}
 	if finish.UndoError != nil && !r.worker.Driver.HasFormat(undoErrorsSince) {

@@ -29,6 +29,13 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	switch r.Op {
 	case "transact":
 		return transact(ctx, c, r)
+	case "edit":
+		return nil, editTrip(ctx, c, r)
+	case "travel":
+		if r.Edition == 0 {
+			return nil, travel[string](ctx, c, r)
+		}
+		return nil, travel[knownMode](ctx, c, r)
 	case "bump", "tally":
 		return nil, useTally(ctx, c, r)
 	case "scan":

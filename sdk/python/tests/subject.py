@@ -11,6 +11,7 @@ from pathlib import Path
 from subject_ops import Boom, apply, given, jobs, name_of, say, script, seconds, start_options, streams, texts
 from subject_script import Scripts
 from subject_tally import bump, serve_tally
+from subject_trip import edit_trip, travel
 
 import keelson
 
@@ -122,6 +123,10 @@ async def perform(client, r):
     match r["op"]:
         case "work":
             return await Scripts(client, r).work()
+        case "edit":
+            return await edit_trip(client, r)
+        case "travel":
+            return await travel(client, r)
         case "bump":
             return await bump(client, r)
         case "tally":

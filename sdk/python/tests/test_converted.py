@@ -1,9 +1,12 @@
 import asyncio
+import copy
 import enum
 import json
-from dataclasses import dataclass, make_dataclass
-from datetime import UTC, datetime
+import pickle
+from dataclasses import asdict, dataclass, make_dataclass
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from uuid import UUID
 
 import pydantic
 import pytest
@@ -46,20 +49,96 @@ def bump(value):
     value.n += 1
 
 
-def test_a_converted_leaf_keeps_its_stored_form_unless_it_is_changed():
-    row, bill = {"n": 1, "state": "refunded"}, {"n": 1, "at": FINE}
-    assert rewritten(Row, row, bump) == row | {"n": 2}
-    assert rewritten(Row, row, bump, ["state"]) == {"n": 2, "state": "open"}
-    assert rewritten(Row, row, lambda row: setattr(row, "state", State.PAID)) == {"n": 1, "state": "paid"}
+def test_a_converted_value_is_refused_whatever_the_code_does():
+    row = {"n": 1, "state": "refunded"}
+    assert rewritten(Row, row, bump) == rewritten(Row, row, lambda row: setattr(row, "state", State.PAID)) == "state"
+    assert rewritten(list[Row], [row, row | {"n": 2}], list.reverse) == rewritten(list[Row], [row], list.clear) == "state"
+    assert rewritten(Row, row, bump, ["state"]) == rewritten(Row, row, bump, [""]) == {"n": 2, "state": "open"}
+    _, (loss,) = Values(Row).written_over(json.dumps(row).encode(), b"{}")
+    assert str(loss).startswith('it is stored as "refunded" and the type writes it as "open": deploy')
+
+
+def test_a_time_keeps_its_digits_unless_it_is_changed():
+    bill = {"n": 1, "at": FINE}
     assert rewritten(Bill, bill, bump) == bill | {"n": 2}
     assert rewritten(Bill, bill, lambda bill: setattr(bill, "at", datetime(2027, 1, 1, tzinfo=UTC)))["at"] == "2027-01-01T00:00:00Z"
 
 
-def test_a_fallback_follows_only_an_unchanged_item():
-    rows = [{"n": 1, "state": "refunded"}, {"n": 2, "state": "open"}]
-    assert rewritten(list[Row], rows, lambda rows: (rows.reverse(), bump(rows[0]))) == [{"n": 3, "state": "open"}, rows[0]]
-    assert rewritten(list[Row], rows, lambda rows: rows.pop(0)) == rows[1:]
-    assert rewritten(list[Row], rows, lambda rows: setattr(rows[0], "n", 7)) == "state"
+def model_of(hint):
+    return pydantic.create_model("Model", part=(hint, ...))
+
+
+def class_of(hint):
+    return make_dataclass("Class", [("part", hint)])
+
+
+@pytest.mark.parametrize(
+    ("hint", "stored", "written"),
+    [
+        (model_of(int), '"9007199254740993"', None),
+        (model_of(int), '"01234"', None),
+        (class_of(Decimal), "1200", None),
+        (model_of(Decimal), "12.5", None),
+        (model_of(float), '"12.50"', None),
+        (class_of(UUID), '"E621E1F8-C36C-495A-93FC-0C247A3E6E5F"', None),
+        (class_of(dict[UUID, int]), '{"E621E1F8-C36C-495A-93FC-0C247A3E6E5F":7}', None),
+        (model_of(dict[datetime, int]), f'{{"{FINE}":7}}', None),
+        (class_of(int), '"many"', None),
+        (model_of(list[float]), "[5,1.50]", "[5,1.5]"),
+        (class_of(float), "1000000000000000000000", "1000000000000000000000"),
+        (class_of(Decimal), '"0.00000001"', '"1E-8"'),
+        (model_of(set[int]), "[2,1]", "[1,2]"),
+    ],
+)
+def test_no_kind_of_leaf_and_no_key_becomes_another(hint, stored, written):
+    values, stored = Values(hint), b'{"part":%s}' % stored.encode()
+    kept, lost = values.written_over(stored, values.encode(values.decode(stored)) if written else b"{}")
+    assert (None if lost else kept.decode()) == (written and f'{{"part":{written}}}')
+
+
+@dataclass
+class Timed:
+    at: datetime
+    took: timedelta
+
+
+@pytest.mark.parametrize("copied", [copy.deepcopy, lambda value: Timed(**asdict(value)), lambda value: pickle.loads(pickle.dumps(value))])
+def test_a_copy_keeps_the_nanoseconds(copied):
+    values, stored = Values(Timed), b'{"at":"%s","took":1999}' % FINE.encode()
+    assert values.encode(copied(values.decode(stored))) == stored
+
+
+async def test_a_swap_by_value_over_an_unknown_field_is_refused_and_is_no_conflict(client):
+    rows, raw, row = keelson.Keys("", Row), keelson.Keys("", dict), Row(1, State.OPEN)
+    await raw.put(client, "k", {"n": 1, "state": "open", "axles": 3})
+    with refused("invalid"):
+        await rows.put(client, "k", row, if_value=row)
+    with refused("invalid"):
+        await client.transact(lambda tx: rows.put(tx, "k", row, if_value=row))
+    await rows.put(client, "k", Row(2, State.OPEN), if_value=row, dropping=["axles"])
+    assert await raw.get(client, "k") == {"n": 2, "state": "open"}
+
+
+async def test_a_swap_stores_the_value_as_it_was_at_the_call(client):
+    rows, raw, row = keelson.Keys("", Row), keelson.Keys("", str), Row(2, State.OPEN)
+    await raw.put(client, "k", '{"state": "open", "n": 1}')
+    swapping = asyncio.create_task(rows.put(client, "k", row, if_value=Row(1, State.OPEN)))
+    await asyncio.sleep(0)
+    row.n = 3
+    await swapping
+    assert await rows.get(client, "k") == Row(2, State.OPEN)
+
+
+async def test_a_keyed_swap_keeps_a_whole_number_whole_and_can_be_repeated(client):
+    rates, raw = keelson.Keys("", Rate := model_of(float)), keelson.Keys("", str)
+    version = await raw.put(client, "k", '{"part":5}')
+    first, repeat = [await rates.put(client, "k", Rate(part=5), if_version=version, idempotency_key="once") for _ in range(2)]
+    assert (repeat, await raw.get(client, "k")) == (first, '{"part":5}')
+
+
+def test_the_details_of_a_failure_keep_a_long_number():
+    details = b'{"sum":1234567890.12345678901234567}'
+    assert Values(dict).encode(keelson.Failure("application", "", {"code": details}).details("code")) == details
 
 
 def test_a_time_follows_an_edited_item_unless_two_are_read_as_one():
@@ -69,7 +148,7 @@ def test_a_time_follows_an_edited_item_unless_two_are_read_as_one():
     assert rewritten(list[Bill], bills, lambda bills: list(map(bump, bills))) == "at"
 
 
-def test_leaves_that_are_converted_together_are_not_kept_apart():
+def test_leaves_that_are_converted_together_are_refused():
     @dataclass
     class Weight:
         n: int
@@ -79,8 +158,8 @@ def test_leaves_that_are_converted_together_are_not_kept_apart():
             if self.unit == "kg":
                 self.n, self.unit = self.n * 1000, "g"
 
-    assert rewritten(Weight, {"n": 2, "unit": "kg"}, lambda _: None) == {"n": 2, "unit": "kg"}
-    assert rewritten(Weight, {"n": 2, "unit": "kg"}, bump) == "unit"
+    assert rewritten(Weight, {"n": 2, "unit": "kg"}, lambda _: None) == "n"
+    assert rewritten(Weight, {"n": 2, "unit": "kg"}, bump, ["n"]) == "unit"
 
 
 async def test_each_write_that_rests_on_a_read_keeps_the_nanoseconds(client):
@@ -151,11 +230,6 @@ class Plan:
 
 
 def test_a_default_does_not_replace_a_stored_null():
-    stored, written = {"n": 1, "tags": None, "blob": None, "note": None}, {"n": 2, "tags": [], "blob": "", "note": None}
-    assert rewritten(Plan, stored, bump) == written
-    assert rewritten(Plan, stored, bump, ["note"]) == written | {"note": ""}
-    assert rewritten(Plan, stored, lambda plan: setattr(plan, "note", "x")) == written | {"n": 1, "note": "x"}
-    assert rewritten(Plan, {"n": 1}, bump) == written | {"note": ""}
-    assert rewritten(list[Plan], [stored], lambda plans: bump(plans[0])) == "note"
-    assert rewritten(list[Plan], [stored | {"note": "x"}, stored], lambda p: bump(p[0])) == [written | {"note": "x"}, written | {"n": 1}]
-    assert rewritten(list[State], [None, "refunded"], lambda states: states.append(State.PAID)) == [None, "refunded", "paid"]
+    stored, written = {"n": 1, "tags": None, "blob": None, "note": None}, {"n": 2, "tags": [], "blob": "", "note": ""}
+    assert rewritten(Plan, stored, bump) == rewritten(list[Plan], [stored], list.clear) == "note"
+    assert rewritten(Plan, stored, bump, ["note"]) == rewritten(Plan, {"n": 1}, bump) == written

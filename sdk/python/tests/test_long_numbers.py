@@ -102,7 +102,7 @@ async def test_a_type_that_rounds_in_its_own_code_may_not_put_over_the_number_wh
 
     loans, version = keelson.Keys("{r}/", Loan), await blobs.put(client, "k", precise)
     for loan in await loans.get(client, "k"), Loan(2):
-        with refused("invalid", 'would erase its number "rate"'):
+        with refused("invalid", 'would erase its field "rate"'):
             await loans.put(client, "k", loan, if_version=version)
     await loans.put(client, "k", Loan(2), if_version=version, dropping=["rate"])
 

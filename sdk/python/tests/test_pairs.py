@@ -92,7 +92,7 @@ def unread(hint, stored, dropping=()):
         (Subscription, '{"Months":1%s}', "x"),
         (frozenset[Subscription], '[{"months":2},{"months":1%s}]', "x"),
         (pydantic.RootModel[list[Subscription]], '[{"months":1%s}]', "x"),
-        (dict[datetime, Subscription], '{"2027-01-01T00:00:00.000Z":{"months":1%s}}', "2027-01-01T00:00:00.000Z.x"),
+        (dict[datetime, Subscription], '{"2027-01-01T00:00:00Z":{"months":1%s}}', "2027-01-01T00:00:00Z.x"),
     ],
 )
 def test_all_but_a_null_counts_wherever_it_is(hint, stored, path):
@@ -161,7 +161,7 @@ def test_nor_does_one_that_is_made_anew_or_by_a_validator():
         tags: list[str]
         of: dict[str, str]
 
-    assert unread(Plan, '{"Months":12,"Tags":[],"Of":{"name":"ann"}}') == ["Months", "Tags", "Of.name"]
+    assert unread(Plan, '{"Months":12,"Tags":[],"Of":{"name":"ann"}}') == ["Months", "Tags", "Of"]
     assert unread(Plan, '{"months":12,"tags":[],"of":{"name":"ann"}}') == []
 
 
@@ -267,8 +267,10 @@ async def test_an_unknown_field_of_a_first_input_blocks_a_run_that_continues_unt
         assert await last_input(client) == last
 
 
-@pytest.mark.parametrize(("options", "end"), [({}, "would drop of"), ({"version": 1}, "completed"), ({"dropping": ["of"]}, "completed")])
-async def test_a_field_of_a_later_input_may_be_dropped_by_a_higher_version_or_by_name(client, options, end):
+@pytest.mark.parametrize(
+    ("options", "end"), [({}, "would drop of"), ({"version": 1}, 'would erase "of"'), ({"dropping": ["of"]}, "completed")]
+)
+async def test_a_field_that_a_caller_has_given_may_be_dropped_from_a_later_input_only_by_name(client, options, end):
     await raw.start(client, "r", b'[{"months":0,"of":"ann"}]')
     async with deployed(client, Loose, waits=True):
         await await_status(client, "waiting")

@@ -1,13 +1,14 @@
 // The cluster compares bytes, but one value has many spellings: a schema orders and fills in fields, and other languages escape other marks.
 
 import { isDeepStrictEqual } from "node:util";
-import { encode, json, type Codec } from "./codec.js";
+import { json, type Codec } from "./codec.js";
+import { encodeSettled } from "./write-back.js";
 
 const judges = new WeakMap<Uint8Array, { isAlike(stored: Uint8Array): boolean; replacing(stored: Uint8Array): Uint8Array }>();
 
 /** @internal Encodes the condition of a swap. `replacing` is shown another spelling of it, and gives what to write over that, or throws. */
 export function expecting<T>(codec: Codec<T>, value: T, replacing: (stored: Uint8Array) => Uint8Array): Uint8Array {
-  const expected = encode(codec, value).subarray();
+  const expected = encodeSettled(codec, value).subarray();
   judges.set(expected, { isAlike: (stored) => readAlike(codec, expected, stored), replacing });
   return expected;
 }

@@ -1,12 +1,10 @@
 import { inspect } from "node:util";
 import type { Client } from "./client.js";
-import { dateOf, decode, encode, fullName, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
+import { dateOf, decode, fullName, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { UNCOMMITTED } from "./driver/guess.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { Watcher } from "./driver/watch.js";
-import { withStoredForms } from "./converted.js";
-import { checkDropping, droppedPart, isJson, keepsAll } from "./dropped.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
 import { expecting } from "./expected.js";
@@ -15,6 +13,7 @@ import { checkOptions } from "./options.js";
 import type { Sealer } from "./payload.js";
 import { consistencyOf, write } from "./scope.js";
 import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
+import { checkDropping, describe, encodeSettled, keepsAll, writtenOver } from "./write-back.js";
 
 /** A key with its value. */
 export interface Entry<T> {
@@ -43,8 +42,9 @@ export interface PutOptions<T> extends WriteOptions {
    */
   ifValue?: T;
   /**
-   * A put with `ifVersion`, or of a key that the Tx has read, fails with `"invalid"` if the key has a field that the codec strips. In a
-   * step that blocks the run. These fields may go, such as `"frozen"`, `"address.zip"` or `"legs[].toll"`. A `*` stands for any one name.
+   * A put with a condition, or of a key that the Tx has read, fails with `"invalid"` if the key has a field that the codec strips or
+   * converts. In a step that blocks the run. These fields may go, such as `"frozen"`, `"address.zip"` or `"legs[].toll"`. A `*` stands
+   * for any one name, and `""` for the whole value.
    */
   dropping?: readonly string[];
 }
@@ -135,7 +135,7 @@ export class Keys<T> {
     const make = () => {
       checkOptions(options, "ttlMs", "ifVersion", "ifValue", "dropping");
       checkDropping(options.dropping);
-      const [name, written] = [fullName(this.#prefix, key), encode(this.#codec, value)];
+      const [name, written] = [fullName(this.#prefix, key), encodeSettled(this.#codec, value)];
       replacing = (stored) => this.#replacement(name, stored, written, options);
       const ifValue = options.ifValue === undefined ? undefined : expecting(this.#codec, options.ifValue, replacing);
       return { case: "put", value: { key: name, value: written, ttlMs: ttlOf(options), ifVersion: versionOf(options), ifValue } } as const;
@@ -149,13 +149,11 @@ export class Keys<T> {
       enclosing.getStore()?.check("write");
       const effect = make();
       let { value } = effect.value;
-      if (isJson(effect.value.value)) {
-        const old = await scope.readKey(effect.value.key, true, { signal: options.signal });
-        if (old.version === effect.value.ifVersion) value = over(old);
-      }
+      const old = await scope.readKey(effect.value.key, true, { signal: options.signal });
+      if (old.version === effect.value.ifVersion) value = over(old);
       // A repeat would find another version, and so could not send the same bytes.
       if (options.idempotencyKey && value !== effect.value.value)
-        throw invalid(`the key "${effect.value.key}" has a value that its codec converts: use transactOnce, or the option "dropping"`);
+        throw invalid(`the key "${effect.value.key}" has a time that its codec cuts: use transactOnce, or the option "dropping"`);
       return write<S, number>(scope, () => ({ case: "put", value: { ...effect.value, value } }), options);
     };
     return swap();
@@ -163,8 +161,8 @@ export class Keys<T> {
 
   /** Gives what to write over a stored value. It throws if what the codec has read of that is not all of it. */
   #replacement(key: string, stored: Uint8Array, written: Uint8Array, { dropping }: PutOptions<T>): Uint8Array {
-    const next = droppedPart(this.#codec, stored, dropping) ?? withStoredForms(this.#codec, stored, written, dropping);
-    if ("advice" in next) throw invalid(`writing the key "${key}" would erase its ${next.kind} ${next.part}: ${next.advice}`);
+    const next = writtenOver(this.#codec, stored, written, dropping);
+    if ("fate" in next) throw invalid(`writing the key "${key}" would erase its field "${next.path}": ${describe(next)}`);
     return next;
   }
 

@@ -1,8 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
 import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
-import { withStoredForms } from "./converted.js";
-import { checkDropping, droppedPart, keepsAll } from "./dropped.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
@@ -11,6 +9,7 @@ import { Failure } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { IdPolicy as Policy, RunStatus, type RunInfo, type StartSchema } from "./gen/api/runs_pb.js";
 import type { Finish } from "./gen/api/workers_pb.js";
+import { Origin } from "./given.js";
 import { checkOptions } from "./options.js";
 import type { Sealer } from "./payload.js";
 import type { Queue } from "./queue.js";
@@ -18,6 +17,7 @@ import { Run, type ChildOptions } from "./run.js";
 import type { RunOptions, ScheduleOptions } from "./runs.js";
 import { write, type Answer, type Scope, type WriteOptions } from "./scope.js";
 import { tagsOf, type Tags } from "./search.js";
+import { checkDropping, describe, droppedPart, encodeSettled, keepsAll, writtenOver } from "./write-back.js";
 
 /**
  * A workflow's code. `Run` says what it may do.
@@ -208,7 +208,7 @@ export class Workflow<In, Out> {
       throw invalid(`the option "onlyLatest" must be true or false, and is of the type ${typeof onlyLatest}`);
     if (zone === "") throw invalid('the option "zone" is empty: give it a value, or leave it out');
     const schedule = { name, cron, zone, onlyLatest, workflow: this.name };
-    await client.write(() => ({ case: "schedule", value: { ...schedule, input: encode(this.input, input) } }), rest);
+    await client.write(() => ({ case: "schedule", value: { ...schedule, input: encodeSettled(this.input, input) } }), rest);
   }
 
   /** @internal */
@@ -222,7 +222,14 @@ export class Workflow<In, Out> {
     checkOptions(options, "delayMs", "fairnessKey", "ifRunning", "ifEnded", "tags", "detached");
     const { delayMs, fairnessKey, ifRunning, ifEnded, tags } = options;
     const others = { ifRunning: policyOf(ifRunning), ifEnded: policyOf(ifEnded), tags: tagsOf(tags) };
-    return { runId, workflow: this.name, input: encode(this.input, input), delayMs: millis("delayMs", delayMs), fairnessKey, ...others };
+    return {
+      runId,
+      workflow: this.name,
+      input: encodeSettled(this.input, input),
+      delayMs: millis("delayMs", delayMs),
+      fairnessKey,
+      ...others,
+    };
   }
 }
 
@@ -264,20 +271,19 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
     } catch (error) {
       return main.run.mismatch(`its input does not fit the code: ${messageOf(error)}`);
     }
-    const { inputVersion, passedOn } = main.run.activation;
-    const maker = passedOn.length === 0 ? inputVersion : undefined; // Otherwise it has fields of a first input, which has no version.
+    const origin = new Origin(main.run.activation);
+    const { maker } = origin;
     // Only a higher version tells a field that this code has given up from one that newer code has added.
     const unread = maker !== undefined && maker >= this.version && droppedPart(this.input, data, this.#dropping);
     if (unread)
-      return main.run.mismatch(`version ${maker} has made its input, of which this code would drop ${unread.part}: ${unread.advice}`);
+      return main.run.mismatch(`version ${maker} has made its input, of which this code would drop "${unread.path}": ${describe(unread)}`);
     // A caller may send more than a run reads, which loses nothing as long as the input stays.
     const replacing = (sealed: Uint8Array) => {
-      if (keepsAll(this.input) || (maker !== undefined && maker < this.version)) return sealed;
-      const lost = maker === undefined ? droppedPart(this.input, data, this.#dropping) : undefined;
+      if (keepsAll(this.input) && !origin.hasGiven) return { input: sealed };
       const written = sealer.open(sealed);
-      const next = lost ?? withStoredForms(this.input, data, written, this.#dropping);
-      if ("advice" in next) return `continuing as new would erase ${next.part} of its input: ${next.advice}`;
-      return next === written ? sealed : sealer.seal(next);
+      const next = writtenOver(this.input, data, written, this.#dropping, (loss) => origin.guards(loss, this.version));
+      if ("fate" in next) return `continuing as new would erase "${next.path}" of its input: ${describe(next)}`;
+      return { input: next === written ? sealed : sealer.seal(next), passedOn: origin.passedOn(data, next) };
     };
     return Run.play(client, sealer, main, this.input, replacing, async (run) => encode(this.output, await this.#code(run, decoded)));
   }

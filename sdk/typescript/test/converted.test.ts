@@ -1,8 +1,8 @@
-// What a schema converts keeps its stored form, unless the code changes it.
+// What a schema converts may not be written back. Only the times that it cuts are put back.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { checked, json, keys, workflow } from "keelson";
+import { bytes, checked, json, keys, workflow } from "keelson";
 import { open, serve } from "./fixture.js";
 
 const [NANOS, LATER] = ["2026-03-01T10:00:00.123456789+02:00", "2026-03-02T10:00:00.000000001Z"];
@@ -21,16 +21,60 @@ async function edited(t: TestContext, parse: (value: any) => any, stored: unknow
   return whole.get(client, "a");
 }
 
-test("a converted leaf keeps its stored form until the code changes it, or names it", async (t) => {
+const bump = (value: any) => value.n++;
+
+test("a converted value is refused whatever the code does, until that names it", async (t) => {
   const stored = { at: NANOS, state: "frozen", n: 1 };
-  assert.deepEqual(await edited(t, row, stored, (value) => value.n++), { ...stored, n: 2 });
-  const changed = await edited(t, row, stored, (value) => Object.assign(value, { at: new Date(0), state: "paid" }));
-  assert.deepEqual(changed, { at: "1970-01-01T00:00:00.000Z", state: "paid", n: 1 });
+  for (const edit of [bump, (value: any) => (value.state = "paid")])
+    await assert.rejects(
+      edited(t, row, stored, edit),
+      /field "state": it is stored as "frozen" and the codec writes it as "open".*"dropping"/,
+    );
   assert.deepEqual(await edited(t, row, stored, () => {}, ["state"]), { ...stored, state: "open" });
 });
 
-test("so it does in a swap, and in a next input", async (t) => {
-  const stored = { at: NANOS, state: "frozen", n: 1 };
+test("a time keeps its digits until the code changes it", async (t) => {
+  const stored = { at: NANOS, state: "paid", n: 1 };
+  assert.deepEqual(await edited(t, row, stored, bump), { ...stored, n: 2 });
+  assert.deepEqual(await edited(t, row, stored, (value) => (value.at = new Date(0))), { ...stored, at: "1970-01-01T00:00:00.000Z" });
+});
+
+test("a schema can write back what it has stored", async (t) => {
+  const input = checked(({ name, n }: any) => ({ name: name.trim() as string, n: n as number }));
+  const loop = workflow(
+    "loop",
+    async (run, value: { name: string; n: number }) => void (value.n > 1 || (await run.continueAsNew({ name: " Bo ", n: value.n + 1 }))),
+    { input },
+  );
+  const [client, people] = [await serve(t, [loop]), keys("k/", input)];
+  await people.put(client, "a", { name: " Ada ", n: 0 });
+  await client.transact(async (tx) => people.put(tx, "a", { ...(await people.get(tx, "a"))!, n: 1 }));
+  assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada", n: 1 });
+  await loop.execute(client, "r", { name: " Ada ", n: 0 });
+  assert.deepEqual(json.decode((await client.runs.history("r")).input), { name: "Bo", n: 2 });
+});
+
+test("a swap erases no value that its codec rejects, and no bytes that it skips", async (t) => {
+  const client = await open(t);
+  const strict = checked(({ mode }: any) => (assert.equal(mode, "road"), { mode }));
+  const firstByte = { encode: (n: number) => Uint8Array.of(n), decode: (data: Uint8Array) => data[0]! };
+  const [raw, modes, small] = [keys("k/", bytes), keys("k/", strict), keys("k/", firstByte)];
+  let ifVersion = await raw.put(client, "a", Buffer.from('{"mode":"ferry","deposit":900}'));
+  await assert.rejects(modes.put(client, "a", { mode: "road" }, { ifVersion }), /cannot read it/);
+  await modes.put(client, "a", { mode: "road" }, { ifVersion, dropping: [""] });
+  ifVersion = await raw.put(client, "a", Uint8Array.of(1, 2));
+  await assert.rejects(small.put(client, "a", 3, { ifVersion }), /would erase/);
+  ifVersion = await small.put(client, "a", 3, { ifVersion, dropping: [""] });
+  await small.put(client, "a", 4, { ifVersion });
+});
+
+test("a whole number that would come back with an exponent is not read", () => {
+  assert.throws(() => json.decode(Buffer.from("[1000000000000000000000]")), /cannot hold/);
+  assert.deepEqual(json.decode(Buffer.from("[1e+21]")), [1e21]);
+});
+
+test("a time keeps its digits in a swap, and in a next input", async (t) => {
+  const stored = { at: NANOS, state: "open", n: 1 };
   const loop = workflow(
     "loop",
     async (run, value: ReturnType<typeof row>) => void (value.n > 2 || (await run.continueAsNew({ ...value, n: value.n + 1 }))),
@@ -47,21 +91,20 @@ test("so it does in a swap, and in a next input", async (t) => {
   assert.deepEqual(json.decode((await client.runs.history("r")).input), { ...stored, n: 3 });
 });
 
-test("rows keep their stored forms when they move, and their times when they are edited", async (t) => {
-  const [frozen, paid] = [
-    { at: NANOS, state: "frozen", n: 1 },
+test("rows keep their times when they move, and when they are edited", async (t) => {
+  const [first, paid] = [
+    { at: NANOS, state: "open", n: 1 },
     { at: LATER, state: "paid", n: 2 },
   ];
   const added = { at: "1970-01-01T00:00:00.000Z", state: "open", n: 9 };
   const edit = (list: any[]) => (list[1].n++, list.reverse().unshift(row(added)));
-  assert.deepEqual(await edited(t, rows, [frozen, paid], edit), [added, { ...paid, n: 3 }, frozen]);
-  assert.deepEqual(await edited(t, rows, [frozen, paid], (list) => list.shift()), [paid]);
+  assert.deepEqual(await edited(t, rows, [first, paid], edit), [added, { ...paid, n: 3 }, first]);
+  assert.deepEqual(await edited(t, rows, [first, paid], (list) => list.shift()), [paid]);
   await assert.rejects(
-    edited(t, rows, [frozen, paid], (list) => list[0].n++),
+    edited(t, rows, [{ ...first, state: "frozen" }, paid], (list) => list.reverse()),
     /would erase its field "\[\].state"/,
   );
   const sorted = (list: any[]) => rows(list).sort((a, b) => a.n - b.n);
-  const first = { ...frozen, state: "open" };
   assert.deepEqual(await edited(t, sorted, [paid, first], (list) => list[1].n++), [first, { ...paid, n: 3 }]);
 });
 
@@ -83,11 +126,11 @@ test("a row can be edited whose amount is only spelled in another way", async (t
   await assert.rejects(edited(t, parse, lines(1, "0.10000000000000000001"), editAll), /would erase/);
 });
 
-test("leaves that are converted together are not kept apart", async (t) => {
+test("leaves that are converted together are refused", async (t) => {
   const cents = ({ sum, unit }: any) => ({ sum: unit === "euro" ? sum * 100 : sum, unit: "cent" });
   await assert.rejects(
     edited(t, cents, { sum: 5, unit: "euro" }, (value) => value.sum++),
-    /would erase its field "unit"/,
+    /would erase its field "sum"/,
   );
 });
 
@@ -97,7 +140,7 @@ test("a schema that drops one item and adds another does not lose it", async (t)
     edited(t, parse, { tags: ["new", "a"], n: 1 }, (value) => value.n++),
     /would erase its field "tags\[\]"/,
   );
-  assert.deepEqual(await edited(t, parse, { tags: ["a", "new"], n: 1 }, (value) => value.n++), { tags: ["a", "new"], n: 2 });
+  await assert.rejects(edited(t, parse, { tags: ["a", "new"], n: 1 }, bump), /would erase its field "tags\[\]"/);
 });
 
 test("nor does one that sorts rows, changes all that tells them apart, and moves a field", async (t) => {
@@ -106,7 +149,6 @@ test("nor does one that sorts rows, changes all that tells them apart, and moves
       .map(({ kind, fee = 0 }) => (kind.toLowerCase() === "card" ? { kind: "card", fee } : { kind: "cash" }))
       .sort((a, b) => a.kind.localeCompare(b.kind));
   const stored = [{ kind: "CASH", fee: 3 }, { kind: "CARD" }];
-  assert.deepEqual(await edited(t, parse, stored, () => {}), stored);
   await assert.rejects(
     edited(t, parse, stored, (list) => list[0].fee++),
     /would erase/,
@@ -116,29 +158,23 @@ test("nor does one that sorts rows, changes all that tells them apart, and moves
 test("a default does not replace a stored null", async (t) => {
   const plan = ({ n, limit, tags }: any) => ({ n, limit: limit ?? 5, tags: tags ?? [] });
   const plans = (list: any[]) => list.map(plan);
-  const [stored, bump] = [{ n: 1, limit: null, tags: null }, (value: any) => value.n++];
-  assert.deepEqual(await edited(t, plan, stored, bump), { n: 2, limit: null, tags: [] });
+  const stored = { n: 1, limit: null, tags: null };
+  await assert.rejects(edited(t, plan, stored, bump), /would erase its field "limit"/);
   assert.deepEqual(await edited(t, plan, stored, bump, ["limit"]), { n: 2, limit: 5, tags: [] });
-  assert.deepEqual(await edited(t, plan, stored, (value) => value.limit++), { n: 1, limit: 6, tags: [] });
   assert.deepEqual(await edited(t, plan, { n: 1 }, bump), { n: 2, limit: 5, tags: [] });
-  assert.deepEqual(await edited(t, plans, [{ n: 7, limit: 3, tags: null }, stored], (list) => bump(list[0])), [
-    { n: 8, limit: 3, tags: [] },
-    { n: 1, limit: null, tags: [] },
-  ]);
   await assert.rejects(
     edited(t, plans, [stored], (list) => bump(list[0])),
     /would erase its field "\[\].limit".*dropping/,
   );
-  const counts = (list: any[]) => list.map((each) => each ?? 0);
-  assert.deepEqual(await edited(t, counts, [null, 1], (list) => list.push(2)), [null, 1, 2]);
 });
 
-test("a schema may leave out a list's nulls, or sort by a field that can be null", async (t) => {
+test("a schema may sort by a field that can be null, and may not leave out a list's nulls", async (t) => {
   const dense = (list: any[]) => list.filter((each) => each !== null);
-  assert.deepEqual(await edited(t, dense, [null, 1, null, { a: 2 }], (list) => list.push(9)), [1, { a: 2 }, 9]);
+  await assert.rejects(
+    edited(t, dense, [null, 1], () => {}),
+    /would erase its field "\[\]"/,
+  );
   const byDue = (list: any[]) => [...list].sort((a, b) => (a.due ?? 9) - (b.due ?? 9));
   const tasks = [null, 3].map((due) => ({ n: 1, due }));
   assert.deepEqual(await edited(t, byDue, tasks, (list) => list[0].n++), [{ n: 2, due: 3 }, tasks[0]]);
-  const counts = (list: any[]) => list.map((each) => each ?? 0).sort((a, b) => b - a);
-  assert.deepEqual(await edited(t, counts, [null, 1], (list) => list.unshift(2)), [2, 1, null]);
 });

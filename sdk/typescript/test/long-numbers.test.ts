@@ -50,7 +50,10 @@ test("a codec that rounds it may read it, and may not put over it, whatever the 
   const ifValue = await rates.get(client, "k");
   for (const condition of [{ ifVersion }, { ifValue }])
     for (const value of [ifValue, { rate: 2 }, null])
-      await assert.rejects(rates.put(client, "k", value, condition), /would erase its number 1.00000000000000000001/);
+      await assert.rejects(
+        rates.put(client, "k", value, condition),
+        /would erase its field "rate": it is stored as 1.00000000000000000001/,
+      );
 });
 
 test("a long decimal blocks a run, and fails no step", async (t) => {
@@ -63,7 +66,7 @@ test("a long decimal blocks a run, and fails no step", async (t) => {
   await raw.put(client, "step", precise);
   for (const [name, why] of [
     ["input", /cannot hold/],
-    ["loop", /would erase 1.00000000000000000001/],
+    ["loop", /would erase "rate".* 1.00000000000000000001/],
     ["step", /cannot hold/],
   ] as const) {
     await workflow(name, { input: bytes }).start(client, name, name === "step" ? Buffer.from("0") : precise);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { checked, json, runWorker, signal, workflow } from "keelson";
-import { droppedPart } from "../src/dropped.js";
+import { droppedPart } from "../src/write-back.js";
 import { open, until } from "./fixture.js";
 
 /** `make` gives a value of the newer schema, and `strip` is the older one's `parse`. */
@@ -66,7 +66,7 @@ test("older code notices what it lacks", () => {
 
 const parseRows = (rows: unknown) => (rows as { n: number }[]).map(({ n }) => ({ n }));
 const dropped = (parse: (value: any) => unknown, stored: string, dropping?: string[]) =>
-  droppedPart(checked(parse), Buffer.from(stored), dropping)?.part;
+  JSON.stringify(droppedPart(checked(parse), Buffer.from(stored), dropping)?.path);
 
 test("all but a null counts, wherever a schema has moved it", () => {
   for (const zero of ["false", "0", '""', "[]", "{}"]) assert.equal(dropped(parseRows, `[{"n":1,"x":${zero}}]`), '"[].x"');
@@ -147,7 +147,7 @@ test("a codec of the user's that cannot encode what it has read is not known to 
       return json.encode({ n, by });
     },
   };
-  assert.match(droppedPart(signed, Buffer.from('{"n":1,"discount":20}'))!.advice, /codec can encode the value as it has read it/);
+  assert.match(droppedPart(signed, Buffer.from('{"n":1,"discount":20}'))!.fate, /cannot read it and write it again \(nobody has signed/);
   assert.equal(droppedPart(signed, Buffer.from('{"n":1,"discount":20}'), ["*"]), undefined);
   assert.equal(droppedPart(signed, Buffer.from('{"by":"ada","n":1}')), undefined);
 });
@@ -189,7 +189,7 @@ test("a first input's unknown field blocks a run that continues as new, until co
   assert.throws(() => counting({ dropping: "of" }), /must be an array of names/);
 });
 
-test("a field of a later input may be dropped by a higher version, or by name", async (t) => {
+test("a field that a caller has given may be dropped from a later input only by name", async (t) => {
   const go = signal<void>("go");
   const billing = (input: typeof strict, options: object) =>
     workflow("bill", { input }).implement(async (run, [row]) => {
@@ -198,7 +198,7 @@ test("a field of a later input may be dropped by a higher version, or by name", 
     }, options);
   for (const [options, end] of [
     [{}, /would drop "\[\].of"/],
-    [{ version: 1 }, /^completed$/],
+    [{ version: 1 }, /would erase "\[\].of"/],
     [{ dropping: ["[].of"] }, /^completed$/],
   ] as const) {
     const [client, deployed] = [await open(t), new AbortController()];

@@ -28,6 +28,7 @@ import type { CallContext, Client, ConnectOptions, IdPolicy, Job, Pending, Run, 
 import type { Child, UpdateRequest } from "keelson";
 import type { BulkInfo, RunInfo, Tags, WaitKind } from "keelson";
 import { encryption } from "../examples/encryption.js";
+import { editTrip, travel } from "./subject-trip.js";
 
 /** The arguments of every op. Where it is a script's step, `op` says which. */
 interface Request
@@ -169,6 +170,10 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
   switch (r.op) {
     case "work":
       return new Worker(r).work(client, signal);
+    case "edit":
+      return editTrip(client, r.key, r.value, r.action);
+    case "travel":
+      return runWorker(client, [travel(r.value, r.edition, r.values)], { signal, logger });
     case "bump": {
       const tallies = keys("", tallyOf(r));
       const bump = async (scope: Client | Tx) => {

@@ -1,15 +1,14 @@
-"""Compares stored JSON with what a type has read of it and would write back."""
+"""Tells whether a read has overlooked a field or rounded a number."""
 
 import json
 import re
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from datetime import datetime
 from decimal import ROUND_HALF_DOWN, ROUND_HALF_UP, Context, Decimal
-from fnmatch import fnmatchcase
 from itertools import product
-from typing import Any, NamedTuple
+from typing import Any
 
 OPAQUE = "\0opaque"
 """Stands for a part that the type has read, and cannot write."""
@@ -17,72 +16,25 @@ _LONG_NUMBER = re.compile(r"[\d.]{16}|\d[eE]-\d{3}")
 NUMBER = re.compile(r"-?\d+(\.\d+)?([eE][-+]?\d{1,9})?", re.ASCII)
 
 
-class Unread(NamedTuple):
-    """A part of a stored value, and what to do about its loss."""
-
-    kind: str
-    path: str
-    advice: str
-
-    @classmethod
-    def field(cls, path: str) -> "Unread":
-        return cls("field", path, 'deploy code that has that field or extra="allow", or if it is not wanted, name it in dropping')
-
-    @classmethod
-    def digits(cls, path: str) -> "Unread":
-        return cls("number", path, "the type would round that, so store it as a string, or if it may be rounded, name it in dropping")
-
-    @classmethod
-    def converted(cls, path: str) -> "Unread":
-        advice = "the type turns that into another value, so read it as it is stored, or if it may be replaced, name it in dropping"
-        return cls("value", path, advice)
-
-    def is_among(self, patterns: Collection[str]) -> bool:
-        """A name also stands for all that lies within. A path here has no "[]" for a list's items, which a name may have."""
-        names = (re.sub(r"^(\[\])+\.|\[\]", "", name) for name in ([patterns] if isinstance(patterns, str) else patterns))
-        return any(fnmatchcase(self.path, name) or fnmatchcase(self.path, f"{name}.*") for name in names)
-
-
-class _OfModel(str):
-    """A name that pydantic has written. Its value may be a default, and need not have been read from that name in another case."""
-
-
-def marked_as_of_model(data: Any) -> Any:
-    if isinstance(data, dict):
-        return {_OfModel(name): marked_as_of_model(part) for name, part in data.items()}
-    return list(map(marked_as_of_model, data)) if isinstance(data, list) else data
-
-
-def missing(old: Any, kept: Any, path: str = "", *, exact: bool = False) -> Iterator[str]:
-    """Yields the paths of what `old` has and `kept` lacks. A null is nothing. With `exact`, a value that differs is lacking too."""
-    if exact and old is not None and _differs(old, kept):
-        yield path
-    elif isinstance(old, dict):
+def missing(old: Any, kept: Any, path: str = "") -> Iterator[str]:
+    """Yields the paths of what `old` has and `kept` lacks. A null is nothing."""
+    if isinstance(old, dict):
         kept = kept if isinstance(kept, dict) else {}
         respelled = {meaning_of(name): name for name in kept if name not in old}
         for name, part in old.items():
             at = f"{path}.{name}" if path else name
             if (label := name if name in kept else respelled.pop(meaning_of(name), None)) is not None:
-                may_be_unread = isinstance(label, _OfModel) and label.lower() == name.lower()
-                yield from missing(part, kept[label], at, exact=exact or may_be_unread)
+                yield from missing(part, kept[label], at)
             elif part is not None:
                 yield at
     elif isinstance(old, list):
         changed, others = _changed_items(old, [kept] * len(old) if kept is OPAQUE else kept if isinstance(kept, list) else [kept])
         for part, other in _pairs(changed, others):
-            yield from missing(part, other, path, exact=exact)
+            yield from missing(part, other, path)
         if len(changed) > len(others):
             yield path
     elif old and kept is None:  # Many types take an empty text for none.
         yield path
-
-
-def _differs(old: Any, kept: Any) -> bool:
-    """It looks at no items, and lets a time or a number be spelled otherwise."""
-    if isinstance(old, dict | list):
-        return not isinstance(kept, type(old)) or len(kept) > len(old)
-    one, other = (Decimal(text) if NUMBER.fullmatch(text) else meaning_of(text) for text in map(str, (old, kept)))
-    return one != other
 
 
 def _changed_items(old: list[Any], kept: list[Any]) -> tuple[list[Any], list[Any]]:

@@ -5,6 +5,8 @@ import contextvars
 import os
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
+from contextlib import suppress
+from dataclasses import replace
 from typing import Any, Self, TypeVar
 
 from ._branch import between_steps
@@ -14,7 +16,7 @@ from ._services import Services, wait_on_thread
 from ._values import spelled_as_go
 from ._wire import Effect, Message, Request, build, named
 from .bulks import Bulks
-from .errors import CodecError, KeelsonError, invalid
+from .errors import CodecError, KeelsonError, Misuse, invalid
 from .limits import Limits
 from .payload import PayloadCodec, Sealer
 from .runs import Runs
@@ -59,10 +61,14 @@ def connect(
     return Client(Connection(addrs, credentials), Sealer(codec))
 
 
-def _as_go(write: Write) -> Message:
-    context = contextvars.copy_context()
-    context.run(spelled_as_go.set, True)
-    return context.run(write.into, Effect())
+def _as_go(write: Write, own: Message) -> Message:
+    """Gives the effect `own` with Go's bytes, or as it is if the caller has changed a value since."""
+    with suppress(Misuse):
+        if write.into(Effect()) == own:
+            context = contextvars.copy_context()
+            context.run(spelled_as_go.set, True)
+            return context.run(write.into, Effect())
+    return own
 
 
 class Client(Scope):
@@ -166,35 +172,33 @@ class Client(Scope):
             tx._note_outside_read(self.namespace, covers)
 
     async def _write(self, write: Write) -> Any:
-        connection, request = self._for_write(), Request()
+        connection, own = self._for_write(), write.into(Effect())  # The caller's values may change at any await.
         try:
-            write.into(request.command.effects.add())
-            return await self._send(connection, write, request)
+            return await self._send(connection, write, own)
         except KeelsonError as error:
-            if uid := await self._run_with_input(write, error):
+            if uid := await self._run_with_input(write, own, error):
                 return Started(uid, False)
-            if error.outcome_unknown or not (again := await self._respelled(write, error.code)):
+            if error.outcome_unknown or not (again := await self._respelled(write, own, error.code)):
                 raise
-        return await self._send(connection, write, Request(command={"effects": [again]}))
+        return await self._send(connection, write, again)
 
-    async def _run_with_input(self, write: Write, refusal: KeelsonError) -> str | None:
+    async def _run_with_input(self, write: Write, own: Message, refusal: KeelsonError) -> str | None:
         """Gives the uid of the run that a refused start repeats. The cluster cannot compare an input from before the codec with it."""
         if self._sealer.codec is None or refusal.code != "already_exists" or " that has another input: " not in str(refusal):
             return None
-        if not (own := write.into(Effect())).HasField("start"):
+        if not own.HasField("start"):
             return None
         try:
             found = (await self._connection.ask(history={"run_id": own.start.run_id})).history
-            is_same = self._sealer.open(found.input) in (own.start.input, _as_go(write).start.input)
+            is_same = self._sealer.open(found.input) in (own.start.input, _as_go(write, own).start.input)
         except (KeelsonError, CodecError):
             return None
         return found.run.uid if is_same and found.run.workflow == own.start.workflow and not found.run.generation else None
 
-    async def _respelled(self, write: Write, refusal: str) -> Message:
+    async def _respelled(self, write: Write, own: Message, refusal: str) -> Message:
         """The cluster compares bytes. This gives the effect with those of another SDK, if the refusal may be due to only that."""
         if refusal not in ("conflict", "idempotency_mismatch", "already_exists"):
             return None
-        own = write.into(Effect())
         if refusal == "conflict" and (not own.put.HasField("if_value") or write.plain or self._sealer.codec is not None):
             return None
         if refusal == "conflict" and write.idempotency_key is None:  # Under a key, a repeat could not find these bytes again.
@@ -205,10 +209,11 @@ class Client(Scope):
             if write.check_old:
                 own.put.value = write.check_old(stored.value, own.put.value)
             return own
-        return None if (other := _as_go(write)) == own else other
+        return None if (other := _as_go(write, own)) == own else other
 
-    async def _send(self, connection: Connection, write: Write, request: Message) -> Any:
-        effect = request.command.effects[0]
+    async def _send(self, connection: Connection, write: Write, own: Message) -> Any:
+        request = Request()
+        (effect := request.command.effects.add()).CopyFrom(own)
         if (key := write.idempotency_key) is not None:
             request.MergeFrom(build(Request, command={"idempotency_key": named("idempotency key", key)}))
         is_sealed = self._sealer.codec is not None and not write.plain
@@ -219,14 +224,16 @@ class Client(Scope):
             if old.version == effect.put.if_version:
                 kept = write.check_old(self._sealer.open(old.value), effect.put.value)
                 if key and not is_sealed and kept != effect.put.value:  # A repeat would not find the old value, and be another command.
-                    raise invalid(
-                        f'writing the key "{effect.put.key}" would erase a value that its type converts, which a swap with an '
-                        "idempotency key cannot keep: give the key to a transaction, or name the value in dropping"
-                    )
+                    kept = _as_go(write, own).put.value  # It does try these bytes, whose whole numbers have no point.
+                    if write.check_old(self._sealer.open(old.value), kept) != kept:
+                        raise invalid(
+                            f'writing the key "{effect.put.key}" would erase a part of a time that its type cuts, which a swap with an '
+                            "idempotency key cannot keep: give the key to a transaction, or name the value in dropping"
+                        )
                 effect.put.value = kept
         if is_sealed:
             if effect.put.HasField("if_value"):  # Equal values have different bytes, so the node cannot compare them.
-                return (await self.transact(lambda tx: tx._write(write))).value
+                return (await self.transact(lambda tx: tx._write(replace(write, fill=lambda copy: copy.CopyFrom(own))))).value
             self._sealer.seal_effect(effect)
         return write.answer((await connection.call(request, write=True)).reply.results[0])
 

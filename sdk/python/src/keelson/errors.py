@@ -1,9 +1,10 @@
 """The errors that the SDK raises."""
 
-import json
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, Literal, TypeAlias
+
+from ._json import from_json
 
 ErrorCode: TypeAlias = Literal[
     "invalid", "too_large", "cross_route", "not_found", "conflict", "out_of_bounds", "lease_lost", "truncated", "idempotency_mismatch",
@@ -112,7 +113,7 @@ class Failure(Exception):
         """The JSON that was recorded with that code, or None. It raises CodecError if that could not be opened."""
         if self._causes.get(code) == b"" and isinstance(self.__cause__, CodecError):
             raise self.__cause__
-        return json.loads(self._causes.get(code) or "null")
+        return from_json((self._causes.get(code) or b"null").decode())
 
 
 class Timeout(Failure):

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, Generic, ParamSpec, TypeAlias, TypedDict,
 from . import _failures
 from ._attempt import Attempt, StepCode, results_of
 from ._branch import Branch
+from ._given import Origin
 from ._values import Values
 from ._wire import MAX_SECONDS, Duration, Effect, Message, StepKind, millis, time_ms, time_of
 from .errors import ApplicationError, DecodeError, Failure, KeelsonError, invalid
@@ -462,11 +463,11 @@ class Run:
     ) -> Any:
         """Runs a main line, and gives the fields of its finish."""
         branch = self._branch
-        stored, maker = branch.open(begin.input), begin.input_version if begin.HasField("input_version") and not begin.passed_on else None
+        stored, origin, passed_on = branch.open(begin.input), Origin.of(begin), b""
         # Only a higher version tells a field that this code has given up from one that newer code has added.
-        if maker is not None and maker >= version:
+        if origin.maker is not None and origin.maker >= version:
             for part in workflow._inputs.unread_parts(stored, dropping):
-                raise branch.mismatch(f"version {maker} has made its input, of which this code would drop {part.path}: {part.advice}")
+                raise branch.mismatch(f"version {origin.maker} has made its input, of which this code would drop {part.path}: {part}")
         input = self._input(workflow._inputs, stored)
         try:
             try:
@@ -476,17 +477,17 @@ class Run:
                     raise invalid(f'a run of "{workflow.name}" cannot continue as "{again.workflow}": start that as a child') from None
                 if self._undo and branch.canceled:  # The next generation could no longer undo the steps of this one.
                     raise Failure("canceled", "the run was canceled", {"keelson.canceled": b""}) from None
-                field, data = "continue_as_new", again.input
-                if maker is None or maker >= version:  # A caller may send more than a run reads, which loses nothing while the input stays.
-                    data, lost = workflow._inputs.written_over(stored, data, dropping)
-                    for part in lost:
-                        raise branch.mismatch(f'continuing as new would erase "{part.path}" of its input: {part.advice}') from None
+                # A caller may send more than a run reads, which loses nothing while the input stays.
+                data, lost = workflow._inputs.written_over(stored, again.input, dropping, lambda loss: origin.guards(loss, version))
+                for part in lost:
+                    raise branch.mismatch(f'continuing as new would erase "{part.path}" of its input: {part}') from None
+                field, passed_on = "continue_as_new", origin.passed_on(stored, data)
             if len(data := branch.sealer.seal(data)) > _MAX_VALUE_BYTES:
                 why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
                 raise _failures.as_failure([KeelsonError("too_large", why)])
         except _FAILURES as error:
             return await self._fail(error)
-        return {field: data, "has_compensations": field != "result" and bool(self._undo)}
+        return {field: data, "has_compensations": field != "result" and bool(self._undo), "passed_on": passed_on}
 
     def _input(self, inputs: Values[In], data: bytes) -> In:
         try:

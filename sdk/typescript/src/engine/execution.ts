@@ -7,7 +7,7 @@ import { newFailure } from "../failure.js";
 import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
 import type { Activation, Event, Finish, Yield } from "../gen/api/workers_pb.js";
 import { Branch } from "./branch.js";
-import { STUCK_MS, type Handler } from "./config.js";
+import { OPENED_CALLS_SINCE, STUCK_MS, type Handler } from "./config.js";
 import { describeStep, History } from "./history.js";
 import type { Lease } from "./lease.js";
 import type { FirstReads } from "./prefetch.js";
@@ -16,12 +16,12 @@ import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
 import type { Seat } from "./window.js";
 
-type Compensations = Partial<Pick<Finish, "hasCompensations" | "undoError">>;
+type Remarks = Partial<Pick<Finish, "hasCompensations" | "undoError" | "passedOn">>;
 
 const UNDO_ERRORS_SINCE = 14;
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
-export type Exit = { finish: Finish["outcome"]; compensations?: Compensations } | { yield: Yield["reason"] } | undefined;
+export type Exit = { finish: Finish["outcome"]; remarks?: Remarks } | { yield: Yield["reason"] } | undefined;
 
 export const HAND_BACK: Exit = { yield: { case: "handBack", value: true } };
 
@@ -148,12 +148,13 @@ export class Execution {
   }
 
   /** Ends the run, whose code has come to an end. */
-  async finish(main: Branch, outcome: Finish["outcome"], compensations?: Compensations): Promise<never> {
+  async finish(main: Branch, outcome: Finish["outcome"], remarks?: Remarks): Promise<never> {
     main.end();
     if (this.advice) await this.advice;
     await drained(); // A function that nobody has awaited may be about to start a step, which blocks the run.
     if (this.history.unmatched > 0) return this.mismatch(`${this.history.describeUnmatched()}, but the code has ended`);
-    return this.leave({ finish: outcome, compensations });
+    if (!this.lease?.config.driver.hasFormat(OPENED_CALLS_SINCE)) delete remarks?.passedOn;
+    return this.leave({ finish: outcome, remarks });
   }
 
   /** Ends the activation, unless it has ended. */

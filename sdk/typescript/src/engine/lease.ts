@@ -421,7 +421,7 @@ export class Lease {
     for (let first = true; exit && !this.#life.signal.aborted; first = false) {
       const effect: EffectInit =
         "finish" in exit
-          ? { case: "finish", value: { hold, outcome: exit.finish, ...exit.compensations } }
+          ? { case: "finish", value: { hold, outcome: exit.finish, ...exit.remarks } }
           : { case: "yield", value: { hold, reason: exit.yield, settled: true } }; // Each call that it has begun is open.
       try {
         return void (await this.config.driver.applyOne(effect));

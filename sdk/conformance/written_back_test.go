@@ -1,0 +1,202 @@
+package conformance
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+)
+
+// The ops edit and travel know a trip as {"done": [leg], "current": leg, "ahead": [leg], "limit": 0}, and a leg as its n, mode, at, rate and
+// note. Their type has a fallback for each mode but "road", cuts times, trims notes, and reads a null limit as 0. Their "value" has the
+// edits to make. The workflow of travel makes them at each signal and continues as new. In edition 0 it keeps any mode.
+
+// A tripCase is a stored trip and some edits.
+type tripCase struct {
+	stored string
+	edits  []string
+	// converted is the field for which a write must be refused. With crowded, the type reads all times as one.
+	converted string
+	crowded   bool
+}
+
+func drawTrip(seed uint64) tripCase {
+	dice := rand.New(rand.NewPCG(seed, 0))
+	oneOf := func(choices ...string) string { return choices[dice.IntN(len(choices))] }
+	c := tripCase{crowded: dice.IntN(5) == 0}
+	legs := make([]object, 1+dice.IntN(4))
+	for n := range legs {
+		at := fmt.Sprintf("2027-01-10T09:00:0%d%s%s", n, oneOf("", ".000", ".5", ".123456789", ".000000001"), oneOf("Z", "+00:00", "+02:00"))
+		if c.crowded {
+			at = fmt.Sprintf("2027-01-10T09:00:00.12345678%dZ", n+1)
+		}
+		legs[n] = object{"n": n, "mode": oneOf("road", "unknown"), "at": at, "rate": json.Number(oneOf("5", "1.50", "0.1", "2e-3")), "note": oneOf("", "<é>", "01")}
+		if dice.IntN(4) == 0 {
+			legs[n]["toll"] = nil
+		}
+	}
+	trip := object{"done": json.RawMessage(oneOf("null", "[]")), "current": legs[0], "ahead": legs[1:]}
+	if dice.IntN(2) == 0 {
+		trip["limit"] = 7
+	}
+	switch c.converted = oneOf("mode", "note", "toll", "limit", "", "", "", "", "", ""); c.converted {
+	case "limit":
+		trip["limit"] = nil
+	case "mode", "note", "toll":
+		legs[dice.IntN(len(legs))][c.converted] = object{"mode": "ferry", "note": " wet", "toll": 0}[c.converted]
+	}
+	for range 1 + dice.IntN(3) {
+		// To replace a time with one that is read as the same leaves no trace, so crowded trips are not delayed.
+		if edit := oneOf("count", "copy", "reverse", "unknown", "advance", "mark", "delay"); edit != "delay" || !c.crowded {
+			c.edits = append(c.edits, edit)
+		}
+	}
+	stored, _ := json.MarshalIndent(trip, "", oneOf("", " "))
+	c.stored = string(stored)
+	return c
+}
+
+// A plainTrip holds all that is stored, and is equal for all spellings of that. Its n and its limit must be spelled as whole numbers.
+type (
+	plainTrip struct {
+		Done, Ahead []plainLeg
+		Current     plainLeg
+		Limit       int
+	}
+	plainLeg struct {
+		N          int
+		Mode, Note string
+		At         exactTime
+		Rate       exactNumber
+	}
+	exactTime   string
+	exactNumber string
+)
+
+func (e *exactTime) UnmarshalText(text []byte) error {
+	at, err := time.Parse(time.RFC3339, string(text))
+	*e = exactTime(at.Format(time.RFC3339Nano))
+	return err
+}
+
+func (e *exactNumber) UnmarshalJSON(data []byte) error {
+	var number float64
+	err := json.Unmarshal(data, &number)
+	*e = exactNumber(fmt.Sprint(number, strings.ContainsAny(string(data), ".e")))
+	return err
+}
+
+func plainlyEdited(t *testing.T, stored []byte, edits ...string) (trip plainTrip) {
+	t.Helper()
+	check(t, json.Unmarshal(stored, &trip))
+	for _, edit := range edits {
+		switch {
+		case edit == "count":
+			trip.Current.N += 100
+		case edit == "copy":
+			trip.Done = append(trip.Done, trip.Current)
+		case edit == "reverse":
+			slices.Reverse(trip.Ahead)
+		case edit == "unknown":
+			trip.Current.Mode = edit
+		case len(trip.Ahead) == 0:
+		case edit == "advance":
+			trip.Done, trip.Current, trip.Ahead = append(trip.Done, trip.Current), trip.Ahead[0], trip.Ahead[1:]
+		case edit == "mark":
+			trip.Ahead[0].N += 1000
+		case edit == "delay":
+			trip.Current.At = trip.Ahead[0].At
+		}
+	}
+	trip.Done, trip.Ahead = append([]plainLeg{}, trip.Done...), append([]plainLeg{}, trip.Ahead...)
+	return trip
+}
+
+func observerOf(t *testing.T, c *cluster.Cluster, place object) *keelson.Client {
+	observer, err := keelson.Connect(t.Context(), keelson.Options{Addr: c.Nodes[0].Addr, Namespace: place["namespace"].(string)})
+	check(t, err)
+	t.Cleanup(func() { observer.Close() })
+	return observer
+}
+
+func TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused(t *testing.T) {
+	t.Parallel()
+	const seeds = 450
+	c, raw := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1}), keelson.NewKeys[[]byte]("")
+	refusals := map[string][]uint64{}
+	for sdk := range sdks {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		observer := observerOf(t, c, user.options)
+		for seed := range uint64(seeds) {
+			trip, way := drawTrip(seed), []string{"transaction", "version", "value"}[seed%3]
+			check(t, raw.Put(t.Context(), observer, "trip", []byte(trip.stored)))
+			refusal := user.begin(`edit {"key": "trip", "value": %q, "action": %q}`, strings.Join(trip.edits, " "), way).await().Error
+			got, err := raw.Get(t.Context(), observer, "trip")
+			check(t, err)
+			isRight := trip.converted == "" && reflect.DeepEqual(plainlyEdited(t, got), plainlyEdited(t, []byte(trip.stored), trip.edits...))
+			if why, isRefused := refusal.(object); isRefused {
+				refusals[sdk] = append(refusals[sdk], seed)
+				names := func(field string) bool { return strings.Contains(why["message"].(string), field+`"`) }
+				isRight = string(got) == trip.stored && why["code"] == "invalid" &&
+					(trip.converted != "" && names(trip.converted) || trip.crowded && names(".at"))
+			}
+			if !isRight {
+				t.Fatalf("%s, seed %d: %v by %s of %s gave %s, with the error %v", sdk, seed, trip.edits, way, trip.stored, got, refusal)
+			}
+		}
+	}
+	for sdk, refused := range refusals {
+		if !slices.Equal(refused, refusals["go"]) {
+			t.Errorf("%s has refused the seeds %v, and Go %v", sdk, refused, refusals["go"])
+		}
+	}
+}
+
+func TestAHigherVersionConvertsWhatALowerHasMadeAndNotWhatACallerHasGiven(t *testing.T) {
+	t.Parallel()
+	c, raw := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1}), keelson.NewWorkflow[[]byte, string]("travel")
+	names := slices.Sorted(maps.Keys(sdks))
+	subjects := make([]*subject, len(names))
+	for i, sdk := range names {
+		subjects[i] = startSubject(t, sdk)
+	}
+	const trip = `{"done":[],"current":{"n":0,"mode":%q,"at":"2027-01-10T09:00:00Z","rate":1,"note":""},"ahead":[],"limit":1}`
+	for i := range subjects { // Each SDK takes over from another.
+		for _, story := range []struct{ given, edits string }{{"road", "count barge"}, {"ferry", "count"}} {
+			place := newPlace(c)
+			older, newer, observer := client{subjects[i], t, place}, client{subjects[(i+1)%len(subjects)], t, place}, observerOf(t, c, place)
+			play := func(user client, options, until, mode string) {
+				t.Helper()
+				defer user.begin(`travel {%s}`, options).stop()
+				playText(t, `describe {"run": "r"} ~> `+until, user, user)
+				history, err := observer.RunHistory(t.Context(), "r")
+				check(t, err)
+				if got := plainlyEdited(t, history.Input).Current.Mode; got != mode {
+					t.Errorf("after %s, and %s, the mode is %q, want %q", names[i], options, got, mode)
+				}
+			}
+			_, err := raw.Start(t.Context(), observer, "r", fmt.Appendf(nil, trip, story.given))
+			check(t, err)
+			older.begin(`signal {"run": "r", "value": "go"}`).value()
+			kept, dropping := "barge", "[]"
+			if story.given == "ferry" {
+				kept, dropping = "ferry", `["current.mode"]`
+			}
+			play(older, fmt.Sprintf(`"value": %q`, story.edits), `{"generation": 1, "is": "", "open": ["*"]}`, kept)
+			older.begin(`signal {"run": "r", "value": "go"}`).value()
+			if story.given == "ferry" {
+				play(newer, `"edition": 1, "value": "count"`, `{"generation": 1, "is": "mismatch", "message": "~ferry"}`, kept)
+			}
+			play(newer, `"edition": 1, "value": "count", "values": `+dropping, `{"generation": 2, "is": "", "open": ["*"]}`, "unknown")
+		}
+	}
+}

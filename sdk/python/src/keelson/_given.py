@@ -1,0 +1,50 @@
+"""Code with a higher version may drop or convert what a lower one has put into a run's input, but not what the run's caller has given.
+
+So each next input comes with the names under which the caller's values still stand, as docs/protocol.md says of `passed_on`.
+"""
+
+from typing import NamedTuple
+from zlib import crc32
+
+from ._converted import Loss, leaves, worth
+from ._json import from_json
+from ._wire import Message
+
+_MARK = bytes(4)
+_MAX_BYTES = 4096
+
+
+def _checksum(name: str) -> bytes:
+    return crc32(name.encode(errors="surrogatepass").lower()).to_bytes(4)
+
+
+class Origin(NamedTuple):
+    maker: int | None
+    """The version that has made the input. A first input has none, and nor has one that an earlier SDK has passed on."""
+    given: frozenset[bytes] | None
+    """None stands for all names."""
+
+    @classmethod
+    def of(cls, begin: Message) -> "Origin":
+        if not begin.HasField("input_version") or begin.passed_on[:4] not in (b"", _MARK):
+            return cls(None, None)
+        names = frozenset(begin.passed_on[at : at + 4] for at in range(4, len(begin.passed_on), 4))
+        return cls(begin.input_version, None if begin.passed_on == _MARK else names)
+
+    def _has(self, name: str) -> bool:
+        return self.given is None or _checksum(name) in self.given
+
+    def guards(self, loss: Loss, version: int) -> bool:
+        return self.maker is None or self.maker >= version or any(self._has(name) for name, _ in leaves(loss.part, loss.name))
+
+    def passed_on(self, present: bytes, following: bytes) -> bytes:
+        if self.given == frozenset() or present in (b"", b"{}") or not following:
+            return b""
+        try:
+            before, after = from_json(present.decode("utf-8-sig")), from_json(following.decode())
+            given = {(_checksum(name), worth(leaf)) for name, leaf in leaves(before) if self._has(name)}
+            stayed = sorted({name for name, _ in given & {(_checksum(name), worth(leaf)) for name, leaf in leaves(after)}})
+        except (ValueError, RecursionError):  # Nothing says which parts have stayed.
+            return _MARK
+        names = b"".join(stayed)
+        return names and (_MARK + names if len(_MARK + names) <= _MAX_BYTES else _MARK)

@@ -1,0 +1,64 @@
+// Code with a higher version may drop or convert what a lower one has put into a run's input, but not what the run's caller has given.
+// So each next input comes with the names under which the caller's values still stand, as docs/protocol.md says of passed_on.
+
+import type { Loss } from "./converted.js";
+import { leavesOf, treeOf, worthOf } from "./tree.js";
+import { NO_BYTES } from "./wire.js";
+import { holdsNothing } from "./write-back.js";
+
+const MAX_NAMES = 1023;
+
+/** The CRC-32 of a name with its ASCII letters in lower case. Node has one of its own only from version 20.15 on. */
+function checksumOf(name: string): number {
+  let crc = ~0;
+  for (const byte of Buffer.from(name)) {
+    crc ^= byte >= 0x41 && byte <= 0x5a ? byte + 0x20 : byte;
+    for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0);
+  }
+  return ~crc >>> 0;
+}
+
+/** @internal Says who has made which parts of a run's input. */
+export class Origin {
+  /** The version that has made the input. A first input has none, and nor has one that an earlier SDK has passed on. */
+  readonly maker?: number;
+  /** Undefined stands for all names. */
+  readonly #given?: Set<number>;
+
+  constructor({ inputVersion, passedOn }: { inputVersion?: number; passedOn: Uint8Array }) {
+    const list = Buffer.from(passedOn);
+    const [mark = 0, ...names] = Array.from({ length: list.length >> 2 }, (_, at) => list.readUInt32BE(4 * at));
+    if (inputVersion === undefined || mark !== 0 || list.length % 4 !== 0) return;
+    this.maker = inputVersion;
+    if (list.length !== 4) this.#given = new Set(names);
+  }
+
+  #has(name: string): boolean {
+    return this.#given?.has(checksumOf(name)) ?? true;
+  }
+
+  guards({ part, name }: Loss, version: number): boolean {
+    return this.maker === undefined || this.maker >= version || leavesOf(part, name).some(([name]) => this.#has(name));
+  }
+
+  get hasGiven(): boolean {
+    return this.#given?.size !== 0;
+  }
+
+  passedOn(present: Uint8Array, next: Uint8Array): Uint8Array {
+    if (!this.hasGiven || holdsNothing(present) || next.length === 0) return NO_BYTES;
+    const [before, after] = [treeOf(present), treeOf(next)];
+    if (before === undefined || after === undefined) return Buffer.alloc(4); // Nothing says which parts have stayed.
+    const sums = new Map<string, number>();
+    const sumOf = (name: string) => sums.get(name) ?? sums.set(name, checksumOf(name)).get(name)!;
+    const given = new Set<string>();
+    for (const [name, leaf] of leavesOf(before)) if (this.#given?.has(sumOf(name)) ?? true) given.add(`${sumOf(name)}=${worthOf(leaf)}`);
+    const stayed = new Set<number>();
+    for (const [name, leaf] of leavesOf(after)) if (given.has(`${sumOf(name)}=${worthOf(leaf)}`)) stayed.add(sumOf(name));
+    if (stayed.size === 0) return NO_BYTES;
+    const names = stayed.size > MAX_NAMES ? [] : [...stayed].sort((a, b) => a - b);
+    const list = Buffer.alloc(4 + 4 * names.length);
+    names.forEach((name, at) => list.writeUInt32BE(name, 4 + 4 * at));
+    return list;
+  }
+}

@@ -1,0 +1,127 @@
+// Code that reads a value and stores it again would erase what its schema strips or converts. That is refused.
+
+import { inspect } from "node:util";
+import { bytes, encode, json, text, writesAsItIs, type Codec } from "./codec.js";
+import { Comparison, excerpt, Origins, type Loss } from "./converted.js";
+import { invalid, messageOf } from "./errors.js";
+import { jsonOf, treeOf, type Tree } from "./tree.js";
+
+/** @internal Whether a codec is known to write back all that it reads. */
+export function keepsAll(codec: Codec<unknown>): boolean {
+  return codec === json || codec === text || codec === bytes;
+}
+
+/** @internal Has both spellings of a part, and the ways out. */
+export function describe({ path, part, fate }: Loss): string {
+  return `it is stored as ${excerpt(part)} and ${fate}, or if it may go, name "${path.replaceAll("\\.", ".")}" in the option "dropping"`;
+}
+
+/** @internal Gives what to write in place of `stored`: `written`, with the times that the codec has cut. Or it gives a guarded loss. */
+export function writtenOver<T>(
+  codec: Codec<T>,
+  stored: Uint8Array,
+  written: Uint8Array,
+  dropping?: readonly string[],
+  guards: (loss: Loss) => boolean = () => true,
+): Uint8Array | Loss {
+  const { found, again = null, whole = null } = reread(codec, stored, dropping);
+  found.losses = found.losses.filter(guards);
+  const now = found.losses.length === 0 && found.cuts.length > 0 ? treeOf(written) : undefined;
+  if (now === undefined) return found.losses[0] ?? written;
+  const kept = jsonOf(new Origins(found, again, whole).putBack(now));
+  if (found.losses.length > 0 || kept === jsonOf(now)) return found.losses[0] ?? written;
+  // What is put back must be read as what the code has written. A string that only looks like a time is not.
+  const [data, check] = [Buffer.from(kept), new Comparison(found.drops)];
+  try {
+    check.compare(now, treeOf(writtenBack(codec, data)) ?? null);
+  } catch {
+    return found.cuts[0]!;
+  }
+  return check.losses.length > 0 ? found.cuts[0]! : data;
+}
+
+/** @internal Finds a part of a stored value that the codec would leave out. */
+export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping?: readonly string[]): Loss | undefined {
+  return reread(codec, data, dropping).found.losses.find((loss) => loss.isUnread);
+}
+
+/**
+ * @internal Encodes a value that may be written back. It gives what the codec makes of its own JSON, as by trimming a string, so that it
+ * can write back what it has stored. It does not if the next read would give yet another value.
+ */
+export function encodeSettled<T>(codec: Codec<T>, value: T): Uint8Array {
+  const written = encode(codec, value);
+  if (!writesAsItIs(codec) && written[0] !== 0x7b && written[0] !== 0x5b) return written; // It is no object or array in JSON.
+  const { found, again } = reread(codec, written);
+  if (found.losses.length === 0 || again === undefined) return written;
+  try {
+    const settled = encode(codec, codec.decode(written));
+    return reread(codec, settled).found.losses.length === 0 ? settled : written;
+  } catch {
+    return written;
+  }
+}
+
+/** With JSON that had to be compared, it also gives what the codec writes, without and with the digits that it cuts. */
+function reread<T>(
+  codec: Codec<T>,
+  stored: Uint8Array,
+  dropping: readonly string[] = [],
+): { found: Comparison; again?: Tree; whole?: Tree } {
+  const patterns = dropping.map(patternOf);
+  const found = new Comparison((path) => patterns.some((pattern) => pattern.test(path)));
+  if (keepsAll(codec) || holdsNothing(stored) || dropping.includes("") || dropping.includes("*")) return { found };
+  const lose = (fate: string) => {
+    found.losses.push({ path: "", name: "", part: treeOf(stored) ?? shown(stored), fate, isUnread: true });
+    return { found };
+  };
+  let data: Uint8Array;
+  try {
+    data = writtenBack(codec, stored);
+  } catch (error) {
+    return lose(`the codec cannot read it and write it again (${messageOf(error)}): deploy code that can`);
+  }
+  if (Buffer.compare(stored, data) === 0) return { found };
+  const [before, again] = [treeOf(stored), treeOf(data)];
+  if (before === undefined || again === undefined)
+    return lose(`the codec writes it as ${excerpt(shown(data))}: deploy code that writes the same bytes`);
+  return { found, again, whole: found.compare(before, again) };
+}
+
+const shown = (data: Uint8Array): string => Buffer.from(data.subarray(0, 64)).toString("latin1");
+
+/** @internal It knows each SDK's form of no value. */
+export function holdsNothing(data: Uint8Array): boolean {
+  return data.length === 0 || (data.length === 2 && data[0] === 0x7b && data[1] === 0x7d);
+}
+
+/** A schema may refuse a value until the code has changed it, as one with a default of Infinity. The value then shows what would be written. */
+function writtenBack<T>(codec: Codec<T>, stored: Uint8Array): Uint8Array {
+  const value = codec.decode(stored);
+  if (!writesAsItIs(codec)) return codec.encode(value);
+  try {
+    return json.encode(value);
+  } catch {
+    return Buffer.from(JSON.stringify(value, (_, part: unknown) => asJson(part)));
+  }
+}
+
+function asJson(part: unknown): unknown {
+  if (part instanceof Set) return [...part];
+  if (part instanceof Map) return Object.fromEntries(part);
+  if (typeof part === "bigint") return Number.isSafeInteger(Number(part)) ? Number(part) : String(part);
+  return typeof part === "number" && !Number.isFinite(part) ? String(part) : part;
+}
+
+/** @internal Refuses a `dropping` that is no list of names. */
+export function checkDropping(dropping: unknown = []): void {
+  if (!Array.isArray(dropping) || dropping.some((name) => typeof name !== "string"))
+    throw invalid(`the option "dropping" is ${inspect(dropping)}, and must be an array of names`);
+}
+
+/** A dot within a name is escaped in a path. */
+const WILDCARDS: Record<string, string> = { "*": String.raw`(?:\\\.|[^.])*`, ".": String.raw`\\?\.` };
+
+function patternOf(field: string): RegExp {
+  return new RegExp(`^${field.replace(/\W/g, (mark) => WILDCARDS[mark] ?? `\\${mark}`)}$`);
+}
