@@ -171,6 +171,15 @@ func TestATypeCanWriteBackWhatItHasStored(t *testing.T) {
 	if got := Settled[person]([]byte(`{"Names":{"a":1,"a ":2}}`)); string(got) != `{"Names":{"a":1,"a ":2}}` {
 		t.Errorf("two entries have become %s", got)
 	}
+	type tagged struct {
+		Tags []string `json:",omitempty"`
+	}
+	type account struct {
+		Debt tagged `json:",omitzero"`
+	}
+	if stored := Settled[account](mustEncode(t, account{tagged{[]string{}}})); lostBy[account](t, stored) != "" {
+		t.Errorf("%s cannot be written back", stored)
+	}
 	if got := Settled[[]doubled]([]byte(`[1]`)); string(got) != `[1]` {
 		t.Errorf("a value that never settles has become %s", got)
 	}

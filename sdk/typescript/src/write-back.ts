@@ -100,7 +100,8 @@ function writtenBack<T>(codec: Codec<T>, stored: Uint8Array): Uint8Array {
   const value = codec.decode(stored);
   if (!writesAsItIs(codec)) return codec.encode(value);
   try {
-    return json.encode(value);
+    // Equal bytes have lost nothing, which spares the codec's own search for losses.
+    return Buffer.from(JSON.stringify(value) ?? "").equals(stored) ? stored : json.encode(value);
   } catch {
     return Buffer.from(JSON.stringify(value, (_, part: unknown) => asJson(part)));
   }
