@@ -697,6 +697,22 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [backlog-under-test](backlog-under-test.md) | Lone signals and reading ahead, tried on real processes |
 | [overload-under-test](overload-under-test.md) | Overload and silent leaders: a window that slowed an idle leader, and where a gap goes |
 | [bursts-under-test](bursts-under-test.md) | A worker that stayed behind and took no run, and what held in a cluster that is behind |
+| [SD11-a-moved-record](SD11-a-moved-record.md) | A record that was moved lost its stored enum, or got another's |
+| [SD12-numbers-and-texts](SD12-numbers-and-texts.md) | Python turned numbers and texts into each other |
+| [SD13-a-deep-copy](SD13-a-deep-copy.md) | A deep copy in Python cut nanoseconds |
+| [SD15-a-false-conflict](SD15-a-false-conflict.md) | A swap by value over a new field was a conflict |
+| [SD16-an-exponent](SD16-an-exponent.md) | TypeScript wrote 10^21 back as `1e+21` |
+| [SD19-keys-in-python](SD19-keys-in-python.md) | Python changed the keys of a map |
+| [WU4-keys-in-go](WU4-keys-in-go.md) | Go respelled the keys of a map |
+| [WU5-second-forms](WU5-second-forms.md) | Go turned a text into a number, and a list into a text |
+| [US21-unreadable-values](US21-unreadable-values.md) | A swap erased what its type could not read |
+| [US22-a-rest-in-own-json](US22-a-rest-in-own-json.md) | A `Rest` within a type's own JSON stored its fields under "Rest" |
+| [US23-keys-in-an-edited-item](US23-keys-in-an-edited-item.md) | Go wrote a fallback over a map's key in an edited item |
+| [US24-a-callers-input](US24-a-callers-input.md) | A raised version converted what a caller had given |
+| [US27-a-missing-struct](US27-a-missing-struct.md) | A required field was zero if its struct was missing too |
+| [US29-omitempty](US29-omitempty.md) | `omitempty` erased a stored zero |
+| [KO1-other-encodings](KO1-other-encodings.md) | An encoding that is not JSON erased what it skipped |
+| [KO2-a-put-that-stored-nothing](KO2-a-put-that-stored-nothing.md) | A put stored nothing in a field that was set to its fallback |
 | [checkpoints-under-test](checkpoints-under-test.md) | What an independent test of checkpoints and converted values found |
 | [filters-under-test](filters-under-test.md) | Budgets of memory that did not add up, and a saved filter that was read whole |
 | [shelf-under-test](shelf-under-test.md) | Sleeping runs on real processes, and a backlog whose fetched rows pushed each other out |

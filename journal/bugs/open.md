@@ -87,5 +87,4 @@ expected failures in Go were deleted, and are in the history at `c0b31c01`.
 | TS8 PT15 | The language runs `finally` and `except`. |
 | KN16 | A missing field reads as zero unless it is required. The old field is never erased. |
 
-Four limits of converted values are [stated rules](../design/reading-in-part.md#what-is-the-codes-own-write), and were not fixed either. One can lose data:
-a user's own encoding that is not JSON writes back what it has converted.
+Four limits of converted values were [stated rules](../design/reading-in-part.md#what-is-the-codes-own-write). [A plainer rule](../design/writing-back.md) has replaced them.

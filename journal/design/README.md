@@ -214,6 +214,7 @@ In about the order of the work.
 | [one-replica-one-node](one-replica-one-node.md) | One replica means one node |
 | [partly-read-values-in-typescript-and-python](partly-read-values-in-typescript-and-python.md) | Partly read values in TypeScript and Python |
 | [reading-in-part](reading-in-part.md) | Values that are read in part |
+| [writing-back](writing-back.md) | Write back only what the type preserves |
 | [checkpoints](checkpoints.md) | A checkpoint names its attempt by the hold, the place and the failures, and a cancel can reach a call |
 | [refusals-and-keys](refusals-and-keys.md) | A refusal binds its key, or says that it does not |
 | [three-rules-for-steps](three-rules-for-steps.md) | Three rules in place of three guesses |

@@ -47,7 +47,7 @@ bytes. Without one, exactly those with an unknown field are refused.
 
 ## What is the code's own write
 
-[A converted value](../bugs/converted-values.md) keeps its stored form. These four cases are rules, which the guide states.
+This was the design of format 13, which [a plainer rule](writing-back.md) has replaced. [A converted value](../bugs/converted-values.md) kept its stored form. These four cases are rules, which the guide states.
 
 | rule | why |
 |---|---|
