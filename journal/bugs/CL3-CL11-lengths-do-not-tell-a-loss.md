@@ -8,4 +8,4 @@ An independent test of the clients found both. Unchanged code was refused at ran
 shorter, has nearly only bytes of the stored one, and has the same length each time. A loss stays unseen under other compression,
 under encryption, and if it saves no bytes. Probing the decoder with changed bytes would be surer, but could crash a trusting one.
 
-**Test.** `TestOnlyAFormWithAPieceCutOutHasLostAField` and `TestAFormWhoseLengthVariesHasLostNothing`.
+**Test.** Its tests went with its guesses, which [a plainer rule](../design/writing-back.md) has replaced. `TestNoVerdictDependsOnChance` tests that.

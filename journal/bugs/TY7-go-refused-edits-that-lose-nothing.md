@@ -16,6 +16,6 @@
 **What is left.** The counts are still refused if their unknown fields differ, since a real move writes the same bytes.
 So is a longer spelling of a struct's own text with a byte that the type ignores, or with no digit.
 
-**Tests.** `TestATextThatIsReadThroughoutMayBecomeShorter`, "an edit is refused only if it may lose something" and `TestOnlyAFormWithAPieceCutOutHasLostAField`.
+**Tests.** "an edit is refused only if it may lose something". The others went with the guesses at shorter forms, which [a plainer rule](../design/writing-back.md) now refuses.
 
 **Since format 13** this falls under [the rule for values that are read in part](../design/reading-in-part.md), whose tests have replaced the Go tests that are named in quotes.

@@ -10,7 +10,7 @@ An independent test of the fixes in [values](values-in-format-13.md) and [keys](
 | **Loss, and wrong refusal.** A Python put erased a field that its own transaction had added. It was refused after a delete, or after a put with `dropping`. | It was judged by the stored value. | It is judged by what the transaction has left in the key, as in the other SDKs. | `test_a_put_is_judged_by_what_its_own_transaction_has_left_in_the_key` |
 | **Loss.** A TypeScript `encode` that validates and strips erased a field, if the value was invalid until the code had changed it. | The fix guessed that a codec writes the fields that it has decoded. | That is assumed only of `checked`. Any other codec that cannot encode what it has read is refused, even if it would have lost nothing. | "a codec of the user's that cannot encode…" |
 | **Loss.** TypeScript wrote null over a whole value that a schema had read as null. | Only fields were looked at. | It is refused. | "a whole value that is read as null is lost" |
-| **Wrong refusal, from a fix.** Go refused types that read 0.30000000000000004 as cents, or 1700000000.5 as seconds, and the dropping of a time near a kept one. | Any number with a `float32`'s digits counted as a rounding. | The type must hold a `float32`, and those digits must be new. | `TestATypeWithoutAFloat32MayComeToTheDigitsOfOne` |
+| **Wrong refusal, from a fix.** Go refused types that read 0.30000000000000004 as cents, or 1700000000.5 as seconds, and the dropping of a time near a kept one. | Any number with a `float32`'s digits counted as a rounding. | The type must hold a `float32`, and those digits must be new. | None now: [a plainer rule](../design/writing-back.md) refuses a number that a type changes. |
 | **Rounding.** A Go type that decodes itself rounded a `float32` beside an equal number, and a float in quotes. | Numbers were a set, without texts. | They are counted. | `TestAnotherNumberNeitherHidesNorFeignsARounding` |
 | **Wrong refusal, from a fix.** A Python union did not try a later type that holds a long number. **Wrong answer.** A union of dataclasses still read such a value as its next type. | The first refusal ended the read, and only a model's was known. | A later type is taken if it reads all of the value. | `test_a_later_type_of_a_union_may_hold_a_long_number`, `test_nor_of_a_union_of_dataclasses` |
 | **Wrong refusal.** Python's `dropping` ignored the name of a whole object, and `[][].toll`. | It matched only whole paths. | A name stands for all within it. | `test_dropping_takes_a_whole_object_and_lists_within_a_list` |

@@ -34,7 +34,7 @@ func FuzzKeepUnknown(f *testing.F) {
 			t.Errorf("%s has become %s: %v", stored, kept, err)
 		}
 		var c comparison
-		if before := treeOf(withoutMark(stored)); before != nil {
+		if before := treeOf(withoutMark(stored)); before != nil && jsontext.Value(before.raw).IsValid() { // It has no name twice.
 			c.compare(reflect.TypeFor[account](), valueRoot, before, treeOf(kept))
 		}
 		if len(c.losses) > 0 {
