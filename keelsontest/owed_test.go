@@ -42,7 +42,11 @@ func TestAHistoryWhoseCompensationsATerminateHasRecordedStillReplays(t *testing.
 			deploy(t, env, c)
 			check(t, env.Client.TerminateRun(t.Context(), "r", ""))
 			ended, worker := history(t, env, "r"), keelson.NewWorker(nil)
-			if last := ended.Steps[len(ended.Steps)-1]; !errors.Is(last.Err, keelson.ErrTerminated) || ended.Run.OwedCompensation != keelson.OwedFailed {
+			owed := keelson.OwedFailed
+			if name == "a call" || name == "a loser" { // An attempt may have had its effect.
+				owed = keelson.OwedInDoubt
+			}
+			if last := ended.Steps[len(ended.Steps)-1]; !errors.Is(last.Err, keelson.ErrTerminated) || ended.Run.OwedCompensation != owed {
 				t.Errorf("the run owes %q, and its last step is %+v", ended.Run.OwedCompensation, last)
 			}
 			flow.Handle(worker, func(run *keelson.Run, _ string) (string, error) { return "", c(run) })

@@ -157,8 +157,12 @@ func upgradeUnderOldAndNewSDKs(t *testing.T, release process.Release) {
 		users = append(users, userOf(t, startSubject(t, sdk), c), userOf(t, startReleasedSubject(t, process.LastRelease, sdk), c))
 	}
 	lasting := len(users)
-	for sdk := range fullSDKs { // These nodes serve no earlier SDK.
-		users = append(users, userOf(t, startReleasedSubject(t, process.Format9, sdk), c))
+	for sdk := range fullSDKs {
+		oldest := process.Format9 // These nodes serve no earlier SDK.
+		if release == process.Format13 {
+			oldest = process.Format12 // Nor any earlier worker in this format.
+		}
+		users = append(users, userOf(t, startReleasedSubject(t, oldest, sdk), c))
 	}
 	for _, user := range users {
 		workers = append(workers, user.begin("work"))

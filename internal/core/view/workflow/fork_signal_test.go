@@ -96,7 +96,7 @@ func TestATerminateListsASignalWhoseCommitHasNotApplied(t *testing.T) {
 			h.read("0")
 			h.step("1", tc.next)
 			c.control(h.id(), terminate)
-			c.settle()
+			c.outlastStrayCalls() // A visit ends sooner.
 			want(t, "letters", len(c.undelivered()), tc.letters)
 		})
 	}
