@@ -168,7 +168,9 @@ type Error struct {
 	// another request with that key may have applied, or may yet.
 	KeyUnbound bool `protobuf:"varint,90,opt,name=key_unbound,json=keyUnbound,proto3" json:"key_unbound,omitempty"`
 	// A stream's TRUNCATED: every record below offset was erased on purpose. A consumer group goes on from there.
-	Erased        bool `protobuf:"varint,100,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,100,opt,name=erased,proto3" json:"erased,omitempty"`
+	// OVERLOADED: some partition's disks are nearly full.
+	DiskFull      bool `protobuf:"varint,110,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,12 +303,19 @@ func (x *Error) GetErased() bool {
 	return false
 }
 
+func (x *Error) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
 var File_api_errors_proto protoreflect.FileDescriptor
 
 const file_api_errors_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/errors.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/keys.proto\"\xe1\x03\n" +
+	"keelson.v1\x1a\x0eapi/keys.proto\"\xfe\x03\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.keelson.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
@@ -322,7 +331,8 @@ const file_api_errors_proto_rawDesc = "" +
 	"\x0eleader_commits\x18Q \x01(\bR\rleaderCommits\x12\x1f\n" +
 	"\vkey_unbound\x18Z \x01(\bR\n" +
 	"keyUnbound\x12\x16\n" +
-	"\x06erased\x18d \x01(\bR\x06erased*\xae\x03\n" +
+	"\x06erased\x18d \x01(\bR\x06erased\x12\x1b\n" +
+	"\tdisk_full\x18n \x01(\bR\bdiskFull*\xae\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +

@@ -2115,8 +2115,10 @@ type RunInfo struct {
 	UnansweredUpdates uint32 `protobuf:"varint,210,opt,name=unanswered_updates,json=unansweredUpdates,proto3" json:"unanswered_updates,omitempty"`
 	// The gravest of its own, in any generation. It stays when the dead letter is discarded.
 	OwedCompensation OwedCompensation `protobuf:"varint,220,opt,name=owed_compensation,json=owedCompensation,proto3,enum=keelson.v1.OwedCompensation" json:"owed_compensation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set while nearly full disks refuse its steps. It says whose they are. Lists leave it out.
+	DiskFull      string `protobuf:"bytes,230,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunInfo) Reset() {
@@ -2378,6 +2380,13 @@ func (x *RunInfo) GetOwedCompensation() OwedCompensation {
 		return x.OwedCompensation
 	}
 	return OwedCompensation_OWED_COMPENSATION_UNSPECIFIED
+}
+
+func (x *RunInfo) GetDiskFull() string {
+	if x != nil {
+		return x.DiskFull
+	}
+	return ""
 }
 
 // DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
@@ -3112,7 +3121,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\fcompensating\x18n \x01(\bR\fcompensating\x12,\n" +
 	"\asources\x18x \x03(\v2\x12.keelson.v1.SourceR\asources\x12\x1c\n" +
 	"\tnot_begun\x18\x87\x01 \x01(\bR\bnotBegun\x12\x19\n" +
-	"\aoverdue\x18\x88\x01 \x01(\bR\aoverdue\"\xdb\t\n" +
+	"\aoverdue\x18\x88\x01 \x01(\bR\aoverdue\"\xf9\t\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -3152,7 +3161,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x0fawaits_children\x18\xca\x01 \x01(\bR\x0eawaitsChildren\x12$\n" +
 	"\x04tags\x18\xa0\x01 \x03(\v2\x0f.keelson.v1.TagR\x04tags\x12.\n" +
 	"\x12unanswered_updates\x18\xd2\x01 \x01(\rR\x11unansweredUpdates\x12J\n" +
-	"\x11owed_compensation\x18\xdc\x01 \x01(\x0e2\x1c.keelson.v1.OwedCompensationR\x10owedCompensation\"6\n" +
+	"\x11owed_compensation\x18\xdc\x01 \x01(\x0e2\x1c.keelson.v1.OwedCompensationR\x10owedCompensation\x12\x1c\n" +
+	"\tdisk_full\x18\xe6\x01 \x01(\tR\bdiskFull\"6\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xb2\x04\n" +

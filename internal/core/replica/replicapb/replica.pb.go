@@ -368,6 +368,8 @@ type Raft struct {
 	Past *Past `protobuf:"bytes,19,opt,name=past,proto3" json:"past,omitempty"`
 	// The sender's disk is nearly full.
 	ShortOfRoom bool `protobuf:"varint,40,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	// With that: its api.Shortage. 0 stands for the mildest.
+	Shortage uint32 `protobuf:"varint,41,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// Unless 0, the sender asks for stretches, and this names its build.
 	WantsRows uint64 `protobuf:"fixed64,50,opt,name=wants_rows,json=wantsRows,proto3" json:"wants_rows,omitempty"`
 	// In an acknowledgment: for how long the entries waited for the sender's disk, and for its loop. These only explain slow entries.
@@ -538,6 +540,13 @@ func (x *Raft) GetShortOfRoom() bool {
 		return x.ShortOfRoom
 	}
 	return false
+}
+
+func (x *Raft) GetShortage() uint32 {
+	if x != nil {
+		return x.Shortage
+	}
+	return 0
 }
 
 func (x *Raft) GetWantsRows() uint64 {
@@ -2228,7 +2237,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aLineage\x121\n" +
 	"\x06starts\x18\x01 \x03(\v2\x19.keelson.replica.PositionR\x06starts\x12 \n" +
 	"\vuncommitted\x18\x02 \x01(\rR\vuncommitted\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\xfe\x04\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\x9a\x05\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -2250,7 +2259,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0eto_incarnation\x18\x11 \x01(\x04R\rtoIncarnation\x12\x1a\n" +
 	"\brefusals\x18\x12 \x01(\rR\brefusals\x12)\n" +
 	"\x04past\x18\x13 \x01(\v2\x15.keelson.replica.PastR\x04past\x12\"\n" +
-	"\rshort_of_room\x18( \x01(\bR\vshortOfRoom\x12\x1d\n" +
+	"\rshort_of_room\x18( \x01(\bR\vshortOfRoom\x12\x1a\n" +
+	"\bshortage\x18) \x01(\rR\bshortage\x12\x1d\n" +
 	"\n" +
 	"wants_rows\x182 \x01(\x06R\twantsRows\x12\x1d\n" +
 	"\n" +

@@ -352,6 +352,13 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
+	if m.Shortage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shortage))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ShortOfRoom {
 		i--
 		if m.ShortOfRoom {
@@ -2190,6 +2197,9 @@ func (m *Raft) SizeVT() (n int) {
 	if m.ShortOfRoom {
 		n += 3
 	}
+	if m.Shortage != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Shortage))
+	}
 	if m.WantsRows != 0 {
 		n += 10
 	}
@@ -4025,6 +4035,25 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortOfRoom = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shortage", wireType)
+			}
+			m.Shortage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Shortage |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WantsRows", wireType)
@@ -8866,6 +8895,25 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShortOfRoom = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shortage", wireType)
+			}
+			m.Shortage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Shortage |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WantsRows", wireType)

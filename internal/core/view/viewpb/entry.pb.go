@@ -109,6 +109,8 @@ type Entry struct {
 	SweepTo []byte `protobuf:"bytes,61,opt,name=sweep_to,json=sweepTo,proto3" json:"sweep_to,omitempty"`
 	// The disks of the group are nearly full, so schedules start no runs.
 	ShortOfRoom bool `protobuf:"varint,62,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	// With that, from format 14 on: the api.Shortage that its due rows are judged by.
+	Shortage uint32 `protobuf:"varint,63,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// The time zones that its commands' schedules name, unless the leader's data lacks them.
 	TimeZones []*TimeZone `protobuf:"bytes,64,rep,name=time_zones,json=timeZones,proto3" json:"time_zones,omitempty"`
 	// From format 14 on: the keys of schedules whose offsets are older than those in time_zones, and which are to take these.
@@ -257,6 +259,13 @@ func (x *Entry) GetShortOfRoom() bool {
 		return x.ShortOfRoom
 	}
 	return false
+}
+
+func (x *Entry) GetShortage() uint32 {
+	if x != nil {
+		return x.Shortage
+	}
+	return 0
 }
 
 func (x *Entry) GetTimeZones() []*TimeZone {
@@ -947,8 +956,10 @@ type Head struct {
 	// Those that may still cover something, oldest first.
 	FormerKeyRetentions []*FormerRetention `protobuf:"bytes,210,rep,name=former_key_retentions,json=formerKeyRetentions,proto3" json:"former_key_retentions,omitempty"`
 	FormerRunRetentions []*FormerRetention `protobuf:"bytes,211,rep,name=former_run_retentions,json=formerRunRetentions,proto3" json:"former_run_retentions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set while deadlines are held back for want of room. None of those that go on even so lies before this time.
+	PassedDeadlinesMs int64 `protobuf:"varint,230,opt,name=passed_deadlines_ms,json=passedDeadlinesMs,proto3" json:"passed_deadlines_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -1280,6 +1291,13 @@ func (x *Head) GetFormerRunRetentions() []*FormerRetention {
 		return x.FormerRunRetentions
 	}
 	return nil
+}
+
+func (x *Head) GetPassedDeadlinesMs() int64 {
+	if x != nil {
+		return x.PassedDeadlinesMs
+	}
+	return 0
 }
 
 // KeyPeriod is one of those into which a retention of idempotency keys divides time.
@@ -1956,7 +1974,9 @@ type RelayBatch struct {
 	// The sender's. A receiver that has yet to be raised to it refuses the batch.
 	Format uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
 	// As in the sender's Config. They tell the receiver how far the partitions had come that the sender was split from.
-	Splits        []*SplitPoint `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
+	Splits []*SplitPoint `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
+	// The sender knows that the receiver's disks are nearly full, and refuses the steps that would send it more data. Only leaders read this.
+	Draining      bool `protobuf:"varint,12,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2047,11 +2067,18 @@ func (x *RelayBatch) GetSplits() []*SplitPoint {
 	return nil
 }
 
+func (x *RelayBatch) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 var File_internal_core_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xac\x05\n" +
+	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xc8\x05\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -2071,7 +2098,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"deductions\x18< \x01(\v2\x18.keelson.view.DeductionsR\n" +
 	"deductions\x12\x19\n" +
 	"\bsweep_to\x18= \x01(\fR\asweepTo\x12\"\n" +
-	"\rshort_of_room\x18> \x01(\bR\vshortOfRoom\x125\n" +
+	"\rshort_of_room\x18> \x01(\bR\vshortOfRoom\x12\x1a\n" +
+	"\bshortage\x18? \x01(\rR\bshortage\x125\n" +
 	"\n" +
 	"time_zones\x18@ \x03(\v2\x16.keelson.view.TimeZoneR\ttimeZones\x12'\n" +
 	"\x0fstale_schedules\x18A \x03(\fR\x0estaleSchedules\"\x9f\x01\n" +
@@ -2122,7 +2150,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xff\r\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xb0\x0e\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -2179,7 +2207,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\vlost_period\x18\xf0\x01 \x01(\v2\x17.keelson.view.KeyPeriodR\n" +
 	"lostPeriod\x12R\n" +
 	"\x15former_key_retentions\x18\xd2\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerKeyRetentions\x12R\n" +
-	"\x15former_run_retentions\x18\xd3\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerRunRetentionsB\x17\n" +
+	"\x15former_run_retentions\x18\xd3\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerRunRetentions\x12/\n" +
+	"\x13passed_deadlines_ms\x18\xe6\x01 \x01(\x03R\x11passedDeadlinesMsB\x17\n" +
 	"\x15_retention_held_at_msB\x14\n" +
 	"\x12_routeless_keys_ms\"A\n" +
 	"\tKeyPeriod\x12\x17\n" +
@@ -2236,7 +2265,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"VIEW_LIMIT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"VIEW_QUEUE\x10\x02\"\x91\x02\n" +
+	"VIEW_QUEUE\x10\x02\"\xad\x02\n" +
 	"\n" +
 	"RelayBatch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2249,7 +2278,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	" \x01(\x04R\tafterTerm\x126\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1a.keelson.view.RelayMessageR\bmessages\x12\x16\n" +
 	"\x06format\x18\v \x01(\rR\x06format\x120\n" +
-	"\x06splits\x18\x06 \x03(\v2\x18.keelson.view.SplitPointR\x06splitsB/Z-keelson.dev/keelson/internal/core/view/viewpbb\x06proto3"
+	"\x06splits\x18\x06 \x03(\v2\x18.keelson.view.SplitPointR\x06splits\x12\x1a\n" +
+	"\bdraining\x18\f \x01(\bR\bdrainingB/Z-keelson.dev/keelson/internal/core/view/viewpbb\x06proto3"
 
 var (
 	file_internal_core_view_viewpb_entry_proto_rawDescOnce sync.Once
