@@ -36,10 +36,10 @@ func (s *Store) SetCramped(cramped bool) {
 }
 
 // squeeze rewrites a file that may be mostly alive. The copy needs room, so a node's stores make one at a time.
-func (d *disk) squeeze(ctx context.Context, file *segmentFile) error {
+func (d *disk) squeeze(ctx context.Context, file *segmentFile, dead, of int) error {
 	if turns := d.paces.compaction.turns; turns != nil {
 		turns.squeezing.Lock()
 		defer turns.squeezing.Unlock()
 	}
-	return d.rewrite(ctx, []*segmentFile{file}, true)
+	return d.sift(ctx, file, dead, of)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,11 +12,13 @@ import (
 )
 
 // A compaction writes all of its output before it frees any input, and that of level 0 may rewrite hundreds of megabytes.
-// So the node keeps that much free. If the disk fills even so, the output is removed, and the next try is put off.
+// So the node keeps that much free. One that runs short even so is given up before the disk is full, and the next try is put off.
 
 const (
-	// maxRoomWait is how long a store serves after it opens before it tries a compaction that may not fit. Deletes may have made it fit.
+	// maxRoomWait is how long a store waits before it tries a compaction that may not fit. Deletes may have made it fit.
 	maxRoomWait = time.Minute
+	// A compaction looks at the free room whenever it has written lookEveryBytes.
+	lookEveryBytes = bulkWriteBytes
 	// maxBaseBytes bounds the level that level 0 is merged into. Pebble begins a new one above a level that is larger.
 	maxBaseBytes = 2 * baseBytes
 )
@@ -101,60 +104,71 @@ func (s *scheduler) noteNeed() {
 	}
 }
 
-// startCompactions gives what ends their wait for room, if they have to wait.
-func (d *disk) startCompactions() (now func()) {
+// startCompactions puts the first off if it may not fit.
+func (d *disk) startCompactions() {
 	d.scheduler.noteNeed()
-	need := d.compactionBytes()
-	fits := func() bool {
-		usage, err := d.fs.GetDiskUsage(d.dir)
-		return err != nil || usage.TotalBytes == 0 || int64(usage.AvailBytes) > need
+	if need := d.compactionBytes(); need >= tidyBytes && d.space.free() <= need {
+		d.scheduler.restUntil(need)
 	}
-	if d.repeatable || need < tidyBytes || fits() {
-		d.scheduler.seekTurn()
-		return func() {}
-	}
-	var waiting sync.WaitGroup
-	end := make(chan struct{})
-	waiting.Go(func() {
-		defer d.scheduler.seekTurn()
-		for began := time.Now(); time.Since(began) < maxRoomWait && d.scheduler.depth.Load() <= maxDepth && !fits(); {
+	d.scheduler.seekTurn()
+}
+
+// restUntil lets no compaction begin until so much is free, or for maxRoomWait.
+func (s *scheduler) restUntil(free int64) {
+	s.resting.Store(true)
+	s.rests.Go(func() {
+		for began := time.Now(); time.Since(began) < maxRoomWait && s.space.free() <= free; {
 			select {
 			case <-time.After(time.Second):
-			case <-end:
+			case <-s.closed:
 				return
 			}
 		}
+		s.resting.Store(false)
+		if granted, _ := s.TrySchedule(); granted {
+			s.useTurn()
+		}
 	})
-	return sync.OnceFunc(func() {
-		close(end)
-		waiting.Wait()
-	})
+}
+
+// close follows Pebble's.
+func (s *scheduler) close() {
+	close(s.closed)
+	s.rests.Wait()
 }
 
 // output is what one compaction has written.
 type output struct {
 	bytes atomic.Int64
+	// freeBefore is the room that it began with, and gaveUp says that it has run short.
+	freeBefore atomic.Int64
+	gaveUp     atomic.Bool
 
 	mu    sync.Mutex
 	names []string
 }
 
 // outputFile fails the guard at any error, so no manifest can come to name a file of that output.
+// Once the compaction has given up, it takes no more, and Pebble removes it.
 type outputFile struct {
 	vfs.File
 	of *output
 	s  *scheduler
+	// Pebble panics if it cannot finish a blob file. It finishes the table afterwards, and hears of the lack of room from that.
+	isBlob bool
 }
 
 // noteOutput is told of each file that the running compaction has created, or has failed to.
 func (s *scheduler) noteOutput(name string, file vfs.File, err error) (vfs.File, error) {
-	f := outputFile{file, s.output.Load(), s}
+	f := outputFile{file, s.output.Load(), s, strings.HasSuffix(name, blobSuffix)}
 	if err != nil {
 		return nil, f.note(err)
 	}
 	f.of.mu.Lock()
 	defer f.of.mu.Unlock()
-	f.of.names = append(f.of.names, name)
+	if f.of.names = append(f.of.names, name); len(f.of.names) == 1 {
+		f.of.freeBefore.Store(s.space.free())
+	}
 	return f, nil
 }
 
@@ -167,13 +181,30 @@ func (f outputFile) note(err error) error {
 }
 
 func (f outputFile) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
-	f.of.bytes.Add(int64(n))
-	return n, f.note(err)
+	size := int64(len(p))
+	if written := f.of.bytes.Add(size); written/lookEveryBytes != (written-size)/lookEveryBytes {
+		if space := f.s.space; space.free()-size < space.floor(f.of.freeBefore.Load()) {
+			f.of.gaveUp.Store(true)
+		}
+	}
+	return len(p), f.unlessGivenUp(func() error {
+		_, err := f.File.Write(p)
+		return err
+	})
 }
 
-func (f outputFile) Sync() error     { return f.note(f.File.Sync()) }
-func (f outputFile) SyncData() error { return f.note(f.File.SyncData()) }
+func (f outputFile) Sync() error     { return f.unlessGivenUp(f.File.Sync) }
+func (f outputFile) SyncData() error { return f.unlessGivenUp(f.File.SyncData) }
+
+func (f outputFile) unlessGivenUp(do func() error) error {
+	switch {
+	case !f.of.gaveUp.Load():
+		return f.note(do())
+	case f.isBlob:
+		return nil
+	}
+	return errNoRoom
+}
 
 // removeFailedOutput does what the guard has kept Pebble from. An Open would do it too, but only after writes that need room.
 func (s *scheduler) removeFailedOutput(fs vfs.FS) {

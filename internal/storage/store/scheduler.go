@@ -21,6 +21,12 @@ type scheduler struct {
 	// output is that of the running compaction, and failed that of one which could not write it.
 	output, failed atomic.Pointer[output]
 
+	space *space
+	// No compaction begins while it is resting, for want of room.
+	resting atomic.Bool
+	rests   sync.WaitGroup
+	closed  chan struct{}
+
 	offering sync.Mutex             // held across calls of db, which take mu
 	db       pebble.DBForCompaction // nil once it is closing
 
@@ -34,7 +40,7 @@ type scheduler struct {
 
 // newScheduler returns one whose first turn is taken: no compaction runs before seekTurn.
 func newScheduler(g *guard, node *Turns) *scheduler {
-	s := &scheduler{guard: g, node: node, compacting: true}
+	s := &scheduler{guard: g, node: node, compacting: true, space: new(space), closed: make(chan struct{})}
 	s.changed.L = &s.mu
 	s.output.Store(new(output))
 	return s
@@ -87,7 +93,7 @@ func (s *scheduler) Unregister() {
 func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.compacting || s.guard.err() != nil {
+	if s.compacting || s.resting.Load() || s.guard.err() != nil {
 		s.refused = true
 		return false, nil
 	}
@@ -100,7 +106,9 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 // Done gives the node's turn back, since another store may need it more.
 func (s *scheduler) Done() {
 	s.noteNeed()
-	s.output.Store(new(output))
+	if last := s.output.Swap(new(output)); last.gaveUp.Load() {
+		s.restUntil(last.freeBefore.Load() / 2 * 3)
+	}
 	s.node.giveBack()
 	s.seekTurn()
 	s.mu.Lock()
@@ -128,7 +136,7 @@ func (s *scheduler) useTurn() {
 func (s *scheduler) offer() (accepted bool) {
 	s.offering.Lock()
 	defer s.offering.Unlock()
-	return s.db != nil && s.guard.err() == nil && s.db.Schedule(s)
+	return s.db != nil && s.guard.err() == nil && !s.resting.Load() && s.db.Schedule(s)
 }
 
 // release ends the turn, unless Pebble has been refused since the last try.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -79,8 +80,11 @@ func (t *tidier) run() {
 	defer t.busy.Done()
 	t.disk.collect(t.ctx)
 	for table := range ownTable {
-		if t.take(table) {
-			_ = t.tidy(tableStart(table), tableStart(table+1)) // The guard has heard of any error that matters.
+		// The guard has heard of any other error that matters.
+		if t.take(table) && errors.Is(t.tidy(tableStart(table), tableStart(table+1)), errNoRoom) {
+			t.mu.Lock()
+			t.untidy[table] = true
+			t.mu.Unlock()
 		}
 	}
 	t.mu.Lock()
@@ -93,7 +97,8 @@ func (t *tidier) run() {
 func (t *tidier) take(table int) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	due := t.untidy[table] && t.ctx.Err() == nil && (!t.written[table] || t.isMostlyTombstones(table))
+	// To wait for a resting scheduler would keep the collector from making room.
+	due := t.untidy[table] && t.ctx.Err() == nil && !t.disk.scheduler.resting.Load() && (!t.written[table] || t.isMostlyTombstones(table))
 	if due {
 		t.untidy[table], t.tombstoneBytes[table] = false, 0
 	}
