@@ -43,7 +43,7 @@ func (r *round) balanceReplicas() {
 			}
 			if to = g.rejoining(copysets[g.members[len(g.members)-1]], from, to); to == nil { // The last is the newest.
 				others = append(others, replica{g, from})
-			} else if !r.tryMove(g, from, to, "it follows its group to lighter nodes") && g.SplitAt == 0 && (g.moving() || g.obstacle() == "") {
+			} else if !r.tryMove(g, from, to, "it follows its group to lighter nodes") && !g.isAboutToSplit() && (g.moving() || g.obstacle() == "") {
 				promised[from], promised[to] = true, true
 			}
 		}
@@ -61,7 +61,7 @@ func (r *round) balanceReplicas() {
 }
 
 func (r *round) tryMove(g *group, from, to *node, why string) (begun bool) {
-	if begun = g.SplitAt == 0 && g.obstacle() == "" && to.hasRoom() && r.hasRoom(g); begun {
+	if begun = !g.isAboutToSplit() && g.obstacle() == "" && to.hasRoom() && r.hasRoom(g); begun {
 		r.move(g, why, []*node{from}, []*node{to})
 	}
 	return begun

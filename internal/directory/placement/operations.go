@@ -70,7 +70,7 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 		case g.Splitting:
 			list("split", g.Id, fmt.Sprint("2 of 3: getting ready to split at slot ", g.SplitAt), g.unready())
 		case g.SplitAt != 0:
-			list("split", g.Id, fmt.Sprint("1 of 3: to be split at slot ", g.SplitAt), cmp.Or(g.obstacle(), ownTurn))
+			list("split", g.Id, fmt.Sprint("1 of 3: to be split at slot ", g.SplitAt), cmp.Or(g.splitObstacle(), ownTurn))
 		case g.OtherHalf > g.Id:
 			upper := s.group(g.OtherHalf)
 			list("split", g.Id, fmt.Sprintf("3 of 3: slots %d-%d go to %v", upper.Slot, upper.SlotEnd-1, upper), cmp.Or(g.unsplit(), upper.unsplit(), "the directory to record it"))

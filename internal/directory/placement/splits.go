@@ -40,7 +40,7 @@ func (r *round) advanceSplits() {
 			if r.lasted(finding{what: "getting ready", partition: g.Id}, readyingMs) && g.unaware() == nil {
 				r.divide(g)
 			}
-		case g.SplitAt != 0 && g.obstacle() == "" && readying < splitsPerCluster:
+		case g.SplitAt != 0 && g.splitObstacle() == "" && readying < splitsPerCluster:
 			g.Splitting, g.Readied = true, r.layout.Version
 			r.reserveID(g)
 			readying++
@@ -48,6 +48,23 @@ func (r *round) advanceSplits() {
 		}
 	}
 }
+
+// splitObstacle is why g may not get ready to split.
+func (g *group) splitObstacle() string { return cmp.Or(g.obstacle(), g.roomToSplit()) }
+
+// roomToSplit is what g lacks of that. The halves share their files, and the first to rewrite its part of those
+// frees nothing. So each disk must have room for half of a replica.
+func (g *group) roomToSplit() string {
+	for _, n := range g.members {
+		if n.answers() && n.status.DiskSpareBytes != nil && *n.status.DiskSpareBytes < int64(g.report.GetBytes()/2) {
+			return fmt.Sprintf("room on node %d: delete data, or grow its disk", n.Id)
+		}
+	}
+	return ""
+}
+
+// isAboutToSplit is false while a split waits for room, since a move may be what brings that.
+func (g *group) isAboutToSplit() bool { return g.SplitAt != 0 && g.roomToSplit() == "" }
 
 // reserveID chooses the id of the new half, unless it has one. Partitions are never removed, so the next id is a new one.
 func (r *round) reserveID(g *group) {
