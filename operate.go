@@ -78,6 +78,8 @@ type RunInfo struct {
 	UnfinishedChildIDs []string
 	// AwaitsChildren means that its compensations wait for them. See [Client.StopWaiting].
 	AwaitsChildren bool
+	// DiskFull is set while nearly full disks refuse its steps, and says whose they are. [Client.Runs] leaves it out.
+	DiskFull string
 	// HeldBy is the limit that keeps it from beginning, or nil.
 	HeldBy *LimitInfo
 	// Version is that of the code under which it last ran, and NeedsVersion the lowest that can continue it.
@@ -110,7 +112,7 @@ func (s sealer) runInfoOf(r *api.RunInfo) RunInfo {
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
 		UID: r.Uid, PreviousUID: r.PreviousUid, UndeliveredSignals: int(r.UndeliveredSignals), RepeatedStarts: int(r.RepeatedStarts),
 		LostLeases: int(r.LostLeases), UnansweredUpdates: int(r.UnansweredUpdates), OwedCompensation: OwedCompensation(r.OwedCompensation.Name()),
-		Version: r.Version, NeedsVersion: r.NeedsVersion, Tags: tagsOf(r.Tags),
+		Version: r.Version, NeedsVersion: r.NeedsVersion, Tags: tagsOf(r.Tags), DiskFull: r.DiskFull,
 		UnfinishedChildren: int(r.UnfinishedChildren), UnfinishedChildIDs: r.UnfinishedChildIds, AwaitsChildren: r.AwaitsChildren,
 	}
 	if r.HeldBy != nil {

@@ -41,6 +41,7 @@ func runFields(run *api.RunInfo) []field {
 	}
 	return append(fields, []field{
 		{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
+		{"steps refused", run.DiskFull},
 		{"unread signals", printable([]byte(strings.Join(run.UnreadSignals, ", ")))},
 		{"unanswered updates", unlessZero(run.UnansweredUpdates)},
 		{"undelivered", choose(run.UndeliveredSignals > 0, fmt.Sprint(run.UndeliveredSignals, " of its signals: see `keelson workflow undelivered`"), "")},

@@ -215,7 +215,7 @@ func purposeOf(cmd *api.Command, q *api.Query) purpose {
 		return forHolder
 	case cmd.OnlyAddsWork():
 		return forIntake
-	case cmd.AddsData() && cmd.WaitMs == 0:
+	case cmd.Bears() == api.NoShortage && cmd.WaitMs == 0:
 		return forData
 	case cmd.GetWaitMs() == 0 && q.GetWaitMs() == 0:
 		return forAnswer

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+	"golang.org/x/time/rate"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // A worker tells of a step that has failed logAfterFailures times, but of only one in logFailureEvery.
@@ -23,6 +25,16 @@ func (s *step) logFailure(failure *api.Failure) {
 				"workflow", s.run.Workflow, "run", s.RunID(), "step", s.name, "attempts", s.failures, "error", failure.Message)
 		})
 	}
+}
+
+// logFullDisks has the worker say why nothing gets on, while the driver sends its refused requests again and again.
+func logFullDisks(ctx context.Context, logger *slog.Logger) context.Context {
+	logs := rate.Sometimes{Interval: logFailureEvery}
+	return driver.OnFullDisk(ctx, func(refusal *api.Error) {
+		logs.Do(func() {
+			logger.Warn("keelson: runs wait, since a nearly full disk refuses their steps", "error", refusal.Message)
+		})
+	})
 }
 
 // Logger is the worker's, but is silent in code that the history shows an earlier activation to have run.

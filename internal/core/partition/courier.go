@@ -25,6 +25,8 @@ type courier struct {
 	unread bool
 	// delivered are the messages that the next entry will take out of the outbox.
 	delivered []uint64
+	// full are the partitions for which the leader takes no steps with data.
+	full []*fullPartition
 }
 
 type channel struct {
@@ -75,6 +77,7 @@ func (c *courier) carry() {
 		return idle
 	})
 	now := c.host.Mono()
+	c.askForRoom(now)
 	for _, ch := range c.channels {
 		if ch.sent > 0 && now >= ch.restartAt {
 			ch.sent, ch.refused = 0, false
@@ -173,9 +176,14 @@ func (c *courier) channelTo(to *api.Partition) *channel {
 	return ch
 }
 
+func (c *courier) newBatch(to *api.Partition) *viewpb.RelayBatch {
+	return &viewpb.RelayBatch{Slot: to.Slot, SlotEnd: to.SlotEnd, Format: c.Format(), Splits: c.views.Config().Splits}
+}
+
 // send sends the channel's next batch.
 func (c *courier) send(ch *channel) {
-	batch := &viewpb.RelayBatch{Slot: ch.to.Slot, SlotEnd: ch.to.SlotEnd, Format: c.Format(), Splits: c.views.Config().Splits}
+	batch := c.newBatch(ch.to)
+	batch.Draining = c.fullAt(ch.to.Slot) != nil
 	if ch.sent > 0 {
 		last := ch.queue[ch.sent-1]
 		batch.After, batch.AfterFrom, batch.AfterTerm = last.Number, last.From, last.Term
@@ -186,13 +194,19 @@ func (c *courier) send(ch *channel) {
 	}
 	batch.Messages = ch.queue[first:ch.sent]
 
-	round, through := ch.round, ch.queue[ch.sent-1].Number
+	round, through, draining := ch.round, ch.queue[ch.sent-1].Number, batch.Draining
 	c.host.Relay(ch.to.Slot, api.Encode(batch), func(err *api.Error) {
+		if err.GetDiskFull() {
+			c.noteFull(ch.to, err)
+		}
 		switch {
 		case err == nil:
 			c.arrived(ch, through)
 		case round == ch.round && ch.sent > 0 && !ch.refused:
 			ch.refused, ch.restartAt = true, c.host.Mono()+relayBackOff
+			if err.DiskFull && draining {
+				ch.restartAt += fullBackOff
+			}
 		}
 	})
 }

@@ -54,7 +54,7 @@ func openUnledDesk(t *testing.T, cfg replica.Config, partitions ...*api.Partitio
 }
 
 func foundDesk(t *testing.T, first uint32, cfg replica.Config, partitions ...*api.Partition) *desk {
-	d, fs := &desk{t: t, answers: map[uint64]*api.Answer{}}, vfs.NewMem()
+	d, fs := &desk{t: t, answers: map[uint64]*api.Answer{}}, cmp.Or[vfs.FS](cfg.FS, vfs.NewMem())
 	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
 	err := replica.Found(fs, "p", 1, []uint32{1}, first)
 	if err == nil {

@@ -1,6 +1,12 @@
 package partition
 
-import "keelson.dev/keelson/internal/core/view"
+import (
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// Store has the partition's rows.
+func (p *Partition) Store() *store.Store { return p.store }
 
 // ViewsWork is the work that the views have done so far, for entries and for queries.
 func (p *Partition) ViewsWork() int { return p.views.Work() }

@@ -182,4 +182,6 @@ const (
 	// without an answer.
 	relayBackOff = 20 * time.Millisecond
 	relayTimeout = 3 * time.Second
+	// It waits so much longer for a partition that has no room even for what is on its way.
+	fullBackOff = 250 * time.Millisecond
 )

@@ -230,6 +230,9 @@ func (p *Partition) answerOrPark(r *Request, o *outcome, now time.Duration) {
 	}
 	if o.encoded == nil {
 		o.reply.Busy = r.busy
+		if run := o.reply.GetRun(); run != nil && p.leader != nil {
+			p.leader.describeRoom(r.query.Namespace, run)
+		}
 		o.encoded = api.Encode(o.reply)
 	}
 	p.out.add(r, &api.Answer{Reply: o.encoded, Index: p.ShownIndex()})

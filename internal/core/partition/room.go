@@ -1,35 +1,192 @@
 package partition
 
 import (
+	"slices"
+	"strings"
+	"time"
+
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
-// refuseForRoom turns away what would add data, while the group's disks are nearly full. The rest is how room is made.
-func (l *leader) refuseForRoom(r *Request) bool {
-	node := l.ShortOfRoom()
-	if node == 0 {
-		l.overdrawn = 0
-		return false
-	}
-	if !l.needsRoom(r) {
-		return false
-	}
-	// Messages come in order, so the data that was on its way when the disks filled would hold up all that could make room.
-	if r.isRelay && l.overdrawn < l.Leeway() {
-		l.overdrawn += int64(len(r.body))
-		return false
-	}
-	refusal := api.Errorf(api.Code_CODE_OVERLOADED,
-		"partition %d takes no more data, since the disk of node %d is nearly full: delete data, grow the disk or add nodes", l.id, node)
-	refusal.LeaderCommits = !l.CutOff()
-	l.refuse(r, refusal)
-	return true
+// While a group's disks are nearly full, its leader logs only the work that bears that shortage: see api.Shortage. The disks are
+// measured too late to stop a burst, so whatever may add bytes also waits its turn, at a pace that is counted in the bytes which
+// it writes. journal/design/full-disks.md has the reasons.
+
+// reserve is that pace: a bucket which holds what the disks may be given in a second.
+type reserve struct {
+	// refilledAt is when it will be whole again.
+	refilledAt time.Duration
 }
 
-func (l *leader) needsRoom(r *Request) bool {
-	if r.isRelay {
-		return view.CarriesData(r.body)
+// The bucket is empty when it lacks all of reserveSpan. Deadlines stop at half of that, so that a wave of them keeps out no command.
+const reserveSpan = time.Second
+
+func (l *leader) chargeReserve(bytes int) {
+	cost := time.Duration(float64(bytes) / float64(max(l.ReserveRate(), 1)) * float64(time.Second))
+	l.reserve.refilledAt = max(l.reserve.refilledAt, l.host.Mono()) + cost
+}
+
+// shortageFor is the group's, but total for whoever may use only a part of the reserve's bucket, once that is gone.
+func (l *leader) shortageFor(part time.Duration) api.Shortage {
+	shortage, _ := l.Shortage()
+	if shortage != api.NoShortage && l.reserve.refilledAt-l.host.Mono() >= part {
+		return api.TotalShortage
 	}
-	return r.command.AddsData() && (r.command.Step != nil || r.command.Id == nil || !l.views.HasAnswer(r.command))
+	return shortage
+}
+
+// stampShortage tells an entry what its due rows may do.
+func (l *leader) stampShortage(b *batch) {
+	shortage := l.shortageFor(reserveSpan / 2)
+	if shortage == api.NoShortage {
+		return
+	}
+	b.entry.ShortOfRoom = l.Format() >= 12
+	if l.Format() >= 14 {
+		b.entry.Shortage = uint32(shortage)
+	}
+	b.short, b.paced = true, shortage < api.TotalShortage
+}
+
+// refuseForRoom turns away what the disks have no room for, here or where a step would send it.
+func (l *leader) refuseForRoom(r *Request) bool {
+	var refusal *api.Error
+	if shortage := l.shortageFor(reserveSpan); shortage != api.NoShortage {
+		if r.bears = l.bears(r); r.bears < shortage {
+			refusal = l.errDiskFull()
+		}
+	} else if len(l.courier.full) > 0 && r.command.GetStep() != nil {
+		refusal = l.refusalElsewhere(r.command)
+	}
+	if refusal != nil {
+		l.refuse(r, refusal)
+	}
+	return refusal != nil
+}
+
+func (l *leader) errDiskFull() *api.Error {
+	_, node := l.Shortage()
+	refusal := api.Errorf(api.Code_CODE_OVERLOADED,
+		"partition %d takes no more data, since the disk of node %d is nearly full: delete data, grow the disk or add nodes", l.id, node)
+	refusal.DiskFull, refusal.LeaderCommits = true, !l.CutOff()
+	return refusal
+}
+
+func (l *leader) bears(r *Request) api.Shortage {
+	if !r.isRelay {
+		return l.views.Bears(r.command)
+	}
+	var batch viewpb.RelayBatch
+	if batch.UnmarshalVTUnsafe(r.body) != nil || len(batch.Messages) == 0 { // An empty one asks whether there is room again.
+		return api.NoShortage
+	}
+	worst := api.TotalShortage
+	for _, message := range batch.Messages {
+		worst = min(worst, l.views.MessageBears(message))
+	}
+	// Messages come in order, so the data that was on its way when the disks filled would hold up all that could make room.
+	if batch.Draining {
+		return max(worst, api.MildShortage)
+	}
+	return worst
+}
+
+// withinRoom judges an entry's requests again, since the disks or the reserve's bucket may have changed while they were queued.
+func (l *leader) withinRoom(b *batch, taken []*Request) []*Request {
+	return slices.DeleteFunc(taken, func(r *Request) bool {
+		if l.refuseForRoom(r) {
+			l.turns.settled(r)
+			return true
+		}
+		if r.bears < api.TotalShortage {
+			b.paced = true
+			l.chargeReserve(r.weight)
+		}
+		return false
+	})
+}
+
+// awaitsRoom keeps a poll parked that would find work, and has the leader look at its line again.
+func (l *leader) awaitsRoom(r *Request) bool {
+	shortage := l.shortageFor(reserveSpan)
+	waits := shortage != api.NoShortage && r.command.Bears() < shortage
+	if waits {
+		l.promising = append(l.promising, r.topic)
+	}
+	return waits
+}
+
+// refusalElsewhere is for a step that would send data to a partition whose disks are nearly full.
+func (l *leader) refusalElsewhere(cmd *api.Command) *api.Error {
+	for _, effect := range slices.Concat(cmd.Effects, cmd.Step.Sent) {
+		if effect.Bears() != api.NoShortage || effect.GetTag() != nil || effect.GetAnswerUpdate() != nil {
+			continue
+		}
+		if full := l.courier.fullAt(api.RouteSlot(cmd.Namespace, effect.Route())); full != nil {
+			if len(l.heldUp) >= heldUpRuns || l.heldUp == nil {
+				l.heldUp = map[runName]uint32{}
+			}
+			l.heldUp[runName{strings.Clone(cmd.Namespace), strings.Clone(cmd.Step.Hold.GetRunId())}] = full.to.Slot
+			return &api.Error{Code: api.Code_CODE_OVERLOADED, Message: full.why, DiskFull: true, LeaderCommits: !l.CutOff()}
+		}
+	}
+	return nil
+}
+
+// heldUpRuns bounds the runs that a leader remembers for their descriptions. A step that is refused soon comes again.
+const heldUpRuns = 1 << 14
+
+type runName struct{ namespace, id string }
+
+// describeRoom says in a run's description whose disks refuse its steps.
+func (l *leader) describeRoom(namespace string, run *api.RunInfo) {
+	if run.Status != api.RunStatus_RUN_STATUS_RUNNING && run.Status != api.RunStatus_RUN_STATUS_READY {
+		return
+	}
+	if shortage, _ := l.Shortage(); shortage != api.NoShortage {
+		run.DiskFull = l.errDiskFull().Message
+	} else if slot, held := l.heldUp[runName{namespace, run.RunId}]; held && l.courier.fullAt(slot) != nil {
+		run.DiskFull = l.courier.fullAt(slot).why
+	}
+}
+
+// fullPartition is one that has refused a batch for want of room, and has not said since that it has room again.
+type fullPartition struct {
+	to    *api.Partition
+	why   string
+	askAt time.Duration
+}
+
+// fullAt is nil unless a slot's partition is known to be full.
+func (c *courier) fullAt(slot uint32) *fullPartition {
+	for _, full := range c.full {
+		if full.to.Slot <= slot && slot < full.to.SlotEnd {
+			return full
+		}
+	}
+	return nil
+}
+
+func (c *courier) noteFull(to *api.Partition, refusal *api.Error) {
+	if c.fullAt(to.Slot) == nil {
+		c.full = append(c.full, &fullPartition{to: to, why: refusal.Message, askAt: c.host.Mono() + askForRoomEvery})
+	}
+}
+
+const askForRoomEvery = time.Second
+
+// askForRoom sends each full partition an empty batch now and then, which that takes once it has room.
+func (c *courier) askForRoom(now time.Duration) {
+	for _, full := range c.full {
+		if now < full.askAt {
+			continue
+		}
+		full.askAt = now + askForRoomEvery
+		c.host.Relay(full.to.Slot, api.Encode(c.newBatch(full.to)), func(err *api.Error) {
+			if err == nil || err.Code == api.Code_CODE_MOVED {
+				c.full = slices.DeleteFunc(c.full, func(other *fullPartition) bool { return other == full })
+			}
+		})
+	}
 }

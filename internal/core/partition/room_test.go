@@ -1,16 +1,22 @@
 package partition_test
 
 import (
+	"cmp"
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
-func (d *desk) fillDisk(leeway int64) {
-	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Short: true, Leeway: leeway})
+func (d *desk) fillDisk(shortage api.Shortage) {
+	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: shortage, ReserveRate: 1 << 20})
 }
 
 func (d *desk) codeOf(cmd *api.Command) api.Code {
@@ -38,7 +44,7 @@ func TestARepeatIsAnsweredOnANearlyFullDisk(t *testing.T) {
 			d := newDesk(t)
 			d.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "r", Workflow: "w"}}})
 			want(t, "the first copy's code", d.codeOf(command("old")), 0)
-			d.fillDisk(0)
+			d.fillDisk(api.SevereShortage)
 			want(t, "the repeat's code", d.codeOf(command("old")), 0)
 			want(t, "another's code", d.codeOf(command("new")), api.Code_CODE_OVERLOADED)
 		})
@@ -48,25 +54,261 @@ func TestARepeatIsAnsweredOnANearlyFullDisk(t *testing.T) {
 func TestANearlyFullDiskTakesMessagesWithoutData(t *testing.T) {
 	p := newTrip(t)
 	step, back := p.leave(p.add("", 0, 10))
-	p.home.fillDisk(0)
+	p.home.fillDisk(api.SevereShortage)
 	tag := p.home.submit(back)
 	p.home.pass(time.Second)
 	want(t, "the outcome's code", p.home.refusal(tag).GetCode(), 0)
 	want(t, "the step has ended", p.home.reply(step).GetStep().GetEvent() != nil, true)
 }
 
-func TestANearlyFullDiskTakesOnlyALittleDataInMessages(t *testing.T) {
-	p := newTrip(t)
-	p.site.fillDisk(1)
-	for i, code := range []api.Code{0, api.Code_CODE_OVERLOADED} {
-		step := &api.Step{Hold: p.hold, Place: &api.Place{Number: uint32(i)}, Name: "send", Kind: api.StepKind_STEP_KIND_COMMIT}
-		step.Sent = []*api.Effect{putLarge(p.key)}
-		p.home.send(&api.Command{Step: step})
-		p.home.commit()
-		tag := p.site.submit(p.home.lastBatch())
-		p.site.pass(time.Second)
-		want(t, "the batch's code", p.site.refusal(tag).GetCode(), code)
+// carry takes the batches that a partition has sent to another, and their answers back.
+func (d *desk) carry(to func(slot uint32) *desk) {
+	batches, receipts := d.relayed, d.receipts
+	d.relayed, d.receipts = nil, nil
+	for i, data := range batches {
+		batch := new(viewpb.RelayBatch)
+		want(d.t, "the batch's error", batch.UnmarshalVT(data), nil)
+		site := to(batch.Slot)
+		tag := site.submit(&api.Call{Relay: data})
+		for site.commit(); site.answers[tag] == nil; {
+			site.pass(replica.TickInterval)
+		}
+		receipts[i](site.refusal(tag))
 	}
+}
+
+func (p *trip) pass(span time.Duration) {
+	for range span / replica.TickInterval {
+		p.home.pass(replica.TickInterval)
+		p.home.carry(func(uint32) *desk { return p.site })
+	}
+}
+
+func (p *trip) sendEffect(number uint32, effect *api.Effect) *api.Error {
+	tag := p.home.send(&api.Command{Step: &api.Step{
+		Hold: p.hold, Place: &api.Place{Number: number}, Name: "send", Kind: api.StepKind_STEP_KIND_COMMIT, Sent: []*api.Effect{effect},
+	}})
+	p.home.commit()
+	return p.home.refusal(tag)
+}
+
+func (d *desk) query(q *api.Query) *api.Reply {
+	q.Namespace = cmp.Or(q.Namespace, "test")
+	tag := d.ask(q)
+	d.commit()
+	return d.reply(tag)
+}
+
+func (d *desk) has(key string) bool {
+	return d.query(&api.Query{Kind: &api.Query_Get{Get: &api.Get{Key: key}}}).GetKey().GetVersion() != 0
+}
+
+func (d *desk) describe(id string) *api.RunInfo {
+	return d.query(&api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}}).GetRun()
+}
+
+func putSmall(key string) *api.Effect {
+	return &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key, Value: []byte("1")}}}
+}
+
+func TestADeleteReachesANearlyFullDiskBehindData(t *testing.T) {
+	p := newTrip(t)
+	old, older := "{"+p.key+"}/old", "{"+p.key+"}/older"
+	remove := func(key string) *api.Effect {
+		return &api.Effect{Kind: &api.Effect_Delete{Delete: &api.Delete{Key: key}}}
+	}
+	p.site.do(putSmall(old))
+	p.site.do(putSmall(older))
+	p.site.fillDisk(api.MildShortage)
+	want(t, "the refusal of data before home knows", p.sendEffect(0, putLarge(p.key)), nil)
+	want(t, "the refusal of the delete", p.sendEffect(1, remove(old)), nil)
+	p.pass(4 * time.Second)
+	want(t, "the key is there", p.site.has(old), false)
+
+	for _, shortage := range []api.Shortage{api.MildShortage, api.TotalShortage} {
+		p.site.fillDisk(shortage)
+		p.pass(3 * time.Second)
+		want(t, "more data is refused at home", p.sendEffect(2, putSmall(old)).GetDiskFull(), true)
+	}
+	want(t, "the description names the site", strings.HasPrefix(p.home.describe(p.hold.RunId).DiskFull, "partition 2 "), true)
+	want(t, "the refusal of another delete", p.sendEffect(2, remove(older)), nil)
+	p.pass(time.Second)
+	want(t, "the other key is there", p.site.has(older), false)
+
+	p.site.fillDisk(api.NoShortage)
+	p.pass(2 * time.Second)
+	want(t, "the description with room", p.home.describe(p.hold.RunId).DiskFull, "")
+	want(t, "the refusal of data with room", p.sendEffect(3, putSmall(old)), nil)
+}
+
+func TestDataThatIsOnItsWayDoesNotTouchTheReserve(t *testing.T) {
+	p := newTrip(t)
+	p.site.fillDisk(api.SevereShortage)
+	want(t, "the refusal of data before home knows", p.sendEffect(0, putSmall(p.key)), nil)
+	p.pass(2 * time.Second)
+	want(t, "it has arrived without room", p.site.has(p.key), false)
+	p.site.fillDisk(api.NoShortage)
+	p.pass(2 * time.Second)
+	want(t, "it has arrived with room", p.site.has(p.key), true)
+}
+
+func TestAFinishIsJudgedByItsResult(t *testing.T) {
+	p := newTrip(t)
+	finish := func(bytes int) *api.Command {
+		return only(&api.Effect{Kind: &api.Effect_Finish{Finish: &api.Finish{Hold: p.hold, Outcome: &api.Finish_Result{Result: make([]byte, bytes)}}}})
+	}
+	p.home.fillDisk(api.MildShortage)
+	want(t, "a large one's code", p.home.codeOf(finish(100_000)), api.Code_CODE_OVERLOADED)
+	want(t, "the description tells of the disk", strings.Contains(p.home.describe(p.hold.RunId).DiskFull, "node 1 is nearly full"), true)
+	want(t, "a small one's code", p.home.codeOf(finish(100)), 0)
+	want(t, "the ended run's description", p.home.describe(p.hold.RunId).DiskFull, "")
+}
+
+func TestANearlyFullDiskSavesAGroupsPositionsAndTakesNoNewStreams(t *testing.T) {
+	d := newDesk(t)
+	sync := func(group string, streams ...string) *api.Command {
+		return only(&api.Effect{Kind: &api.Effect_SyncGroup{SyncGroup: &api.SyncGroup{
+			Group: group, Member: "m", AddStreams: streams, Holding: []*api.Position{{Stream: "a", Offset: 1}},
+		}}})
+	}
+	want(t, "the first sync's code", d.codeOf(sync("g", "a")), 0)
+	d.fillDisk(api.MildShortage)
+	want(t, "a new stream's code", d.codeOf(sync("g", "a", "b")), api.Code_CODE_OVERLOADED)
+	want(t, "a new group's code", d.codeOf(sync("h")), api.Code_CODE_OVERLOADED)
+	d.fillDisk(api.TotalShortage)
+	want(t, "the same sync's code", d.codeOf(sync("g", "a")), 0)
+}
+
+func (d *desk) startMany(runs int, start *api.Start) {
+	for i := range runs {
+		start.RunId = fmt.Sprint(start.Workflow, i)
+		d.send(only(&api.Effect{Kind: &api.Effect_Start{Start: start}}))
+	}
+	d.commit()
+}
+
+func (d *desk) beginBulk(bulk *api.Bulk) {
+	d.do(&api.Effect{Kind: &api.Effect_Bulk{Bulk: bulk}})
+}
+
+func (d *desk) treatedBy(id string) uint64 {
+	return d.query(&api.Query{SlotEnd: api.Slots, Kind: &api.Query_ListBulks{ListBulks: &api.ListBulks{Id: id}}}).GetListBulks().Bulks[0].Treated
+}
+
+func TestABulkActionWaitsForTheRoomThatItsTurnsNeed(t *testing.T) {
+	const runs = 20
+	for _, c := range []struct {
+		bulk    *api.Bulk
+		waitsIn api.Shortage
+	}{
+		{&api.Bulk{Action: api.Bulk_ACTION_SIGNAL, Signal: "s", Payload: []byte("1")}, api.MildShortage},
+		{&api.Bulk{Action: api.Bulk_ACTION_CANCEL, Reason: strings.Repeat("x", 4000)}, api.SevereShortage},
+		{&api.Bulk{Action: api.Bulk_ACTION_TERMINATE}, api.TotalShortage},
+	} {
+		d := newDesk(t)
+		d.startMany(runs, &api.Start{Workflow: "w"})
+		c.bulk.Id, c.bulk.Filter, c.bulk.Rate = "b", &api.ListRuns{Workflow: "w"}, 10
+		d.beginBulk(c.bulk)
+		d.fillDisk(c.waitsIn)
+		before := d.treatedBy("b")
+		d.pass(10 * time.Second)
+		want(t, fmt.Sprint(c.bulk.Action, " has treated without room"), d.treatedBy("b"), before)
+		d.fillDisk(c.waitsIn - 1)
+		d.pass(30 * time.Second)
+		want(t, fmt.Sprint(c.bulk.Action, " has treated with room"), d.treatedBy("b"), runs)
+	}
+}
+
+func TestTheTurnsOfABulkActionDoNotWriteItsRequestAgain(t *testing.T) {
+	const runs, rate = 50, 25
+	d := newDesk(t)
+	d.startMany(runs, &api.Start{Workflow: "w"})
+	bulk := &api.Bulk{Id: "b", Action: api.Bulk_ACTION_TERMINATE, Filter: &api.ListRuns{Workflow: "w"}, Rate: rate}
+	for i := range 1000 {
+		if bulk.Uids = append(bulk.Uids, fmt.Sprintf("%032x", i)); i < runs-1 {
+			bulk.Uids[i] = d.describe(fmt.Sprint("w", i)).Uid
+		}
+	}
+	d.beginBulk(bulk)
+	written := d.countWritten()
+	d.pass(runs / rate * time.Second / 2)
+	if treated := d.treatedBy("b"); treated == 0 || *written > int(treated)*bulk.SizeVT()/4 {
+		t.Errorf("treating %d runs has written %d bytes, for a request of %d", treated, *written, bulk.SizeVT())
+	}
+	d.pass(runs / rate * time.Second)
+	want(t, "the runs treated", d.treatedBy("b"), runs-1)
+}
+
+type writeCounter struct {
+	view.StateMachine
+	written int
+}
+
+func (c *writeCounter) Apply(at state.Time, term uint64, data []byte) (*view.Applied, error) {
+	applied, err := c.StateMachine.Apply(at, term, data)
+	if err == nil {
+		c.written += applied.Written
+	}
+	return applied, err
+}
+
+func (d *desk) countWritten() *int {
+	c := new(writeCounter)
+	d.p.WrapViews(func(views view.StateMachine) view.StateMachine {
+		c.StateMachine = views
+		return c
+	})
+	return &c.written
+}
+
+func TestAWaveOfTimersKeepsToTheReservesPaceAndKeepsOutNoTermination(t *testing.T) {
+	const runs, rate = 3000, 100_000
+	d := newDesk(t)
+	d.startMany(runs, &api.Start{Workflow: "w", DelayMs: 5000, Input: make([]byte, 300)})
+	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: api.SevereShortage, ReserveRate: rate})
+	d.pass(4 * time.Second)
+	written := d.countWritten()
+	for i := range 4 {
+		d.pass(time.Second)
+		terminate := &api.Control{RunId: fmt.Sprint("w", i), Action: api.Control_ACTION_TERMINATE}
+		want(t, "a termination's code", d.codeOf(only(&api.Effect{Kind: &api.Effect_Control{Control: terminate}})), 0)
+	}
+	if *written < rate || *written > 5*rate {
+		t.Errorf("%d bytes were written in 4 s, at a pace of %d", *written, rate)
+	}
+}
+
+func TestWithoutAnyRoomTimersWaitAndDeletionsPassThem(t *testing.T) {
+	const runs = 50
+	d := newDesk(t)
+	d.startMany(runs, &api.Start{Workflow: "ended"})
+	d.beginBulk(&api.Bulk{Id: "end", Action: api.Bulk_ACTION_TERMINATE, Filter: &api.ListRuns{Workflow: "ended"}})
+	d.startMany(runs, &api.Start{Workflow: "late", DelayMs: 2000})
+	d.pass(time.Second)
+	d.fillDisk(api.TotalShortage)
+	d.pass(3 * time.Second)
+	d.beginBulk(&api.Bulk{Id: "delete", Action: api.Bulk_ACTION_DELETE, Filter: &api.ListRuns{Workflow: "ended"}})
+	d.pass(time.Second)
+	want(t, "the runs deleted", d.treatedBy("delete"), runs)
+	want(t, "a delayed run's status without room", d.describe("late0").Status, api.RunStatus_RUN_STATUS_WAITING)
+	entries := d.p.Applied()
+	d.pass(10 * time.Second)
+	want(t, "held timers make few entries", d.p.Applied()-entries < 30, true)
+	d.fillDisk(api.NoShortage)
+	d.pass(2 * time.Second)
+	want(t, "its status with room", d.describe("late0").Status, api.RunStatus_RUN_STATUS_READY)
+}
+
+func TestAWaitingPopGetsItsJobOnceThereIsRoomForItsLease(t *testing.T) {
+	d := newDesk(t)
+	d.do(push().Effects[0])
+	d.fillDisk(api.TotalShortage)
+	tag := d.send(pop(time.Minute))
+	d.pass(time.Second)
+	want(t, "its jobs without room", d.jobs(tag), unanswered)
+	d.fillDisk(api.SevereShortage)
+	d.pass(time.Second)
+	want(t, "its jobs with the reserve", d.jobs(tag), 1)
 }
 
 func TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom(t *testing.T) {
@@ -84,7 +326,7 @@ func TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom(t *testing.T) {
 			return len(d.reply(tag).GetListRuns().GetRuns())
 		}
 		set("@every 1m")
-		d.fillDisk(0)
+		d.fillDisk(api.SevereShortage)
 		want(t, "runs without room", runsAfter(190), 0)
 		d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64})
 		set(later)

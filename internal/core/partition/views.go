@@ -41,6 +41,18 @@ func (v frozenViews) HasReadyJob(poll *api.Command) bool {
 	return !v.Sweeping() && v.EstimateWork(poll) > 0
 }
 
+func (v frozenViews) Bears(cmd *api.Command) api.Shortage {
+	if cmd.Step == nil && v.HasAnswer(cmd) {
+		return api.TotalShortage
+	}
+	return cmd.Bears()
+}
+
+// MessageBears goes by size alone, since the messages of that format are not those of the live views.
+func (frozenViews) MessageBears(message *viewpb.RelayMessage) api.Shortage {
+	return api.SevereShortage.Bringing(len(message.Body))
+}
+
 func (frozenViews) ForeseeNext([][]byte) {}
 
 func (frozenViews) InCrew(string, uint64, uint64) (belongs, dozes bool) { return false, false }

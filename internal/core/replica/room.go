@@ -1,6 +1,10 @@
 package replica
 
-import "math"
+import (
+	"math"
+
+	"keelson.dev/keelson/api"
+)
 
 // DiskLimits lower those of the Config, for a replica that shares a disk with others.
 type DiskLimits struct {
@@ -8,10 +12,12 @@ type DiskLimits struct {
 	KeepLog, ExtraLog int64
 	// Snapshot bounds what is fetched of one.
 	Snapshot int64
-	// Short says that the disk should take no more of clients' data.
-	Short bool
-	// Leeway is how much of it the replica may take even so.
-	Leeway int64
+	// Shortage says how full the disk is.
+	Shortage api.Shortage
+	// ReserveRate is how many bytes the replica may add in a second, in a shortage.
+	ReserveRate int64
+	// KeepFree is the room on the disk that work which can wait must leave.
+	KeepFree int64
 }
 
 var noDiskLimits = DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, Snapshot: math.MaxInt64}
@@ -21,7 +27,8 @@ func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
 	if r.disk = limits; r.raft == nil || r.err != nil {
 		return 0
 	}
-	r.store.SetCramped(limits.Short)
+	r.store.KeepFree(limits.KeepFree)
+	r.store.SetCramped(limits.Shortage != api.NoShortage)
 	r.log.FitInto(limits.KeepLog)
 	if r.log.BytesAfter(r.flusher.flushed)-r.log.BytesAfter(r.applied.index) > max(limits.KeepLog, smallReplayBytes) {
 		r.flusher.dueTick = min(r.flusher.dueTick, r.ticks)
@@ -33,11 +40,23 @@ func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
 	return r.log.BytesAfter(0)
 }
 
-// ShortOfRoom names a voter's node whose disk is nearly full, if the leader has no majority without such. Otherwise it is 0.
+// Shortage is the worst that a leader has no majority without, and the node of a voter that has it.
 // So the group keeps a majority that can open, change its members and delete, and one full disk of three stops nothing.
-func (r *Replica) ShortOfRoom() (short NodeID) {
+func (r *Replica) Shortage() (worst api.Shortage, node NodeID) {
+	for ; worst < api.TotalShortage; worst++ {
+		worse := r.worseThan(worst)
+		if worse == 0 {
+			break
+		}
+		node = worse
+	}
+	return worst, node
+}
+
+// worseThan names a voter's node whose shortage is worse, if the leader has no majority without such. Otherwise it is 0.
+func (r *Replica) worseThan(shortage api.Shortage) (short NodeID) {
 	lead := 1
-	if r.disk.Short {
+	if r.disk.Shortage > shortage {
 		lead, short = -1, r.cfg.Node
 	}
 	for _, p := range r.peers {
@@ -45,7 +64,7 @@ func (r *Replica) ShortOfRoom() (short NodeID) {
 		case p.learner:
 		case r.silent(p):
 			lead--
-		case p.short:
+		case p.shortage > shortage:
 			lead, short = lead-1, nodeOf(p.id)
 		default:
 			lead++
@@ -60,5 +79,5 @@ func (r *Replica) ShortOfRoom() (short NodeID) {
 // Fetches tells whether a snapshot is on its way here.
 func (r *Replica) Fetches() bool { return r.incoming != nil }
 
-// Leeway is that of the last DiskLimits.
-func (r *Replica) Leeway() int64 { return r.disk.Leeway }
+// ReserveRate is that of the last DiskLimits.
+func (r *Replica) ReserveRate() int64 { return r.disk.ReserveRate }

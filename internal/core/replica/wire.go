@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
@@ -38,7 +39,10 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	}
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
-		p.heardAt, p.applied, p.knows, p.short = r.ticks, w.Applied, w.Knows, w.ShortOfRoom
+		p.heardAt, p.applied, p.knows, p.shortage = r.ticks, w.Applied, w.Knows, api.NoShortage
+		if w.ShortOfRoom {
+			p.shortage = max(api.Shortage(w.Shortage), api.MildShortage)
+		}
 		p.rows.asks = w.WantsRows != 0 && w.WantsRows == r.cfg.Rows.Build
 		if raftpb.MessageType(w.Type) == raftpb.MsgAppResp {
 			r.timeAck(p, w)
@@ -82,7 +86,8 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		return
 	}
 	w := toWire(m)
-	w.Applied, w.Knows, w.ShortOfRoom = r.applied.index, r.cfg.Knows, r.disk.Short
+	w.Applied, w.Knows = r.applied.index, r.cfg.Knows
+	w.ShortOfRoom, w.Shortage = r.disk.Shortage != api.NoShortage, uint32(r.disk.Shortage)
 	w.FromIncarnation, w.ToIncarnation, w.Refusals = r.incarnationOf(w.From), r.incarnationOf(w.To), r.cfg.Refusals.count()
 	if r.soft.RaftState == raft.StateFollower && r.asksForRows() {
 		w.WantsRows = r.cfg.Rows.Build

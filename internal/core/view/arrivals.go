@@ -1,8 +1,6 @@
 package view
 
 import (
-	"slices"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/flat"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -42,12 +40,4 @@ func (a Arrival) Concerns(step *api.Step) bool {
 	hold, place := a.step.GetHold(), a.step.GetPlace()
 	return hold.GetEpoch() == step.Hold.Epoch && hold.GetRunId() == step.Hold.RunId &&
 		place.GetNumber() == step.Place.Number && place.GetBranch() == step.Place.Branch
-}
-
-// CarriesData tells whether any message of a relay batch would add data.
-func CarriesData(data []byte) bool {
-	var batch viewpb.RelayBatch
-	return batch.UnmarshalVTUnsafe(data) != nil || slices.ContainsFunc(batch.Messages, func(m *viewpb.RelayMessage) bool {
-		return m.View == viewpb.RelayMessage_VIEW_WORKFLOW && workflow.CarriesData(m.Body)
-	})
 }

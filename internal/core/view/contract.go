@@ -38,6 +38,8 @@ type StateMachine interface {
 	NextDue() (deadline, chore int64)
 	NextChores() (bySettings, local int64)
 	HasAnswer(cmd *api.Command) bool
+	Bears(cmd *api.Command) api.Shortage
+	MessageBears(message *viewpb.RelayMessage) api.Shortage
 	EstimateWork(poll *api.Command) int
 	HasReadyJob(poll *api.Command) bool
 	CountWoken(poll *api.Command) int

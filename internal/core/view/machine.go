@@ -5,7 +5,7 @@
 // This package only says which view handles what, and in which order. Begin with Machine.Apply.
 // commands.go leads from there to each effect, and background.go to the work that no client waits for.
 // lookahead.go decodes both, with package flat. queries.go and browse.go answer reads. polls.go and arrivals.go
-// tell a leader what it needs to know about requests that wait.
+// tell a leader what it needs to know about requests that wait, and shortage.go what it may log on nearly full disks.
 //
 // The views are the subpackages, and package state is what they are written against. Users see kv,
 // stream, queue, workflow and limit. Under those, session applies each command once, relay carries
@@ -87,6 +87,8 @@ type Applied struct {
 	Tally state.Tally
 	// Work is what it took, and ItemWork what the costliest of its commands, messages and due rows took.
 	Work, ItemWork int
+	// Written is the bytes of the rows that it has written.
+	Written int
 }
 
 // checkWork reports an entry that has overrun its budget as a bug. So it fails any test, fuzzer or simulation.
@@ -153,7 +155,7 @@ func (m *Machine) NextTimer(namespace, name string) int64 {
 }
 
 func (m *Machine) nextDeadline() int64 {
-	return min(m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.LeaseEnds))
+	return min(m.tx.NextDeadlineTurn(), m.tx.NextDue(state.LeaseEnds))
 }
 
 // IndexLeap is what to add to a log index before a client is told it.
@@ -179,7 +181,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0], CommandWork: out.CommandWork[:0],
 	}
 
-	lastLoss, lastFormat := tx.LastLoss(), tx.Format
+	lastLoss, lastFormat, written := tx.LastLoss(), tx.Format, tx.Written()
 	tx.WatchForOutage(at, term, entry.CountedSinceTerm, entry.MayHaveSlept)
 	tx.Begin(at, term)
 	tx.Shelve(workflow.Runs)
@@ -192,7 +194,8 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	tx.Confirm(entry.ConfirmedMs)
 	tx.HoldRetention(entry.SettingsKnownUntilMs)
-	tx.Claiming, tx.ShortOfRoom, tx.TimeZones = entry.Claiming, entry.ShortOfRoom, entry.TimeZones
+	tx.Claiming, tx.TimeZones = entry.Claiming, entry.TimeZones
+	tx.ShortOfRoom, tx.Shortage = entry.ShortOfRoom, api.Shortage(entry.Shortage)
 	out.Split = entry.Split != nil
 	if out.Split {
 		tx.Cede(entry.Split)
@@ -213,7 +216,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		tx.Enter("")
 		relay.Delivered(tx, number)
 	}
-	tx.BeginPhase()
+	tx.BeginPacedPhase()
 	for i := range entry.Commands {
 		if tx.PhaseSpent() {
 			break
@@ -230,11 +233,11 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	inserted := tx.Inserted()
 	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
 	tx.RunDue(state.LeaseEnds, ration, m.handleDue)
-	tx.RunDue(state.Deadlines, ration, m.handleDue)
+	tx.RunDeadlines(ration, goesOnWithoutRoom, m.handleDue)
 	out.Behind = m.nextDeadline() <= tx.Now
 	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
 	tx.RunDue(state.LocalChores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
-	tx.BeginPhase()
+	tx.BeginPacedPhase()
 	for i := range entry.Polls {
 		if tx.PhaseSpent() {
 			break
@@ -249,6 +252,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	m.followSplit(entry)
 	out.Woken, out.Tally, out.Contended = tx.End(), tx.Tally, tx.Contended
 	out.Work, out.ItemWork = tx.EntryWork()
+	out.Written = tx.Written() - written
 	out.checkWork()
 	tx.Rehearse(m.rehearse)
 	tx.Enter("")

@@ -45,15 +45,7 @@ func CountsCrew(cmd *api.Command) bool {
 // HasAnswer tells whether a command would be answered without looking for work or adding data, as a retry is.
 func (m *Machine) HasAnswer(cmd *api.Command) bool {
 	m.tx.Enter(cmd.Namespace)
-	return !m.tx.Owns(cmd.Slot) || m.sessions.HasAnswer(m.tx, cmd) || len(cmd.Effects) == 1 && cmd.AddsData() && m.isRepeat(cmd.Effects[0])
-}
-
-func (m *Machine) isRepeat(effect *api.Effect) (is bool) {
-	_ = guarded(m.tx, func() *api.Error { // After a failure it counts as new.
-		is = workflow.IsRepeat(m.tx, effect)
-		return nil
-	})
-	return is
+	return !m.tx.Owns(cmd.Slot) || m.sessions.HasAnswer(m.tx, cmd) || len(cmd.Effects) == 1 && cmd.WaitMs == 0 && ask(m.tx, workflow.IsRepeat, cmd.Effects[0])
 }
 
 // InCrew tells whether a lease lives and is of a crew, and whether it is known to hold no run.

@@ -63,6 +63,25 @@ func (w *world) spareOf(node uint32) *int64 {
 	return &spare
 }
 
+func TestASplitWaitsForRoomOnEachOfItsDisks(t *testing.T) {
+	t.Parallel()
+	const size = 100 << 20
+	w := newWorld(t, 1, 3, "", "", "")
+	w.size = func(from, end uint32) uint64 { return size * uint64(end-from) / api.Slots }
+	w.spare = map[uint32]int64{1: 9 * size, 2: 9 * size, 3: size + size/4}
+	w.layout.Partition(1).SplitAt = api.Slots / 2
+	before := len(w.layout.Partitions)
+	if w.run(patient); len(w.layout.Partitions) != before {
+		t.Errorf("it was split with %d bytes to spare", *w.spareOf(3))
+	}
+	w.spare[3] += size
+	w.run(patient)
+	w.requireDone()
+	if len(w.layout.Partitions) != before+1 {
+		t.Error("it was not split once there was room")
+	}
+}
+
 func TestARepairFillsNoDiskAndGoesOnOnceThereIsRoom(t *testing.T) {
 	t.Parallel()
 	const size = 100 << 20

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
 )
 
 const (
@@ -52,6 +54,22 @@ func (s Space) Spare() int64 { return s.Free - max(s.Headroom(), s.Headroom()/2+
 
 // IsShort tells whether too little is free.
 func (s Space) IsShort() bool { return s.Spare() < 0 }
+
+// Reserve is the part of the headroom that is not leeway: see api.Shortage.
+func (s Space) Reserve() int64 { return s.Headroom() / 8 * 5 }
+
+// Shortage goes by Free alone once the disk is short, since a compaction can wait for room.
+func (s Space) Shortage() api.Shortage {
+	switch {
+	case !s.IsShort():
+		return api.NoShortage
+	case s.Free >= s.Reserve():
+		return api.MildShortage
+	case s.Free >= s.Headroom()/4:
+		return api.SevereShortage
+	}
+	return api.TotalShortage
+}
 
 // NewRoom has a first look, and changes nothing. load tells how many replicas are open, and how many bytes they have yet to flush.
 // compacting gives Space.Compacting.

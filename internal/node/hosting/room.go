@@ -3,6 +3,7 @@ package hosting
 import (
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node/folder"
 )
@@ -12,9 +13,9 @@ const limitDiskEvery = 100 * time.Millisecond
 
 // diskShare is what one replica has of its node's disk.
 type diskShare struct {
-	log   int64
-	short bool
-	dueAt time.Duration
+	log      int64
+	shortage api.Shortage
+	dueAt    time.Duration
 }
 
 // DiskLoad is for folder.NewRoom.
@@ -28,7 +29,7 @@ func (l *loop) limitDisk(now time.Duration) {
 		return
 	}
 	b, space := l.cfg.Waiting, l.cfg.Room.Space()
-	if space.Total == 0 || now < l.disk.dueAt && space.IsShort() == l.disk.short {
+	if space.Total == 0 || now < l.disk.dueAt && space.Shortage() == l.disk.shortage {
 		return
 	}
 	if space.IsShort() && l.partition.Fetches() {
@@ -36,7 +37,7 @@ func (l *loop) limitDisk(now time.Duration) {
 	}
 	log := l.partition.LimitDisk(diskLimits(space, b.replicas.Load(), b.logsOnDisk.Load(), l.disk.log))
 	b.logsOnDisk.Add(log - l.disk.log)
-	l.disk = diskShare{log, space.IsShort(), now + limitDiskEvery}
+	l.disk = diskShare{log, space.Shortage(), now + limitDiskEvery}
 }
 
 // diskLimits is for one of so many replicas, given the size of all their logs and of its own. The logs share a quarter of the disk,
@@ -50,7 +51,9 @@ func diskLimits(space folder.Space, replicas, all, own int64) replica.DiskLimits
 		KeepLog:  max(budget/replicas, (budget-all+own)/2),
 		ExtraLog: max((spare+own)/2, headroom/2/replicas),
 		Snapshot: space.Free + headroom/2, // The ballast makes way for it.
-		Short:    space.IsShort(),
-		Leeway:   headroom / 8 / replicas,
+		Shortage: space.Shortage(),
+		// All replicas together then take three seconds to use up the leeway, and as long for the reserve.
+		ReserveRate: headroom / 8 / replicas,
+		KeepFree:    space.Reserve(),
 	}
 }

@@ -79,6 +79,8 @@ export interface RunInfo {
   unfinishedChildIds: string[];
   /** Whether its compensations wait for them. See `Runs.stopWaiting`. */
   awaitsChildren: boolean;
+  /** Set while nearly full disks refuse its steps. It says whose they are. Lists leave it out. */
+  diskFull?: string;
   /** As it was started. */
   fairnessKey?: string;
   /** As its start and its steps have set them. */
@@ -325,6 +327,7 @@ function runInfoOf(run: RunMessage, sealer: Sealer): RunInfo {
     unfinishedChildren: run.unfinishedChildren,
     unfinishedChildIds: run.unfinishedChildIds,
     awaitsChildren: run.awaitsChildren,
+    diskFull: run.diskFull || undefined,
     fairnessKey: run.fairnessKey || undefined,
     tags: Object.fromEntries(run.tags.map(({ name, value }) => [name, value])),
     heldBy: run.heldBy && limitOf(run.heldBy),

@@ -113,10 +113,11 @@ func (tx *Tx) OverdueMs(agenda Table) int64 {
 
 // RunDue handles due rows, oldest first, until they have touched budget rows. It is one phase of the entry.
 func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
-	tx.BeginPhase()
 	if agenda == Deadlines {
+		tx.BeginPacedPhase()
 		tx.runFlows(budget, handle)
 	} else {
+		tx.BeginPhase()
 		tx.runInOrder(agenda, budget, handle)
 	}
 	if tx.Cold() {

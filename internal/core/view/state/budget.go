@@ -45,6 +45,8 @@ const (
 // meter counts work. Only differences mean anything, since the queries that one replica answers count too.
 type meter struct {
 	total int
+	// written is the bytes of the rows that were written.
+	written int
 	// These are the total when the present item, phase and entry began.
 	itemFrom, phaseFrom, entryFrom int
 	// numbers counts those that the entry has given out, and the others those of its present phase and item.
@@ -80,6 +82,12 @@ func (m *meter) countRow(size int) {
 	if m.total > m.abortAt {
 		m.abort()
 	}
+}
+
+// countWrite is countRow for a row that is written.
+func (m *meter) countWrite(size int) {
+	m.written += size
+	m.countRow(size)
 }
 
 func (m *meter) abort() {

@@ -92,6 +92,9 @@ func (tx *Tx) RescheduleIn(flow Flow, row Key, from, to int64) {
 		return
 	}
 	tx.agenda(Deadlines).Insert(Place{uint64(to), uint64(flow), row}, nil)
+	if to < tx.head.PassedDeadlinesMs {
+		tx.head.PassedDeadlinesMs = to
+	}
 	start := &tx.head.DeadlinesFromMs
 	if late := tx.lateFlow(flow); late != nil && to <= tx.Now {
 		start = &late.FromMs

@@ -7,7 +7,7 @@ package state
 // counting the namespace. The key must be above all that its series has ever had.
 func (tx *Tx) Append(key Key, names int, value []byte) {
 	checkRowSize(len(value))
-	tx.meter.countRow(len(key) + len(value))
+	tx.meter.countWrite(len(key) + len(value))
 	tx.inserted++
 	tx.store.Append(key, value, names)
 }

@@ -160,7 +160,7 @@ func (o *Object[T]) save(size int, sum Sum) {
 	t.verify(o)
 	checkRowSize(size)
 	invariant.Assert(o.keyLen <= math.MaxUint16, "the store will take the key") // A write-back could not be undone.
-	tx.meter.countRow(o.keyLen + size)
+	tx.meter.countWrite(o.keyLen + size)
 	if !o.exists {
 		tx.inserted++
 	}

@@ -110,7 +110,7 @@ func (s *Sequence) Put(at Place, value []byte) {
 func (s *Sequence) noteWrite(at *Place, value []byte) {
 	checkRowSize(len(value))
 	invariant.Assert(s.keyLen+len(at.Rest) <= math.MaxUint16, "the store will take the key") // A write-back could not be undone.
-	s.table.tx.meter.countRow(s.keyLen + len(at.Rest) + len(value))
+	s.table.tx.meter.countWrite(s.keyLen + len(at.Rest) + len(value))
 	s.table.tx.store.NoteSum(s.sumOf(at) + xxhash.Sum64(value))
 }
 

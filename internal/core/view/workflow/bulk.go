@@ -31,6 +31,8 @@ const (
 	bulkRepeatMs = 60_000
 	// bulkGraceMs is how much longer than the first partition the others keep their shares. A list goes by the first.
 	bulkGraceMs = 60_000
+	// An action that waits for room looks again after as long as it has waited, within these bounds, since each look writes its row.
+	firstBulkRestMs, longestBulkRestMs = 250, 20_000
 )
 
 // bulk is one operation's draft of a partition's share.
@@ -39,12 +41,16 @@ type bulk struct {
 	tx        *state.Tx
 	key       state.Key
 	wasAgenda state.Table
+	// loadApart says that the order's payload and uids are in a row of their own, so that no turn writes them again.
+	loadApart bool
 }
 
 // loadBulk gives one without an order if there is no row.
 func loadBulk(tx *state.Tx, id string) *bulk {
 	b := &bulk{tx: tx, key: tx.Key(Bulks).Name(id).In(state.WholePartition)}
-	tx.Load(b.key, &b.Bulk)
+	if load := new(api.Bulk); tx.Load(b.key, &b.Bulk) && tx.HasFormat(14) && tx.Load(b.loadKey(), load) {
+		b.Order.Bulk.Payload, b.Order.Bulk.Uids, b.loadApart = load.Payload, load.Uids, true
+	}
 	if slot := tx.Config().Slot; b.Slot != slot {
 		b.Slot, b.Treated, b.Refused, b.Refusal = slot, 0, 0, ""
 		if b.Begun {
@@ -53,6 +59,28 @@ func loadBulk(tx *state.Tx, id string) *bulk {
 	}
 	b.wasAgenda = b.agenda()
 	return b
+}
+
+func (b *bulk) loadKey() state.Key { return b.tx.BareKey(bulkLoads).Bytes(b.key[1:]...) }
+
+func (b *bulk) write() {
+	what := b.Order.Bulk
+	load := &api.Bulk{Payload: what.Payload, Uids: what.Uids}
+	if b.tx.HasFormat(14) && len(load.Payload)+len(load.Uids) > 0 {
+		if !b.loadApart {
+			b.tx.Save(b.loadKey(), load)
+		}
+		what.Payload, what.Uids, b.loadApart = nil, nil, true
+	}
+	b.tx.Save(b.key, &b.Bulk)
+	what.Payload, what.Uids = load.Payload, load.Uids
+}
+
+func (b *bulk) dropLoad() {
+	if b.loadApart {
+		b.tx.Delete(b.loadKey())
+		b.loadApart = false
+	}
 }
 
 func (b *bulk) completed() bool      { return b.Searched && len(b.Found) == 0 && len(b.PastFrom) == 0 }
@@ -110,6 +138,7 @@ func takeBulkOrder(tx *state.Tx, order *pb.BulkOrder) {
 	case order.Again && b.Slot == 0 && order.OverBelow < api.Slots:
 		return
 	case known == nil || known.CreatedAtMs < order.CreatedAtMs:
+		b.dropLoad()
 		b.Bulk = pb.Bulk{
 			Order: &pb.BulkOrder{Bulk: order.Bulk, CreatedAtMs: order.CreatedAtMs}, CameAtMs: tx.Now, ScheduledMs: b.ScheduledMs, Slot: b.Slot,
 		}
@@ -164,12 +193,28 @@ func (b *bulk) save() {
 			b.KeptSinceMs = tx.Aging()
 		}
 	case !b.over():
-		b.ScheduledMs = max(tx.Now+bulkPauseMs, b.NextUs/1000)
+		b.ScheduledMs = max(tx.Now+b.restMs(), b.NextUs/1000)
 	default:
 		b.ScheduledMs = tx.Now + bulkRepeatMs
 	}
 	tx.Reschedule(b.agenda(), b.key, 0, b.ScheduledMs)
-	tx.Save(b.key, &b.Bulk)
+	b.write()
+}
+
+// restMs lies between two turns.
+func (b *bulk) restMs() int64 {
+	if b.tx.Bears(b.Order.Bulk.TurnsBear()) {
+		return bulkPauseMs
+	}
+	return min(max(b.tx.Now-max(b.NextUs/1000, b.CameAtMs), firstBulkRestMs), longestBulkRestMs)
+}
+
+// orderBears is the worst shortage in which an order may be taken. One that this partition has had before adds nothing to its share.
+func orderBears(tx *state.Tx, order *pb.BulkOrder) api.Shortage {
+	if loadBulk(tx, order.Bulk.GetId()).Order.GetCreatedAtMs() >= order.CreatedAtMs {
+		return max(order.Bulk.Bears(), api.SevereShortage)
+	}
+	return order.Bulk.Bears()
 }
 
 func (b *bulk) graceMs() int64 {
@@ -190,11 +235,12 @@ func (b *bulk) expire(at int64) {
 	}
 	if b.ScheduledMs != 0 {
 		tx.Reschedule(state.Chores, b.key, 0, b.ScheduledMs)
-		tx.Save(b.key, &b.Bulk)
+		b.write()
 		return
 	}
 	tx.NoteForgottenBulk(b.Order.CreatedAtMs)
 	tx.Delete(b.key)
+	b.dropLoad()
 }
 
 func bulkDue(tx *state.Tx, id string, at int64) (rows int) {
@@ -207,6 +253,10 @@ func bulkDue(tx *state.Tx, id string, at int64) (rows int) {
 		return 1
 	}
 	wasOver := b.over()
+	if what := b.Order.Bulk; !tx.Bears(what.TurnsBear()) || wasOver && !tx.Bears(what.Bears()) { // A repeat of the order has all of the request.
+		b.save()
+		return 1
+	}
 	if !wasOver {
 		rows = b.takeTurn()
 	}

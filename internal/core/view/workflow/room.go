@@ -1,8 +1,6 @@
 package workflow
 
 import (
-	"slices"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -22,9 +20,16 @@ func IsRepeat(tx *state.Tx, effect *api.Effect) bool {
 	return false
 }
 
-// CarriesData tells whether a message would add data. The others end work, or tell of its end.
-func CarriesData(body []byte) bool {
+// MessageBears is the worst shortage in which a message may be taken. One that is no data ends work, or tells of its end.
+func MessageBears(tx *state.Tx, body []byte) api.Shortage {
 	var m pb.Message
-	return m.UnmarshalVTUnsafe(body) != nil || m.GetSent().AddsData() || slices.ContainsFunc(m.GetRequest().GetEffects(), (*api.Effect).AddsData) ||
-		m.GetBulk().GetBulk().GetAction() == api.Bulk_ACTION_SIGNAL && !m.GetBulk().Stopped
+	switch {
+	case m.UnmarshalVTUnsafe(body) != nil, m.GetNotice().GetStart() != nil:
+		return api.NoShortage
+	case m.GetSent() != nil:
+		return m.GetSent().Bears()
+	case m.GetBulk() != nil:
+		return orderBears(tx, m.GetBulk())
+	}
+	return min(api.AllBear(m.GetRequest().GetEffects()), api.SevereShortage.Bringing(len(body)))
 }

@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/ready"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -24,6 +25,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	tagged:    {Name: "tagged", Parts: "nnnun"},
 	Timelines: {Name: "timelines", Parts: "nu"},
 	Bulks:     {Name: "bulks", Parts: "nn", Value: new(pb.Bulk)},
+	bulkLoads: {Name: "bulk-loads", Parts: "nn", Value: new(api.Bulk)},
 	Replaced:  {Name: "replaced", Parts: "nnnnn"},
 
 	signalStarts:    {Name: "signal-starts", Parts: "nuu", Value: new(pb.PendingStart)},

@@ -82,6 +82,7 @@ const (
 	Timelines                             // trait and span
 	Bulks                                 // id
 	Replaced                              // a tag's name and value, run id, uid
+	bulkLoads                             // id
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong

@@ -71,6 +71,7 @@ class RunInfo:
     unanswered_updates: int
     tags: dict[str, str]
     owed_compensation: OwedCompensation | None = None
+    disk_full: str = ""
 
 
 @dataclass(frozen=True, slots=True)

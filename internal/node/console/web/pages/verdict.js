@@ -50,6 +50,7 @@ export function verdict(run, last) {
     const reason = run.failure?.message;
     return say("warn", reason === "paused" ? "Paused by hand." : ["Paused, because ", quote(reason), "."], "None of its code runs until it is resumed.");
   }
+  if (run.diskFull) return say("bad", ["Its steps are refused: ", run.diskFull, "."], "It goes on by itself once there is room.");
   if (run.awaitsChildren) {
     return say("warn", ["Its compensations wait for the end of ", unfinishedChildren(run), "."], "Its children have been canceled. If one cannot end, terminate that one, or stop waiting.");
   }

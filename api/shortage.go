@@ -1,0 +1,100 @@
+package api
+
+// Shortage says how full a partition's disks are. Each piece of work bears some shortage, and is refused or put off in a worse one.
+// journal/design/full-disks.md has the reasons.
+type Shortage uint32
+
+const (
+	// NoShortage is all that work bears unless something here says otherwise, so a new kind can fill no disk.
+	NoShortage Shortage = iota
+	// MildShortage leaves some leeway, in which work that has begun can end.
+	MildShortage
+	// SevereShortage leaves only the reserve, which is for the small writes that must come before data can be deleted.
+	SevereShortage
+	// TotalShortage leaves room only to delete, and to renew leases.
+	TotalShortage
+)
+
+// smallWorkBytes is the most that an effect or a message may bring along and still draw on the reserve.
+const smallWorkBytes = 1 << 10
+
+// Bringing is what some work bears in place of s, if it brings so many bytes that may be kept.
+func (s Shortage) Bringing(bytes int) Shortage {
+	switch {
+	case bytes <= smallWorkBytes:
+		return s
+	case s > MildShortage:
+		return MildShortage
+	}
+	return NoShortage
+}
+
+// Bears is the worst shortage in which a command may be served. What it finds in the state can change that.
+func (c *Command) Bears() Shortage {
+	switch {
+	case c.GetNamespace() == DirectoryNamespace:
+		return TotalShortage
+	case c.GetStep() != nil:
+		return NoShortage
+	case c.GetIdempotencyKey() != "": // It is kept with the reply.
+		return min(AllBear(c.Effects), SevereShortage)
+	}
+	return AllBear(c.GetEffects())
+}
+
+// AllBear is the worst shortage that each of some effects bears.
+func AllBear(effects []*Effect) Shortage {
+	worst := TotalShortage
+	for _, effect := range effects {
+		if worst = min(worst, effect.Bears()); worst == NoShortage {
+			break
+		}
+	}
+	return worst
+}
+
+// Bears is the worst shortage in which an effect may be applied.
+func (e *Effect) Bears() Shortage {
+	switch kind := e.GetKind().(type) {
+	case *Effect_Delete, *Effect_Ack, *Effect_Extend, *Effect_Erase, *Effect_Retain, *Effect_SyncGroup, *Effect_StopBulk:
+		return TotalShortage
+	case *Effect_Renew:
+		if kind.Renew.GetLease() != 0 {
+			return TotalShortage
+		}
+		return SevereShortage.Bringing(e.SizeVT())
+	case *Effect_Redrive:
+		if kind.Redrive.GetDiscard() {
+			return TotalShortage
+		}
+		return MildShortage
+	case *Effect_Schedule:
+		if kind.Schedule.GetCron() == "" {
+			return TotalShortage
+		}
+	case *Effect_Bulk:
+		return kind.Bulk.Bears()
+	case *Effect_Pop, *Effect_Release, *Effect_EndLease, *Effect_Control, *Effect_SetLimit:
+		return SevereShortage.Bringing(e.SizeVT())
+	case *Effect_Claim, *Effect_ReleaseRuns:
+		return MildShortage
+	case *Effect_Yield, *Effect_Finish, *Effect_Probation:
+		return MildShortage.Bringing(e.SizeVT())
+	}
+	return NoShortage
+}
+
+// Bears is the worst shortage in which a partition may begin its share of the action, which keeps the request.
+func (b *Bulk) Bears() Shortage { return b.TurnsBear().Bringing(b.SizeVT()) }
+
+// TurnsBear is the worst shortage in which the action goes on treating runs.
+func (b *Bulk) TurnsBear() Shortage {
+	switch b.GetAction() {
+	case Bulk_ACTION_DELETE:
+		return TotalShortage
+	case Bulk_ACTION_CANCEL, Bulk_ACTION_TERMINATE, Bulk_ACTION_PAUSE, Bulk_ACTION_RESUME:
+		return SevereShortage.Bringing(len(b.Reason))
+	default:
+		return NoShortage
+	}
+}

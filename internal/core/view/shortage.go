@@ -1,0 +1,44 @@
+package view
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/kv"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/stream"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/core/view/workflow"
+)
+
+// This file tells a leader whose disks are nearly full which shortage each piece of work bears: see api.Shortage.
+
+// Bears is api.Command.Bears, with what the state shows. A repeat adds nothing.
+func (m *Machine) Bears(cmd *api.Command) api.Shortage {
+	switch {
+	case cmd.Step == nil && m.HasAnswer(cmd):
+		return api.TotalShortage
+	case cmd.Step == nil && len(cmd.Effects) == 1:
+		return min(cmd.Bears(), ask(m.tx, stream.Bears, cmd.Effects[0]))
+	}
+	return cmd.Bears()
+}
+
+// ask puts a question to a view between entries. After a failure the answer is zero.
+func ask[Q, A any](tx *state.Tx, question func(*state.Tx, Q) A, about Q) (answer A) {
+	_ = guarded(tx, func() *api.Error {
+		answer = question(tx, about)
+		return nil
+	})
+	return answer
+}
+
+// MessageBears is the worst shortage in which a message from another partition may be taken.
+func (m *Machine) MessageBears(message *viewpb.RelayMessage) api.Shortage {
+	if message.View != viewpb.RelayMessage_VIEW_WORKFLOW {
+		return api.SevereShortage.Bringing(len(message.Body))
+	}
+	m.tx.Enter(message.Namespace)
+	return ask(m.tx, workflow.MessageBears, message.Body)
+}
+
+// goesOnWithoutRoom has the tables whose deadlines may delete data. A bulk action that does not rests by itself.
+func goesOnWithoutRoom(table state.Table) bool { return table == kv.Values || table == workflow.Bulks }
