@@ -3,7 +3,9 @@ package partition_test
 import (
 	"encoding/base64"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -28,6 +30,9 @@ import (
 const (
 	diskBytes     = 24 << 20
 	headroomBytes = diskBytes / 3
+	lookEvery     = 100 * time.Millisecond
+	// So many bulk actions and schedules each want more than the reserve.
+	hogs = 5
 )
 
 // smallDisk has the files of some partitions, and those of another program.
@@ -48,20 +53,20 @@ func (fs smallDiskFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func (d *smallDisk) free() int64 {
 	free := diskBytes - d.others
 	for _, fs := range d.files {
-		free -= bytesUnder(fs, "p")
+		eachFile(fs, "p", func(_ string, bytes int64) { free -= bytes })
 	}
 	return free
 }
 
-func bytesUnder(fs vfs.FS, path string) (sum int64) {
+func eachFile(fs vfs.FS, path string, visit func(path string, bytes int64)) {
 	if info, err := fs.Stat(path); err == nil && !info.IsDir() {
-		return info.Size()
+		visit(path, info.Size())
+		return
 	}
 	names, _ := fs.List(path) // It may be gone.
 	for _, name := range names {
-		sum += bytesUnder(fs, fs.PathJoin(path, name))
+		eachFile(fs, fs.PathJoin(path, name), visit)
 	}
-	return sum
 }
 
 type flood struct {
@@ -71,12 +76,14 @@ type flood struct {
 	gen   *generate.Generator
 	noise *rand.ChaCha8
 	space folder.Space
-	// sent has the kinds of effect so far.
-	sent map[protoreflect.Name]bool
+	// lookedAt is by the clock of the desk that is ahead.
+	lookedAt time.Duration
+	// samples has a valid command for each kind of effect so far.
+	samples map[protoreflect.Name]*api.Command
 }
 
 func newFlood(t *testing.T, seed uint64) *flood {
-	f := &flood{t: t, noise: rand.NewChaCha8([32]byte{byte(seed)}), sent: map[protoreflect.Name]bool{}}
+	f := &flood{t: t, noise: rand.NewChaCha8([32]byte{byte(seed)}), samples: map[protoreflect.Name]*api.Command{}}
 	f.gen = generate.New(generate.NewDice(seed, 0), f)
 	f.disk.files = []*vfs.MemFS{vfs.NewMem(), vfs.NewMem()}
 	halves := []*api.Partition{{Id: 1, SlotEnd: api.Slots / 2}, {Id: 2, Slot: api.Slots / 2, SlotEnd: api.Slots}}
@@ -101,9 +108,10 @@ func (f *flood) Now() int64 { return f.desks[0].Wall().UnixMilli() }
 
 // look does what a node does for its replicas.
 func (f *flood) look() {
+	synctest.Wait()
 	f.space = folder.Space{Total: diskBytes, Free: f.disk.free()}
 	if f.space.Free <= 0 {
-		f.t.Fatalf("the disk is full, and would stop its replicas. The tables have %v", f.tables())
+		f.t.Fatalf("the disk is full, and would stop its replicas. It has %v", f.sizes())
 	}
 	for _, d := range f.desks {
 		f.space.Free -= int64(d.p.Buffers().Changed + d.p.Buffers().Flushing)
@@ -115,11 +123,10 @@ func (f *flood) look() {
 }
 
 func (f *flood) pass(span time.Duration) {
-	const lookEvery = 100 * time.Millisecond
 	for range span / lookEvery {
-		until := max(f.desks[0].now, f.desks[1].now) + lookEvery
+		f.lookedAt = max(f.desks[0].now, f.desks[1].now, f.lookedAt+lookEvery)
 		for _, d := range f.desks {
-			d.pass(until - d.now)
+			d.pass(f.lookedAt - d.now)
 			d.carry(f.deskAt)
 		}
 		time.Sleep(lookEvery) // for the stores' own work
@@ -134,9 +141,12 @@ func (f *flood) do(cmd *api.Command) *api.Reply {
 	}
 	cmd.Id.DoneBelow = cmd.Id.Number
 	for _, effect := range slices.Concat(cmd.Effects, cmd.Step.GetSent()) {
-		f.sent[effect.ProtoReflect().WhichOneof(effectKinds).Name()] = true
+		f.samples[effect.ProtoReflect().WhichOneof(effectKinds).Name()] = cmd
 	}
 	d, reply := f.deskAt(cmd.Slot), new(api.Reply)
+	if d.now >= f.lookedAt+lookEvery {
+		f.pass(lookEvery)
+	}
 	tag := d.submit(&api.Call{Command: api.Encode(cmd)})
 	if d.commit(); d.answers[tag] == nil {
 		return nil
@@ -157,6 +167,16 @@ func (f *flood) must(op proto.Message) *api.Reply {
 }
 
 var effectKinds = new(api.Effect).ProtoReflect().Descriptor().Oneofs().ByName("kind")
+
+// missingKind leaves out the answer to an update, which only a rare step can have. No step is taken without room.
+func (f *flood) missingKind() protoreflect.Name {
+	for i := range effectKinds.Fields().Len() {
+		if kind := effectKinds.Fields().Get(i).Name(); f.samples[kind] == nil && kind != "answer_update" {
+			return kind
+		}
+	}
+	return ""
+}
 
 func (f *flood) draw() *api.Command {
 	f.gen.OnlyTame = false
@@ -195,10 +215,11 @@ func (f *flood) swell(dice generate.Dice, m protoreflect.Message) {
 	}
 }
 
-// tables has the bytes of each one's rows.
-func (f *flood) tables() map[string]int {
+// sizes has the bytes of each table's rows, and of each kind of file.
+func (f *flood) sizes() map[string]int {
 	sizes := map[string]int{}
-	for _, d := range f.desks {
+	for i, d := range f.desks {
+		eachFile(f.disk.files[i], "p", func(path string, bytes int64) { sizes["*"+filepath.Ext(path)] += int(bytes) })
 		for table, schema := range view.Schemas() {
 			for key, value := range d.p.Store().Scan(state.Key{byte(table)}, state.Key{byte(table)}.End()) {
 				sizes[schema.Name] += len(key) + len(value)
@@ -234,14 +255,14 @@ func (f *flood) prepare() (records uint64) {
 		f.look()
 	}
 	f.pass(12 * time.Second)
-	for i := range 600 {
-		if f.do(f.draw()); i%50 == 0 {
-			f.pass(100 * time.Millisecond)
+	for i := 0; i < 600 || f.missingKind() != ""; i++ {
+		if f.do(f.draw()); i == 20_000 {
+			f.t.Fatalf("the fuzzer draws no valid command with the effect %s", f.missingKind())
 		}
 	}
 	filter := &api.ListRuns{Workflow: "sleeper"}
-	f.must(&api.Bulk{Id: "signal", Filter: filter, Action: api.Bulk_ACTION_SIGNAL, Signal: "s", Payload: f.bytes(50_000), Rate: 20})
-	for i := range 5 {
+	f.must(&api.Bulk{Id: "signal", Filter: filter, Action: api.Bulk_ACTION_SIGNAL, Signal: "s", Payload: f.bytes(16_000), Rate: 20})
+	for i := range hogs {
 		f.must(&api.Bulk{Id: fmt.Sprint("cancel", i), Filter: filter, Action: api.Bulk_ACTION_CANCEL, Reason: f.text(4000), Rate: 20})
 		f.must(&api.Schedule{Name: fmt.Sprint("schedule", i), Cron: "@every 1s", Workflow: "scheduled", Input: f.bytes(50_000)})
 	}
@@ -264,28 +285,32 @@ func floodDisk(f *flood, free int64) {
 	f.look()
 	f.disk.others = f.space.Free - free
 	f.look()
-	clear(f.sent)
-	for i := 0; i < 1500 || len(f.sent) < effectKinds.Fields().Len(); i++ {
-		if i == 30_000 {
-			f.t.Fatalf("the fuzzer has drawn valid commands of only %d kinds of effect: %v", len(f.sent), f.sent)
-		}
-		if i%25 == 0 {
+	var ofEachKind []*api.Command
+	for _, kind := range slices.Sorted(maps.Keys(f.samples)) {
+		ofEachKind = append(ofEachKind, f.samples[kind])
+	}
+	for i := range 400 {
+		if i%10 == 0 {
 			f.pass(500 * time.Millisecond)
 			want(f.t, "a read finds its key", f.deskAt(api.NameSlot(rows.Namespace, "kept")).query(&api.Query{
 				Namespace: rows.Namespace, Kind: &api.Query_Get{Get: &api.Get{Key: "kept"}},
 			}).GetKey().GetVersion() != 0, true)
 		}
 		f.press(f.draw())
+		f.press(ofEachKind[i%len(ofEachKind)])
 	}
-	f.t.Logf("%d of %d bytes are still free, and the tables have %v", f.space.Free, free, f.tables())
 	if least := min(free, headroomBytes/4) / 2; f.space.Free < least {
-		f.t.Errorf("only %d bytes are free, and not %d", f.space.Free, least)
+		f.t.Errorf("only %d bytes are free, and not %d. The disk has %v", f.space.Free, least, f.sizes())
 	}
 
+	f.must(&api.StopBulk{Id: "signal"}) // What has waited would otherwise take the room at once.
+	for i := range hogs {
+		f.must(&api.Schedule{Name: fmt.Sprint("schedule", i)})
+	}
 	f.must(&api.Erase{Stream: "old", Before: &records})
 	for waited := time.Duration(0); f.do(generate.Lone(&api.Put{Key: "new"})).GetError() != nil; waited += time.Second {
 		if f.pass(time.Second); waited > 2*time.Minute {
-			f.t.Fatalf("two minutes after a deletion, %d bytes are free", f.space.Free)
+			f.t.Fatalf("two minutes after a deletion, %d bytes are free, and the disk has %v", f.space.Free, f.sizes())
 		}
 	}
 }

@@ -13,24 +13,25 @@ import (
 // measured too late to stop a burst, so whatever may add bytes also waits its turn, at a pace that is counted in the bytes which
 // it writes. journal/design/full-disks.md has the reasons.
 
-// reserve is that pace: a bucket which holds what the disks may be given in a second.
-type reserve struct {
-	// refilledAt is when it will be whole again.
-	refilledAt time.Duration
-}
-
-// The bucket is empty when it lacks all of reserveSpan. Deadlines stop at half of that, so that a wave of them keeps out no command.
-const reserveSpan = time.Second
+// Each kind of work may run so far ahead of that pace. So a wave of deadlines keeps out no command, and nothing keeps out a deletion.
+const (
+	deadlinesLead = 200 * time.Millisecond
+	requestsLead  = 400 * time.Millisecond
+	// What bears a total shortage takes room only in the log, and waits its turn only if it is not light.
+	deletionsLead = 600 * time.Millisecond
+)
 
 func (l *leader) chargeReserve(bytes int) {
 	cost := time.Duration(float64(bytes) / float64(max(l.ReserveRate(), 1)) * float64(time.Second))
-	l.reserve.refilledAt = max(l.reserve.refilledAt, l.host.Mono()) + cost
+	l.chargedUntil = max(l.chargedUntil, l.host.Mono()) + cost
 }
 
-// shortageFor is the group's, but total for whoever may use only a part of the reserve's bucket, once that is gone.
-func (l *leader) shortageFor(part time.Duration) api.Shortage {
+func (l *leader) leadsPaceBy(lead time.Duration) bool { return l.chargedUntil-l.host.Mono() >= lead }
+
+// shortageFor is the group's, but total for work that has used up its lead.
+func (l *leader) shortageFor(lead time.Duration) api.Shortage {
 	shortage, _ := l.Shortage()
-	if shortage != api.NoShortage && l.reserve.refilledAt-l.host.Mono() >= part {
+	if shortage != api.NoShortage && l.leadsPaceBy(lead) {
 		return api.TotalShortage
 	}
 	return shortage
@@ -38,7 +39,7 @@ func (l *leader) shortageFor(part time.Duration) api.Shortage {
 
 // stampShortage tells an entry what its due rows may do.
 func (l *leader) stampShortage(b *batch) {
-	shortage := l.shortageFor(reserveSpan / 2)
+	shortage := l.shortageFor(deadlinesLead)
 	if shortage == api.NoShortage {
 		return
 	}
@@ -52,8 +53,8 @@ func (l *leader) stampShortage(b *batch) {
 // refuseForRoom turns away what the disks have no room for, here or where a step would send it.
 func (l *leader) refuseForRoom(r *Request) bool {
 	var refusal *api.Error
-	if shortage := l.shortageFor(reserveSpan); shortage != api.NoShortage {
-		if r.bears = l.bears(r); r.bears < shortage {
+	if shortage := l.shortageFor(requestsLead); shortage != api.NoShortage {
+		if r.bears = l.bears(r); r.bears < shortage || r.weight > lightBytes && l.leadsPaceBy(deletionsLead) {
 			refusal = l.errDiskFull()
 		}
 	} else if len(l.courier.full) > 0 && r.command.GetStep() != nil {
@@ -92,15 +93,15 @@ func (l *leader) bears(r *Request) api.Shortage {
 	return worst
 }
 
-// withinRoom judges an entry's requests again, since the disks or the reserve's bucket may have changed while they were queued.
+// withinRoom judges an entry's requests again, since the disks or the pace may have changed while they were queued.
 func (l *leader) withinRoom(b *batch, taken []*Request) []*Request {
 	return slices.DeleteFunc(taken, func(r *Request) bool {
 		if l.refuseForRoom(r) {
 			l.turns.settled(r)
 			return true
 		}
-		if r.bears < api.TotalShortage {
-			b.paced = true
+		b.paced = b.paced || r.bears < api.TotalShortage
+		if r.bears < api.TotalShortage || r.weight > lightBytes {
 			l.chargeReserve(r.weight)
 		}
 		return false
@@ -109,7 +110,7 @@ func (l *leader) withinRoom(b *batch, taken []*Request) []*Request {
 
 // awaitsRoom keeps a poll parked that would find work, and has the leader look at its line again.
 func (l *leader) awaitsRoom(r *Request) bool {
-	shortage := l.shortageFor(reserveSpan)
+	shortage := l.shortageFor(requestsLead)
 	waits := shortage != api.NoShortage && r.command.Bears() < shortage
 	if waits {
 		l.promising = append(l.promising, r.topic)

@@ -12,7 +12,7 @@ const (
 	shortPhaseWork = 256 << 10
 	// While deadlines are held back, an entry looks at about passedPerEntry of them, and at none beyond passAheadMs.
 	passedPerEntry = 2048
-	passAheadMs    = 1000
+	passAheadMs    = 400
 )
 
 // Bears tells whether the present entry may do work that bears some shortage. Before format 14 it does all that is due.
