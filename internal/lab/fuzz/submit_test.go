@@ -18,6 +18,9 @@ import (
 // submit logs commands in one entry, some of them as polls, and gives the replies.
 func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply) {
 	e := &viewpb.Entry{DeadlineRows: generate.Pick[uint32](w.Dice, 1, 8, 0), Deductions: w.recount(p), SweepTo: w.scout(p)}
+	if w.commands.Format >= 14 && !w.commands.Programs && w.now/1000%16 == 0 && len(cmds) > 0 { // Deadlines are held back, and go on in later entries.
+		e.ShortOfRoom, e.Shortage = true, uint32(api.TotalShortage)
+	}
 	var logged, polls []*api.Command
 	for _, c := range cmds {
 		w.noteSent(c)
