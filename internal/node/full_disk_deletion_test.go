@@ -1,9 +1,12 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -53,5 +56,61 @@ func TestNearlyFullDisksDeleteRunsAndEraseRecordsInEveryPartition(t *testing.T) 
 	}
 	if !user.isRefusedForRoom() {
 		t.Error("the disk has not stayed full")
+	}
+}
+
+// lineQueue passes on each line of a log, and drops those that nobody awaits.
+type lineQueue chan string
+
+func (l lineQueue) Write(line []byte) (int, error) {
+	select {
+	case l <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+func TestARunsDescriptionAndItsWorkersLogTellOfAFullDisk(t *testing.T) {
+	t.Parallel()
+	var taken atomic.Uint64
+	c := nodetest.Start(t, nodetest.Options{Partitions: 1, Configure: func(_ int, cfg *node.Config) { cfg.FS = smallDisk{vfs.Default, &taken} }})
+	ctx, stop := context.WithCancel(t.Context())
+	sdk, err := keelson.Connect(ctx, keelson.Options{Addr: strings.Join(c.Addrs, ",")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sdk.Close()
+	lines, booking := make(lineQueue, 100), keelson.NewWorkflow[int, int]("booking")
+	worker := keelson.NewWorker(sdk, keelson.WorkerOptions{Logger: slog.New(slog.NewTextHandler(lines, nil))})
+	begun, begin := context.WithCancel(ctx)
+	defer begin()
+	filled := make(chan struct{})
+	booking.Handle(worker, func(run *keelson.Run, n int) (int, error) {
+		return n, run.Call("work", func(context.Context, string) error {
+			begin()
+			<-filled
+			return nil
+		})
+	})
+	if _, err := booking.Start(ctx, sdk, "b", 7); err != nil {
+		t.Fatal(err)
+	}
+	var working sync.WaitGroup
+	defer working.Wait()
+	defer stop()
+	working.Go(func() { _ = worker.Run(ctx) })
+	<-begun.Done()
+	taken.Store(smallDiskBytes * 3 / 4)
+	c.Await("a refusal", connect(t, c.Addrs...).isRefusedForRoom)
+	close(filled)
+
+	const cause = "the disk of node 1 is nearly full"
+	c.Await("the worker's warning", func() bool { return len(lines) > 0 && strings.Contains(<-lines, cause) })
+	if info, err := sdk.DescribeRun(ctx, "b"); err != nil || !strings.Contains(info.DiskFull, cause) {
+		t.Errorf("the run is described as %+v, %v", info, err)
+	}
+	taken.Store(0)
+	if result, err := booking.Await(ctx, sdk, "b"); result != 7 || err != nil {
+		t.Errorf("with room, the run ends with %d, %v", result, err)
 	}
 }

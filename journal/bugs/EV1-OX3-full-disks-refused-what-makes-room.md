@@ -4,17 +4,19 @@ Found by two independent tests of the fix for full disks (EV1 and OX3). Removing
 
 **Cause.** Every message from another partition was refused, whether or not it added data.
 
-**Fix.** Only batches with data are. Since messages come in order, a leader takes some of those too, up to its share of an eighth of the headroom.
+**Fix.** Only batches with data are. Messages come in order, since cancels, probes and a limit's counts rely on that, so one with data held up all behind it.
+A sender that is refused now refuses the steps which would send that partition more data, and says so in its batches. The receiver then takes
+what was on its way, from its leeway. An empty batch each second asks whether there is room again. See [full disks](../design/full-disks.md).
 
-**Left.** A partition with room that goes on sending data uses that up, and its later messages then wait. Each new leader has a new share.
+**Cost.** Runs of any partition wait at a step that sends data to a full one. Before, they went on, and their messages piled up.
+
+**Left.** If the leeway is gone before that data has arrived, as when another program fills the disk, later messages wait behind it until there is room.
+Schedules go on sending starts, and can use the leeway up. `TestADeleteReachesADiskWithoutLeewayBehindData` is expected to fail.
 
 **A repeat** of a keyed write, a signal, an update or a start was told `overloaded` and "not applied", though its first copy had applied. It now gets its true answer.
 
-**Tests.** `TestANearlyFullDiskTakesMessagesWithoutData`, `TestANearlyFullDiskTakesOnlyALittleDataInMessages` and `TestARepeatIsAnsweredOnANearlyFullDisk`.
-
-**Why the rest stays.** Cancels, probes and a limit's counts rely on the order of messages, so none may overtake. A sender could refuse the steps that send
-data to a full partition, but one full disk would then stop runs everywhere. That was not built. `TestADeleteReachesANearlyFullDiskBehindData` is expected to fail.
+**Tests.** `TestANearlyFullDiskTakesMessagesWithoutData`, `TestADeleteReachesANearlyFullDiskBehindData`, `TestDataThatIsOnItsWayDoesNotTouchTheReserve` and `TestARepeatIsAnsweredOnANearlyFullDisk`.
 
 **Limits.** One full partition stops a limit everywhere, since its runs take no steps but keep their permits, as those of a partition that is down do.
 In the open check, 9 runs ended under a limit and 45 without one. To free those permits would let more runs be under way than the limit allows.
-By the code, asks also wait behind data if the full partition has the gate.
+To turn grants down until there is room was weighed and not built: it loses the order of the line, also where all disks are full and nobody gains.

@@ -610,6 +610,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [EV2-refused-writes-kept-out-reads](EV2-refused-writes-kept-out-reads.md) | On nearly full disks, refused puts kept out the reads and deletes of their node's other callers |
 | [DK3-a-full-disk-never-followed-the-deletions](DK3-a-full-disk-never-followed-the-deletions.md) | One full disk of three stayed full after all data was deleted |
 | [EV1-OX3-full-disks-refused-what-makes-room](EV1-OX3-full-disks-refused-what-makes-room.md) | Nearly full disks refused a limit's permits, so the backlog that filled them could never be worked off |
+| [SE5-actions-by-uid-filled-a-nearly-full-disk](SE5-actions-by-uid-filled-a-nearly-full-disk.md) | Terminating many runs from the console filled a nearly full disk |
+| [SE7-a-bulk-signal-went-on-until-the-disk-was-full](SE7-a-bulk-signal-went-on-until-the-disk-was-full.md) | A bulk signal went on until every disk was full |
+| [SE8-new-groups-filled-a-nearly-full-disk](SE8-new-groups-filled-a-nearly-full-disk.md) | New consumer groups filled a nearly full disk |
+| [SH3-a-split-filled-a-nearly-full-disk](SH3-a-split-filled-a-nearly-full-disk.md) | A split filled nearly full disks for good |
 | [failed-cuts-used-up-the-copies](failed-cuts-used-up-the-copies.md) | After 16 failed cuts within 30 s, a good cut left no copy, and its backup failed |
 | [a-restore-applied-the-retention-at-once](a-restore-applied-the-retention-at-once.md) | A restore deleted an old backup's ended runs and records before anybody could raise the retention |
 | [a-vouch-and-a-recovery-broke-off-at-a-cut-link](a-vouch-and-a-recovery-broke-off-at-a-cut-link.md) | A vouch for all and a recovery broke off at a cut link |

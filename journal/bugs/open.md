@@ -22,7 +22,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-bugs` shows these, and [the known issues](../../docs/known-issues.md) name the tests. A test shows only the first
 sentence of its line.
 
-- EV1\*: On nearly full disks, messages that would make room still wait behind those of a partition that goes on sending data, which is new in format 12. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
+- EV1\*: Once a disk's leeway is gone, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
 - KN27\*: Two quick kills quarantine a sound replica for five seconds. A quarantined directory, or four kills in one entry, need an operator
 - KN28\*: Parallel signals of over 9 MiB in all block their run. In a full history, so does any step of a branch but a child's start or its wait

@@ -113,6 +113,7 @@ In about the order of the work.
 | [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |
 | [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
 | [Flows of deadlines, and retry budgets](flows.md) | One backlog delays no other's deadlines, and a dead service gets few retries. |
+| [Full disks](full-disks.md) | Each piece of work bears some shortage of room, by default none. What is served in one is paced by the bytes that it writes. |
 | [The cost of the disk](disk-cost.md) | Large values go to blob files, flushes are paced, and retention deletes runs without reading them. |
 | [Heavy reads](heavy-reads.md) | A list gets 250 µs of the loop at a time. Why the p99 drifts over an hour is still open. |
 | [Long runs](long-runs.md) | A leader says where a slow entry's time went. Compactions are spread out, and a busy heap is not given back. Reading ahead and short time slices lost. |

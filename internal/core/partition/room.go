@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
@@ -84,7 +85,7 @@ func (l *leader) bears(r *Request) api.Shortage {
 	}
 	worst := api.TotalShortage
 	for _, message := range batch.Messages {
-		worst = min(worst, l.views.MessageBears(message))
+		worst = min(worst, view.MessageBears(message))
 	}
 	// Messages come in order, so the data that was on its way when the disks filled would hold up all that could make room.
 	if batch.Draining {

@@ -219,6 +219,15 @@ func TestABulkActionWaitsForTheRoomThatItsTurnsNeed(t *testing.T) {
 	}
 }
 
+func TestABulkActionThatHasBegunReachesAPartitionThatHasOnlyItsReserve(t *testing.T) {
+	p := newTrip(t)
+	p.site.fillDisk(api.SevereShortage)
+	p.home.beginBulk(&api.Bulk{Id: "b", Action: api.Bulk_ACTION_CANCEL, Filter: &api.ListRuns{Workflow: "w"}, Reason: strings.Repeat("x", 4000)})
+	p.pass(time.Second)
+	shares := p.site.query(&api.Query{Slot: api.Slots / 2, SlotEnd: api.Slots, Kind: &api.Query_ListBulks{ListBulks: new(api.ListBulks)}})
+	want(t, "its shares there", len(shares.GetListBulks().Bulks), 1)
+}
+
 func TestTheTurnsOfABulkActionDoNotWriteItsRequestAgain(t *testing.T) {
 	const runs, rate = 50, 25
 	d := newDesk(t)

@@ -48,11 +48,6 @@ func (v frozenViews) Bears(cmd *api.Command) api.Shortage {
 	return cmd.Bears()
 }
 
-// MessageBears goes by size alone, since the messages of that format are not those of the live views.
-func (frozenViews) MessageBears(message *viewpb.RelayMessage) api.Shortage {
-	return api.SevereShortage.Bringing(len(message.Body))
-}
-
 func (frozenViews) ForeseeNext([][]byte) {}
 
 func (frozenViews) InCrew(string, uint64, uint64) (belongs, dozes bool) { return false, false }

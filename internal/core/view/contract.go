@@ -39,7 +39,6 @@ type StateMachine interface {
 	NextChores() (bySettings, local int64)
 	HasAnswer(cmd *api.Command) bool
 	Bears(cmd *api.Command) api.Shortage
-	MessageBears(message *viewpb.RelayMessage) api.Shortage
 	EstimateWork(poll *api.Command) int
 	HasReadyJob(poll *api.Command) bool
 	CountWoken(poll *api.Command) int

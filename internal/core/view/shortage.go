@@ -23,7 +23,7 @@ func (m *Machine) Bears(cmd *api.Command) api.Shortage {
 }
 
 // ask puts a question to a view between entries. After a failure the answer is zero.
-func ask[Q, A any](tx *state.Tx, question func(*state.Tx, Q) A, about Q) (answer A) {
+func ask[A any](tx *state.Tx, question func(*state.Tx, *api.Effect) A, about *api.Effect) (answer A) {
 	_ = guarded(tx, func() *api.Error {
 		answer = question(tx, about)
 		return nil
@@ -32,12 +32,11 @@ func ask[Q, A any](tx *state.Tx, question func(*state.Tx, Q) A, about Q) (answer
 }
 
 // MessageBears is the worst shortage in which a message from another partition may be taken.
-func (m *Machine) MessageBears(message *viewpb.RelayMessage) api.Shortage {
+func MessageBears(message *viewpb.RelayMessage) api.Shortage {
 	if message.View != viewpb.RelayMessage_VIEW_WORKFLOW {
 		return api.SevereShortage.Bringing(len(message.Body))
 	}
-	m.tx.Enter(message.Namespace)
-	return ask(m.tx, workflow.MessageBears, message.Body)
+	return workflow.MessageBears(message.Body)
 }
 
 // goesOnWithoutRoom has the tables whose deadlines may delete data. A bulk action that does not rests by itself.

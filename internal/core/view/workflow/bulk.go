@@ -209,14 +209,6 @@ func (b *bulk) restMs() int64 {
 	return min(max(b.tx.Now-max(b.NextUs/1000, b.CameAtMs), firstBulkRestMs), longestBulkRestMs)
 }
 
-// orderBears is the worst shortage in which an order may be taken. One that this partition has had before adds nothing to its share.
-func orderBears(tx *state.Tx, order *pb.BulkOrder) api.Shortage {
-	if loadBulk(tx, order.Bulk.GetId()).Order.GetCreatedAtMs() >= order.CreatedAtMs {
-		return max(order.Bulk.Bears(), api.SevereShortage)
-	}
-	return order.Bulk.Bears()
-}
-
 func (b *bulk) graceMs() int64 {
 	if b.Slot == 0 {
 		return 0

@@ -21,15 +21,15 @@ func IsRepeat(tx *state.Tx, effect *api.Effect) bool {
 }
 
 // MessageBears is the worst shortage in which a message may be taken. One that is no data ends work, or tells of its end.
-func MessageBears(tx *state.Tx, body []byte) api.Shortage {
+func MessageBears(body []byte) api.Shortage {
 	var m pb.Message
 	switch {
 	case m.UnmarshalVTUnsafe(body) != nil, m.GetNotice().GetStart() != nil:
 		return api.NoShortage
 	case m.GetSent() != nil:
 		return m.GetSent().Bears()
-	case m.GetBulk() != nil:
-		return orderBears(tx, m.GetBulk())
+	case m.GetBulk() != nil: // The first partition has taken it, so it must reach all. Its turns wait by themselves.
+		return max(m.GetBulk().Bulk.Bears(), api.SevereShortage)
 	}
 	return min(api.AllBear(m.GetRequest().GetEffects()), api.SevereShortage.Bringing(len(body)))
 }
