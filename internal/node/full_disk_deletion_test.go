@@ -59,17 +59,6 @@ func TestNearlyFullDisksDeleteRunsAndEraseRecordsInEveryPartition(t *testing.T) 
 	}
 }
 
-// lineQueue passes on each line of a log, and drops those that nobody awaits.
-type lineQueue chan string
-
-func (l lineQueue) Write(line []byte) (int, error) {
-	select {
-	case l <- string(line):
-	default:
-	}
-	return len(line), nil
-}
-
 func TestARunsDescriptionAndItsWorkersLogTellOfAFullDisk(t *testing.T) {
 	t.Parallel()
 	var taken atomic.Uint64
@@ -80,7 +69,7 @@ func TestARunsDescriptionAndItsWorkersLogTellOfAFullDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer sdk.Close()
-	lines, booking := make(lineQueue, 100), keelson.NewWorkflow[int, int]("booking")
+	lines, booking := make(logLines, 100), keelson.NewWorkflow[int, int]("booking")
 	worker := keelson.NewWorker(sdk, keelson.WorkerOptions{Logger: slog.New(slog.NewTextHandler(lines, nil))})
 	begun, begin := context.WithCancel(ctx)
 	defer begin()
