@@ -89,6 +89,9 @@ func newFlood(t *testing.T, seed uint64) *flood {
 	halves := []*api.Partition{{Id: 1, SlotEnd: api.Slots / 2}, {Id: 2, Slot: api.Slots / 2, SlotEnd: api.Slots}}
 	for i, p := range halves {
 		f.desks = append(f.desks, openDesk(t, replica.Config{Group: p.Id, FS: smallDiskFS{f.disk.files[i], &f.disk}}, halves...))
+		settings := api.DefaultSettings() // Short retentions bring the chores within the test.
+		settings.RunRetentionMs, settings.IdempotencyRetentionMs, settings.WatchWindowMs = 10_000, 10_000, 5000
+		f.desks[i].p.SetLayout(&api.Layout{Version: 2, Configured: 2, Settings: settings, Partitions: halves})
 	}
 	f.look()
 	return f
