@@ -32,10 +32,10 @@ func (l *leader) leadsPaceBy(lead time.Duration) bool { return l.chargedUntil-l.
 // shortageFor is the group's, but total for work that has used up its lead.
 func (l *leader) shortageFor(lead time.Duration) api.Shortage {
 	shortage, _ := l.Shortage()
-	if shortage != api.NoShortage && l.leadsPaceBy(lead) {
+	if shortage != 0 && l.leadsPaceBy(lead) {
 		return api.TotalShortage
 	}
-	return shortage
+	return min(api.Shortage(shortage), api.TotalShortage)
 }
 
 // stampShortage tells an entry what its due rows may do.
@@ -146,7 +146,7 @@ func (l *leader) describeRoom(namespace string, run *api.RunInfo) {
 	if run.Status != api.RunStatus_RUN_STATUS_RUNNING && run.Status != api.RunStatus_RUN_STATUS_READY {
 		return
 	}
-	if shortage, _ := l.Shortage(); shortage != api.NoShortage {
+	if shortage, _ := l.Shortage(); shortage != 0 {
 		run.DiskFull = l.errDiskFull().Message
 	} else if slot, held := l.heldUp[runName{namespace, run.RunId}]; held && l.courier.fullAt(slot) != nil {
 		run.DiskFull = l.courier.fullAt(slot).why

@@ -16,7 +16,7 @@ import (
 )
 
 func (d *desk) fillDisk(shortage api.Shortage) {
-	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: shortage, ReserveRate: 1 << 20})
+	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: replica.Shortage(shortage), ReserveRate: 1 << 20})
 }
 
 func (d *desk) codeOf(cmd *api.Command) api.Code {
@@ -274,7 +274,7 @@ func TestAWaveOfTimersKeepsToTheReservesPaceAndKeepsOutNoTermination(t *testing.
 	const runs, rate = 3000, 100_000
 	d := newDesk(t)
 	d.startMany(runs, &api.Start{Workflow: "w", DelayMs: 5000, Input: make([]byte, 300)})
-	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: api.SevereShortage, ReserveRate: rate})
+	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: replica.Shortage(api.SevereShortage), ReserveRate: rate})
 	d.pass(4 * time.Second)
 	written := d.countWritten()
 	for i := range 4 {

@@ -3,7 +3,6 @@ package replica
 import (
 	"sort"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/storage/store"
 )
@@ -39,7 +38,7 @@ const (
 
 func (r *Replica) putsOffFlush() bool {
 	newTable := r.members.GetAt().GetIndex() > r.flusher.flushed
-	return r.rest.amongMany && !r.forks.eager && !newTable && r.disk.Shortage == api.NoShortage &&
+	return r.rest.amongMany && !r.forks.eager && !newTable && r.disk.Shortage == 0 &&
 		r.ticks < r.flusher.dueTick+smallFlushTicks && r.log.BytesAfter(r.flusher.flushed) < smallReplayBytes
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/storage/raftlog"
 )
@@ -23,7 +22,7 @@ func TestTheFlushOfANewTableOrOnAFullDiskIsNotPutOff(t *testing.T) {
 			t.Errorf("with a table at 5 and a flush at %d, putting the next off is %t", flushed, !want)
 		}
 	}
-	if r.flusher.flushed, r.disk.Shortage = 5, api.MildShortage; r.putsOffFlush() {
+	if r.flusher.flushed, r.disk.Shortage = 5, 1; r.putsOffFlush() {
 		t.Error("a flush is put off on a nearly full disk")
 	}
 }

@@ -1,10 +1,9 @@
 package replica
 
-import (
-	"math"
+import "math"
 
-	"keelson.dev/keelson/api"
-)
+// Shortage says how full a disk is: 0 if it has room, and otherwise the higher the fuller.
+type Shortage uint8
 
 // DiskLimits lower those of the Config, for a replica that shares a disk with others.
 type DiskLimits struct {
@@ -12,8 +11,8 @@ type DiskLimits struct {
 	KeepLog, ExtraLog int64
 	// Snapshot bounds what is fetched of one.
 	Snapshot int64
-	// Shortage says how full the disk is.
-	Shortage api.Shortage
+	// Shortage is above 0 once the disk should take no more of clients' data.
+	Shortage Shortage
 	// ReserveRate is how many bytes the replica may add in a second, in a shortage.
 	ReserveRate int64
 	// KeepFree is the room on the disk that work which can wait must leave.
@@ -28,7 +27,7 @@ func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
 		return 0
 	}
 	r.store.KeepFree(limits.KeepFree)
-	r.store.SetCramped(limits.Shortage != api.NoShortage)
+	r.store.SetCramped(limits.Shortage != 0)
 	r.log.FitInto(limits.KeepLog)
 	if r.log.BytesAfter(r.flusher.flushed)-r.log.BytesAfter(r.applied.index) > max(limits.KeepLog, smallReplayBytes) {
 		r.flusher.dueTick = min(r.flusher.dueTick, r.ticks)
@@ -42,19 +41,15 @@ func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
 
 // Shortage is the worst that a leader has no majority without, and the node of a voter that has it.
 // So the group keeps a majority that can open, change its members and delete, and one full disk of three stops nothing.
-func (r *Replica) Shortage() (worst api.Shortage, node NodeID) {
-	for ; worst < api.TotalShortage; worst++ {
-		worse := r.worseThan(worst)
-		if worse == 0 {
-			break
-		}
-		node = worse
+func (r *Replica) Shortage() (worst Shortage, node NodeID) {
+	for worse := r.worseThan(0); worse != 0; worse = r.worseThan(worst) {
+		worst, node = worst+1, worse
 	}
 	return worst, node
 }
 
 // worseThan names a voter's node whose shortage is worse, if the leader has no majority without such. Otherwise it is 0.
-func (r *Replica) worseThan(shortage api.Shortage) (short NodeID) {
+func (r *Replica) worseThan(shortage Shortage) (short NodeID) {
 	lead := 1
 	if r.disk.Shortage > shortage {
 		lead, short = -1, r.cfg.Node

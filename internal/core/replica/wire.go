@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
@@ -39,9 +38,9 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	}
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
-		p.heardAt, p.applied, p.knows, p.shortage = r.ticks, w.Applied, w.Knows, api.NoShortage
+		p.heardAt, p.applied, p.knows, p.shortage = r.ticks, w.Applied, w.Knows, 0
 		if w.ShortOfRoom {
-			p.shortage = max(api.Shortage(w.Shortage), api.MildShortage)
+			p.shortage = max(Shortage(w.Shortage), 1)
 		}
 		p.rows.asks = w.WantsRows != 0 && w.WantsRows == r.cfg.Rows.Build
 		if raftpb.MessageType(w.Type) == raftpb.MsgAppResp {
@@ -87,7 +86,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	w := toWire(m)
 	w.Applied, w.Knows = r.applied.index, r.cfg.Knows
-	w.ShortOfRoom, w.Shortage = r.disk.Shortage != api.NoShortage, uint32(r.disk.Shortage)
+	w.ShortOfRoom, w.Shortage = r.disk.Shortage != 0, uint32(r.disk.Shortage)
 	w.FromIncarnation, w.ToIncarnation, w.Refusals = r.incarnationOf(w.From), r.incarnationOf(w.To), r.cfg.Refusals.count()
 	if r.soft.RaftState == raft.StateFollower && r.asksForRows() {
 		w.WantsRows = r.cfg.Rows.Build

@@ -51,7 +51,7 @@ func diskLimits(space folder.Space, replicas, all, own int64) replica.DiskLimits
 		KeepLog:  max(budget/replicas, (budget-all+own)/2),
 		ExtraLog: max((spare+own)/2, headroom/2/replicas),
 		Snapshot: space.Free + headroom/2, // The ballast makes way for it.
-		Shortage: space.Shortage(),
+		Shortage: replica.Shortage(space.Shortage()),
 		// All replicas together then take three seconds to use up the leeway, and as long for the reserve.
 		ReserveRate: headroom / 8 / replicas,
 		KeepFree:    space.Reserve(),
