@@ -41,6 +41,13 @@ func (v frozenViews) HasReadyJob(poll *api.Command) bool {
 	return !v.Sweeping() && v.EstimateWork(poll) > 0
 }
 
+func (v frozenViews) Bears(cmd *api.Command) api.Shortage {
+	if cmd.Step == nil && v.HasAnswer(cmd) {
+		return api.TotalShortage
+	}
+	return cmd.Bears()
+}
+
 func (frozenViews) ForeseeNext([][]byte) {}
 
 func (frozenViews) InCrew(string, uint64, uint64) (belongs, dozes bool) { return false, false }

@@ -38,7 +38,7 @@ const (
 
 func (r *Replica) putsOffFlush() bool {
 	newTable := r.members.GetAt().GetIndex() > r.flusher.flushed
-	return r.rest.amongMany && !r.forks.eager && !newTable && !r.disk.Short &&
+	return r.rest.amongMany && !r.forks.eager && !newTable && r.disk.Shortage == 0 &&
 		r.ticks < r.flusher.dueTick+smallFlushTicks && r.log.BytesAfter(r.flusher.flushed) < smallReplayBytes
 }
 
