@@ -10,12 +10,19 @@ import (
 // After a loss, operators send what was lost again under its idempotency key. The runs that this starts must make their calls under
 // the keys that they had, so their origin comes from the request's key. But a key that has been forgotten may name another request.
 //
-// So time is divided into periods as long as the retention of keys, and the origin has the period too. No key names two requests
-// within one. If a new period has begun since the entries were lost, nothing tells which of the two a request had.
+// So time is divided into days, or periods as long as a shorter retention of keys, and the origin has the period too. No key names
+// two requests within one. If a new period has begun since the entries were lost, nothing tells which of the two a request had.
 // journal/design/keys-of-keyed-starts.md has the alternatives.
 
+const maxPeriodMs = 24 * 60 * 60 * 1000
+
+// KeyPeriodMs is for how long a key must be remembered if KeyedOrigin is to be given it.
+func (tx *Tx) KeyPeriodMs() int64 {
+	return min(max(tx.Settings().GetIdempotencyRetentionMs(), 1), maxPeriodMs)
+}
+
 func (tx *Tx) periodAt(ms int64) *viewpb.KeyPeriod {
-	length := max(tx.Settings().GetIdempotencyRetentionMs(), 1)
+	length := tx.KeyPeriodMs()
 	return &viewpb.KeyPeriod{FromMs: ms - ms%length, LengthMs: length}
 }
 
@@ -27,7 +34,8 @@ func (tx *Tx) noteLostPeriod(lastKeptMs, atMs int64) {
 }
 
 func (tx *Tx) maySendAgainAt(ms int64) bool {
-	return tx.head.LostPeriod != nil && ms <= tx.head.LastLossMs+tx.head.LostPeriod.LengthMs
+	lost := tx.head.LostPeriod
+	return lost != nil && ms <= tx.head.LastLossMs+max(lost.LengthMs, tx.Settings().GetIdempotencyRetentionMs())
 }
 
 // KeyedOrigin is that of a request with an idempotency key. mayRepeat says that a loss has come within the retention of keys,
@@ -49,10 +57,10 @@ func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, mayRepeat, mayHaveM
 // keyedOriginBytes is fewer than any other origin has, so JobOrigin can be told by its length.
 const keyedOriginBytes = 16
 
-// JobOrigin is for a push without a run id, among the effects of a request with a KeyedOrigin. Its run is named by the job's number,
-// which a repeat has otherwise. So the origin is the job's alone, and that name does not go into the run's keys.
-func (tx *Tx) JobOrigin(keyed []byte, effect int) []byte {
-	return binary.BigEndian.AppendUint16(append(tx.Scratch(len(keyed)+2), keyed...), uint16(effect))
+// JobOrigin is for a push without a run id, among the effects of a request with a KeyedOrigin. A repeat gives the job another
+// number, so its run is named by this origin, which is the job's alone.
+func (tx *Tx) JobOrigin(keyed []byte, pushesBefore int) []byte {
+	return binary.BigEndian.AppendUint16(append(tx.Scratch(len(keyed)+2), keyed...), uint16(pushesBefore))
 }
 
 // IsJobOrigin tells whether JobOrigin has made one.

@@ -12,11 +12,24 @@ import (
 
 func (r *run) saysCompensationFailed() bool {
 	// The words of a terminate are an operator's.
-	if r.Ending.UndoError != nil || r.tx.HasFormat(14) && r.Ending.Status == api.RunStatus_RUN_STATUS_TERMINATED {
+	if r.tx.HasFormat(14) && r.Ending.Status == api.RunStatus_RUN_STATUS_TERMINATED {
 		return false
 	}
 	why := r.Ending.Failure
-	return strings.Contains(why.GetMessage(), api.CompensationFailedWords) || why.HasCause(api.CompensationFailedCode)
+	says := strings.Contains(why.GetMessage(), api.CompensationFailedWords) || why.HasCause(api.CompensationFailedCode)
+	return says && (r.Ending.UndoError == nil || r.hasJoinWithoutReport())
+}
+
+// hasJoinWithoutReport tells whether losers have compensated before the run's format or its worker had reports.
+func (r *run) hasJoinWithoutReport() bool {
+	events := r.events()
+	r.tx.Spend(len(events) * eventWork)
+	for _, join := range undoneBy(events) {
+		if !join.UndoReported {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *run) listErrorInWords() {

@@ -39,13 +39,15 @@ func (r *run) noteIfCompensationFails(e *api.Event) {
 
 // listUndoneWork is for the end of a run or of a generation.
 func (r *run) listUndoneWork() {
-	if r.Ending.GetUndoError() != "" {
-		r.listOwnError()
-	}
-	if r.saysCompensationFailed() {
+	if r.saysCompensationFailed() { // The words have the run's own error too.
 		r.listErrorInWords()
-	} else if r.HasFailedCompensation {
-		r.listFailedStep()
+	} else {
+		if r.Ending.GetUndoError() != "" {
+			r.listOwnError()
+		}
+		if r.HasFailedCompensation {
+			r.listFailedStep()
+		}
 	}
 	if r.isListedByTerminate() {
 		r.recordOpenCompensations()

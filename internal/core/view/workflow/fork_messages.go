@@ -30,6 +30,11 @@ func (r *run) checkCopiedMessages(copied, rest []*api.Event) *api.Error {
 	case r.Heir != "" && r.isUnusedSignal(last):
 		return refuse(last, "a signal that has passed to its fork "+r.Heir, "or fork that one")
 	}
+	if r.ended() && r.Ending.Failure != nil && r.Heir == "" {
+		if listed := r.canceledSignals(slices.Clone(copied)); len(listed) > 0 {
+			return refuse(listed[0], "a signal that its cancel has listed as in doubt", "or from before the step that was canceled")
+		}
+	}
 	if wait := unansweredUpdate(copied); wait != nil {
 		return refuse(wait, "an update whose caller hears only of that run", "or from after the answer")
 	}

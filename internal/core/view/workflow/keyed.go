@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"slices"
+	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -16,13 +17,37 @@ type Keyed struct {
 
 func mayLeadToRun(effect *api.Effect) bool { return mayStartRun(effect) || effect.GetPush() != nil }
 
+// keyOf gives the key by which a request applies once: its own, that of a transaction, or that of the signal which is all of it.
+// The last is kept with its run, and so may be forgotten within a period. It is then not lasting.
+func keyOf(tx *state.Tx, cmd *api.Command) (key string, lasting bool) {
+	if cmd.IdempotencyKey != "" {
+		return cmd.IdempotencyKey, true
+	}
+	for _, effect := range cmd.Effects {
+		if put := effect.GetPut(); strings.HasPrefix(put.GetKey(), api.OncePrefix) {
+			return "\x00" + put.Key, put.TtlMs == 0 || put.TtlMs >= tx.KeyPeriodMs()
+		}
+	}
+	if s := cmd.Effects[0].GetSignal(); len(cmd.Effects) == 1 && s != nil && isKeyed(s) {
+		return strings.Join([]string{"", s.RunId, s.Name, s.Key, s.UpdateId}, "\x00"), tx.Settings().RunRetentionMs >= tx.KeyPeriodMs()
+	}
+	return "", false
+}
+
 // KeyedOf takes a request for a repeat of a lost one until its namespace has been released.
 func KeyedOf(tx *state.Tx, cmd *api.Command) Keyed {
-	if cmd.IdempotencyKey == "" || !tx.HasFormat(14) || !slices.ContainsFunc(cmd.Effects, mayLeadToRun) {
+	if !tx.HasFormat(14) || !slices.ContainsFunc(cmd.Effects, mayLeadToRun) {
+		return Keyed{}
+	}
+	key, lasting := keyOf(tx, cmd)
+	if key == "" {
 		return Keyed{}
 	}
 	route, _ := cmd.Site() // The command has passed its check.
-	origin, mayRepeat, mayHaveMoved := tx.KeyedOrigin(route, cmd.IdempotencyKey)
+	origin, mayRepeat, mayHaveMoved := tx.KeyedOrigin(route, key)
+	if !lasting {
+		origin, mayHaveMoved = nil, true
+	}
 	// A client's own retry is in doubt whenever it comes.
 	repetition := tx.Repetition
 	if repetition == nil && mayRepeat && !isReleased(tx, "", tx.LossAt(tx.LastLoss())) {
@@ -37,10 +62,18 @@ func KeyedOf(tx *state.Tx, cmd *api.Command) Keyed {
 // Enter sets the origin of the next of a request's effects, if that is one of Keyed's.
 func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
 	switch {
-	case k.origin == nil || !mayLeadToRun(effects[i]):
+	case k.origin == nil && k.repetition == nil || !mayLeadToRun(effects[i]):
+	case k.origin == nil:
+		tx.Repetition = k.repetition
 	case mayStartRun(effects[i]):
 		tx.Origin, tx.Repetition = OriginOf(k.origin, nil, effects, i), k.repetition
 	default:
-		tx.Origin, tx.Repetition = tx.JobOrigin(k.origin, i), k.repetition
+		pushes := 0
+		for _, earlier := range effects[:i] {
+			if earlier.GetPush() != nil {
+				pushes++
+			}
+		}
+		tx.Origin, tx.Repetition = tx.JobOrigin(k.origin, pushes), k.repetition
 	}
 }

@@ -151,7 +151,7 @@ func (r *run) conclude() {
 	r.giveUpOnFirstSignal()
 	r.tellFollowers()
 	r.leaveParent()
-	r.returnSignalKeys()
+	r.handBackSignals()
 	r.tx.Wake(endTopic(r.tx, r.id))
 	r.beginNext()
 }

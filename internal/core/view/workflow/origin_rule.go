@@ -10,9 +10,6 @@ func incarnationOf(origin []byte, id string) []byte { return appendIncarnation(n
 
 func appendIncarnation(to, origin []byte, id string) []byte {
 	bare, _ := state.CutNamed(origin)
-	if state.IsJobOrigin(origin) {
-		id = ""
-	}
 	return appendHash(to, bare, id)
 }
 

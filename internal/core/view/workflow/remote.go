@@ -258,7 +258,7 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 		err := checkUnbound(tx, kind.Signal)
 		if err == nil {
 			r, signal := readerOf(tx, kind.Signal)
-			_, err = r.signal(signal)
+			_, err = deliverTo(r, signal, kind.Signal)
 		}
 		if err == nil {
 			return

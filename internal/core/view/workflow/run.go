@@ -34,10 +34,10 @@ type run struct {
 	predecessor *run
 	// lastApart is the outcome of a wait that this operation has last stored apart.
 	lastApart *pb.Arrival
+	// handedBack is set between the end of a stand-in and its save.
+	handedBack *handedBack
 	// isSending leaves the run's end to the next save, since its parent must wait for what it is about to send.
 	isSending bool
-	// passedStart came with the signal that this fork is about to get in another run's place.
-	passedStart *pb.PendingStart
 }
 
 // indexState is what rows other than its own say about a run. save compares it before and after, and writes the difference.
@@ -232,6 +232,10 @@ func (r *run) save() {
 	}
 	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
 		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
+	}
+	if back := r.handedBack; back != nil {
+		r.handedBack = nil
+		back.deliver(r.tx)
 	}
 	if len(r.outbox) > 0 {
 		sendNotice(r.tx, r.outbox...)

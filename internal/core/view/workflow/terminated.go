@@ -8,7 +8,7 @@ import (
 
 // A terminated member counts as work that may still act until it has left, since it tells of its remnants only once the order has
 // arrived. One that has completed by then passes no order on, and may stay for runs that do not end by themselves. So it answers
-// that it is spared, and only its remnants count from then on.
+// that it is spared, and only its remnants count from then on. So does one that has nothing but spared members left.
 
 // countTerminated is for a scope whose members are all about to be terminated.
 func (s *scope) countTerminated() {
@@ -36,10 +36,23 @@ func (s *scope) hasTerminatedMembers() bool {
 	return len(keys) > 0 || gaveUpAt != nil
 }
 
-func takeSpared(tx *state.Tx, m *pb.Membership) {
+func sparedMessage(m *pb.Membership) *pb.Message {
+	return noticeMessage(&pb.Notice{Membership: m, Kind: &pb.Notice_Spared{Spared: true}}, nil)
+}
+
+// tellIfSpared is for the scope of a member that has passed a termination on, and may stay only for members that are spared.
+// It follows tellOfRemnants.
+func (s *scope) tellIfSpared() []*pb.Message {
+	if s == nil || s.Membership == nil || s.Terminated == nil || *s.Terminated > 0 {
+		return nil
+	}
+	return []*pb.Message{sparedMessage(s.Membership)}
+}
+
+func takeSpared(tx *state.Tx, m *pb.Membership) (further []*pb.Message) {
 	member := new(pb.Member)
 	if !tx.Load(memberKey(tx, m), member) || member.Spared {
-		return
+		return nil
 	}
 	s := loadScope(tx, m.Slot, m.Scope)
 	s.uncountTerminated(m, member)
@@ -49,4 +62,5 @@ func takeSpared(tx *state.Tx, m *pb.Membership) {
 	if s.save(); s.freesLosers() {
 		s.wakeRun()
 	}
+	return s.tellIfSpared()
 }

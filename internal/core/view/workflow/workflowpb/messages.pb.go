@@ -690,7 +690,6 @@ type Notice struct {
 	//	*Notice_Aftermath
 	//	*Notice_HasRemnants
 	//	*Notice_Spared
-	//	*Notice_SignalKeys
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
 	// With those three, and with the start of a child that is not detached.
 	Membership *Membership `protobuf:"bytes,14,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -932,15 +931,6 @@ func (x *Notice) GetSpared() bool {
 	return false
 }
 
-func (x *Notice) GetSignalKeys() []byte {
-	if x != nil {
-		if x, ok := x.Kind.(*Notice_SignalKeys); ok {
-			return x.SignalKeys
-		}
-	}
-	return nil
-}
-
 func (x *Notice) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
@@ -1085,11 +1075,6 @@ type Notice_Spared struct {
 	Spared bool `protobuf:"varint,84,opt,name=spared,proto3,oneof"`
 }
 
-type Notice_SignalKeys struct {
-	// This goes to a run whose stand-in has ended: the entries of that one's Run.signal_keys.
-	SignalKeys []byte `protobuf:"bytes,85,opt,name=signal_keys,json=signalKeys,proto3,oneof"`
-}
-
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -1127,8 +1112,6 @@ func (*Notice_Aftermath) isNotice_Kind() {}
 func (*Notice_HasRemnants) isNotice_Kind() {}
 
 func (*Notice_Spared) isNotice_Kind() {}
-
-func (*Notice_SignalKeys) isNotice_Kind() {}
 
 // Held says that the run cannot end before some run gets this room.
 type Held struct {
@@ -1678,7 +1661,7 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12%\n" +
-	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xf9\t\n" +
+	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xd6\t\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1701,9 +1684,7 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x03jam\x18Q \x01(\v2\x1a.keelson.view.workflow.JamH\x00R\x03jam\x12@\n" +
 	"\taftermath\x18R \x01(\v2 .keelson.view.workflow.AftermathH\x00R\taftermath\x12#\n" +
 	"\fhas_remnants\x18S \x01(\bH\x00R\vhasRemnants\x12\x18\n" +
-	"\x06spared\x18T \x01(\bH\x00R\x06spared\x12!\n" +
-	"\vsignal_keys\x18U \x01(\fH\x00R\n" +
-	"signalKeys\x12A\n" +
+	"\x06spared\x18T \x01(\bH\x00R\x06spared\x12A\n" +
 	"\n" +
 	"membership\x18\x0e \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12\x10\n" +
@@ -1908,7 +1889,6 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Aftermath)(nil),
 		(*Notice_HasRemnants)(nil),
 		(*Notice_Spared)(nil),
-		(*Notice_SignalKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1304,22 +1304,6 @@ func (m *Notice_Spared) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
-func (m *Notice_SignalKeys) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Notice_SignalKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.SignalKeys)
-	copy(dAtA[i:], m.SignalKeys)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SignalKeys)))
-	i--
-	dAtA[i] = 0x5
-	i--
-	dAtA[i] = 0xaa
-	return len(dAtA) - i, nil
-}
 func (m *Held) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2402,16 +2386,6 @@ func (m *Notice_Spared) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
-	return n
-}
-func (m *Notice_SignalKeys) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.SignalKeys)
-	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *Held) SizeVT() (n int) {
@@ -5134,39 +5108,6 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Notice_Spared{Spared: b}
-		case 85:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignalKeys", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := make([]byte, postIndex-iNdEx)
-			copy(v, dAtA[iNdEx:postIndex])
-			m.Kind = &Notice_SignalKeys{SignalKeys: v}
-			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OrderPlace", wireType)
@@ -8908,38 +8849,6 @@ func (m *Notice) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Notice_Spared{Spared: b}
-		case 85:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignalKeys", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			v := dAtA[iNdEx:postIndex]
-			m.Kind = &Notice_SignalKeys{SignalKeys: v}
-			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OrderPlace", wireType)
