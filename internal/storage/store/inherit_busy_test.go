@@ -157,14 +157,10 @@ func TestClonesOfBusyStoresAnswerRightly(t *testing.T) {
 			t.Parallel()
 			fs := struct{ vfs.FS }{vfs.NewMem()} // A store that knows its files to be in memory opens none ahead.
 			random := rand.New(rand.NewPCG(seed, 0))
-			// A strict store checks its catalog too soon if the collector comes before a clone has its unflushed rows.
-			strict, tidyAfter := true, time.Hour
-			if seed%2 == 0 {
-				strict, tidyAfter = false, time.Millisecond
-			}
+			tidyAfter := []time.Duration{time.Millisecond, time.Hour}[seed%2]
 			opts := Options{
 				RowCache: NewRowCache(256 << 10), Catalogs: NewCatalogBudget(8 << 10 << random.IntN(8)), Filters: NewFilterBudget(1 << 10 << random.IntN(8)),
-				Strict: strict, MinSegmentBytes: 1 << random.IntN(13), FilterPieceKeys: 64, tidyAfter: tidyAfter,
+				Strict: true, MinSegmentBytes: 1 << random.IntN(13), FilterPieceKeys: 64, tidyAfter: tidyAfter,
 			}
 			first, err := Open(fs, dir, opts)
 			succeed(t, err)

@@ -29,14 +29,15 @@ type tidier struct {
 
 	mu    sync.Mutex
 	timer *time.Timer // nil unless it is set or at work
+	held  bool        // until release
 	// untidy tables may have tombstones that have not been looked at. written ones have been flushed since the timer was set.
 	untidy, written [ownTable]bool
 	// tombstoneBytes were flushed since the last turn. A busy table waits until they outweigh its files, which are compressed.
 	tombstoneBytes [ownTable]uint64
 }
 
-func newTidier(d *disk, after time.Duration) *tidier {
-	t := &tidier{disk: d, after: after}
+func newTidier(d *disk, after time.Duration, held bool) *tidier {
+	t := &tidier{disk: d, after: after, held: held}
 	t.ctx, t.stop = context.WithCancel(d.guard.working)
 	if d.bytes.Load() >= tidyBytes { // The last process may not have come to it.
 		for table := range t.untidy {
@@ -62,9 +63,16 @@ func (t *tidier) noteFlush(parts []*part) {
 	}
 }
 
+func (t *tidier) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held = false
+	t.setTimer()
+}
+
 // setTimer needs mu.
 func (t *tidier) setTimer() {
-	if t.timer == nil && !t.disk.repeatable && t.ctx.Err() == nil && (slices.Contains(t.untidy[:], true) || t.disk.segments.needCollecting()) {
+	if t.timer == nil && !t.held && !t.disk.repeatable && t.ctx.Err() == nil && (slices.Contains(t.untidy[:], true) || t.disk.segments.needCollecting()) {
 		t.written = [ownTable]bool{}
 		t.busy.Add(1)
 		after := t.after
