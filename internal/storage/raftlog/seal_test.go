@@ -69,3 +69,33 @@ func TestSealsDoNotBreakUpSpans(t *testing.T) {
 	l.Shed(200, 0)
 	must(t, m.compare(l))
 }
+
+// Nobody has told such a Log yet whether it is a lone voter's.
+func TestWhatASalvageOrACloseFilesIsSealed(t *testing.T) {
+	for name, file := range map[string]func() (*group, *vfs.MemFS){
+		"a salvage": func() (*group, *vfs.MemFS) {
+			n, fs := crashWithOldDamage(t, 10)
+			n = n.on(fs)
+			must(t, n.open(n.groups[0]))
+			return n.groups[0], fs
+		},
+		"a close before the first write": func() (*group, *vfs.MemFS) {
+			n, mem := busyNode(t)
+			fs := crash(mem)
+			g := n.groups[0]
+			var err error
+			g.log, err = n.on(fs).shared.Open(fs, g.dir(), g.name, tiny)
+			must(t, err)
+			must(t, g.log.leave())
+			return g, fs
+		},
+	} {
+		g, mem := file()
+		d, fs := g.log.disk, crash(mem)
+		last := d.layout.spans[len(d.layout.spans)-1]
+		flipIn(t, fs, d.path(segmentName(last.File)), lastRecord(t, d, last)+10)
+		if _, err := openOwn(fs, g.dir(), tiny); !errors.Is(err, ErrDamaged) {
+			t.Errorf("after %s, a flip in the last entries gave %v", name, err)
+		}
+	}
+}

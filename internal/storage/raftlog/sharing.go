@@ -89,6 +89,7 @@ func (l *Log) stageUnfiled(s *Shared) error {
 	if h.unfiled.first != l.last+1 {
 		return damaged("it ends at entry %d, and the node's log goes on at %d", l.last, h.unfiled.first)
 	}
+	l.Seal(true) // They may be a lone voter's, and a salvage or a Close may file them before the Log is told.
 	l.Stage(nil, h.unfiled.entries)
 	l.state, l.untaken, l.staged = h.unfiled.state, l.last+1, false
 	h.unfiledBytes, h.since = int64(l.tailBytes), s.written.Load()
