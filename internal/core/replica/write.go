@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keelson.dev/keelson/internal/base/slow"
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/storage/witness"
 )
 
@@ -67,7 +68,7 @@ func (r *Replica) startWrite() {
 		return
 	}
 	r.log.Share(r.mayShareLog())
-	r.log.Seal(r.isLoneVoter())
+	r.log.Seal(r.mayCommitAlone())
 	write := r.log.Take()
 	if write == nil {
 		r.release(&w.next)
@@ -102,6 +103,11 @@ func (r *Replica) startWrite() {
 		r.release(&w.current)
 		r.timing.held = slow.Held{}
 	})
+}
+
+// mayCommitAlone goes by the applied table, as Raft does. An outgoing voter may be gone before an entry that is written now is committed.
+func (r *Replica) mayCommitAlone() bool {
+	return !slices.ContainsFunc(r.members.GetList(), func(m *replicapb.Member) bool { return !m.Learner && !m.Outgoing && m.Id != r.home.member })
 }
 
 // syncLog starts a write if anything is staged, and reports whether nothing was left to write.
