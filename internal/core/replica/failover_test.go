@@ -60,6 +60,28 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestADeadLeadersLastWordDoesNotPutOffTheElection(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.load(5 * time.Millisecond)
+	g.Run(time.Second)
+	leader, last := g.awaitLeader(g.ids...), map[uint32]*replicapb.Message{}
+	g.watch(func(from, to uint32, m *replicapb.Message) bool {
+		if from == leader && raftType(m) == raftpb.MsgHeartbeat {
+			last[to] = m
+		}
+		return false
+	})
+	g.Run(time.Second)
+	g.Net.Isolate(leader)
+	for _, id := range g.others(leader) {
+		g.procs[id].Do(func() { g.procs[id].r.Unreachable(leader) })
+		g.deliver(leader, id, last[id])
+	}
+	if took := g.await("a new leader", func() bool { return g.leading(g.others(leader)...) != 0 }); took > 300*time.Millisecond {
+		t.Errorf("a new leader took %v", took)
+	}
+}
+
 func TestHealthyLeaderIsNotDisturbed(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.write(1)
@@ -215,6 +237,7 @@ func TestCommitIndexRidesOnTheNextAppend(t *testing.T) {
 func TestBarriersShareOneRound(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.write(1)
+	g.settle() // A follower that has just started asks for a barrier of its own.
 	heartbeats := 0
 	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
 		if raftType(m) == raftpb.MsgHeartbeat {

@@ -103,7 +103,7 @@ func (r *Replica) startFork() {
 	}
 	f.due, f.delivering = nil, true
 	putState(r.store, r.state())
-	child.state, child.proven, child.accepted = r.store.Clone(), r.neverFounded(child.fork), r.accepted
+	child.state, child.proven, child.accepted = r.store.Clone(), r.neverFounded(child.fork), r.acceptance.isWhole()
 	child.presumed = r.presumed
 	r.logger.Info("forking", "child", child.Group, "index", child.fork.At.Index, "proven", child.proven)
 	// A member that may have been founded before may also have voted, for somebody else.

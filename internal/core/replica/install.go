@@ -80,7 +80,7 @@ func (r *Replica) finishInstall(h home, stateDir string) {
 		return
 	}
 	r.start()
-	r.incoming, r.accepted = nil, true // Its whole state is now the leader's.
+	r.incoming, r.acceptance.counted = nil, true // Its whole state is now the leader's.
 	r.counts.Snapshots++
 	r.logger.Info("installed a snapshot", "index", r.applied.index, "member", h.member)
 	r.background(func() error {

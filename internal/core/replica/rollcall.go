@@ -53,11 +53,16 @@ func (r *Replica) reportForStrays() {
 	}
 }
 
-func (r *Replica) callRoll() {
-	call := &replicapb.RollCall{Member: r.home.member, Members: r.newestTable, Knows: r.cfg.Knows, Roster: r.roster.known}
+func (r *Replica) rollCall(round uint64) *replicapb.RollCall {
+	call := &replicapb.RollCall{Round: round, Member: r.home.member, Members: r.newestTable, Knows: r.cfg.Knows, Roster: r.roster.known}
 	if r.log != nil {
 		call.Past = r.past()
 	}
+	return call
+}
+
+func (r *Replica) callRoll() {
+	call := r.rollCall(0)
 	if r.doubt != nil {
 		call.Round = r.doubt.round
 	}
@@ -145,7 +150,7 @@ func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	}
 }
 
-// mayBeDeposed is true of a leader that no majority has confirmed since a caller in doubt began its round. Its log may yet grow
+// mayBeDeposed is true of a leader that no majority has confirmed since a caller began its round. Its log may yet grow
 // by requests that a later leader has answered, so its report does not count until it is confirmed or has stepped down (tail.go).
 func (r *Replica) mayBeDeposed(caller NodeID, call *replicapb.RollCall) bool {
 	return r.leader.leading && call.Round != 0 && call.Ticket == 0 && r.leader.confirmedFor[caller] != call.Round
@@ -189,6 +194,7 @@ func (r *Replica) receiveReport(from NodeID, m *replicapb.Report, lineage *repli
 	r.hearOf(m.Members)
 	r.hearStandings(m.Roster...)
 	r.obeyVerdict(m, lineage)
+	r.hearAcceptance(m)
 	r.rivals = slices.DeleteFunc(r.rivals, func(node NodeID) bool { return node == from })
 	d := r.doubt
 	// A replica that has yet to hear of a refusal must not leave doubt, or it could help a fenced one to lead.

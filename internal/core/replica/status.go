@@ -84,8 +84,8 @@ func (r *Replica) Stopped() bool { return r.err != nil }
 
 // Serving is false while the replica may not answer even stale reads.
 func (r *Replica) Serving() bool {
-	return r.err == nil && r.raft != nil && r.doubt == nil && r.applied.index >= r.servesFrom && r.isVoter() && !r.applied.before(r.ahead) && r.accepted &&
-		r.foresight.stuckTicks < handOverTicks
+	return r.err == nil && r.raft != nil && r.doubt == nil && r.applied.index >= r.servesFrom && r.isVoter() && !r.applied.before(r.ahead) &&
+		r.acceptance.isWhole() && r.foresight.stuckTicks < handOverTicks
 }
 
 // Leader returns the node that leads the group, or 0 if none is known.

@@ -34,7 +34,9 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 			return
 		}
 		r.election.leaderSeen = r.ticks
-		r.accepted = r.accepted || w.Term >= r.term && w.Commit > 0
+		if w.Term >= r.term {
+			r.hearHeartbeat(from, w)
+		}
 	}
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {

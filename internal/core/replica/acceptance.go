@@ -1,0 +1,39 @@
+package replica
+
+import "keelson.dev/keelson/internal/core/replica/replicapb"
+
+// acceptance shows that the group still counts on this folder, and a replica answers no read without it. Its witness cannot show
+// that: the member may have run elsewhere since, or been fenced. Nor can a heartbeat, whose sender may have been deposed before
+// that happened. So it calls the roll of whoever sends it heartbeats, with a round that only this start has, and a leader's report
+// counts once a majority has confirmed that leader since the call. journal/design/old-disks.md has the proof.
+type acceptance struct {
+	// counted is true once a leader has counted this replica's log, or replaced its state, since Open.
+	counted bool
+	// confirmed is true once a confirmed leader has told this start all that it knows of the member.
+	confirmed bool
+	askAt     int64 // the first tick for the next call
+}
+
+// acceptedByAll is that of a replica that has come to lead.
+var acceptedByAll = acceptance{counted: true, confirmed: true}
+
+func (a *acceptance) isWhole() bool { return a.counted && a.confirmed }
+
+// hearHeartbeat takes one of the present term, or a later one.
+func (r *Replica) hearHeartbeat(from NodeID, w *replicapb.Raft) {
+	a := &r.acceptance
+	a.counted = a.counted || w.Commit > 0
+	// A leader confirms itself by more heartbeats, so not each may bring a call. And it remembers one round for a node, which doubt needs.
+	if !a.confirmed && r.doubt == nil && r.ticks >= a.askAt {
+		a.askAt = r.ticks + 1
+		r.send(from, &replicapb.Message{RollCall: r.rollCall(r.life)})
+	}
+}
+
+// hearAcceptance is given a report whose table, roster and verdict have had their effect.
+func (r *Replica) hearAcceptance(m *replicapb.Report) {
+	byConfirmedLeader := m.Leads && m.Applied > 0 // See mayBeDeposed.
+	if m.Round == r.life && byConfirmedLeader && m.Verdict == nil && m.Refusals == r.cfg.Refusals.count() {
+		r.acceptance.confirmed = true
+	}
+}
