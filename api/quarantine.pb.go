@@ -251,9 +251,12 @@ func (x *Quarantine) GetApplied() *AppliedBounds {
 // AppliedBounds say how far a node has ever applied a partition's log. That can be further than its replica's applied
 // index, which falls back to the last flush at each restart.
 type AppliedBounds struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AtLeast       uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
-	AtMost        uint64                 `protobuf:"varint,2,opt,name=at_most,json=atMost,proto3" json:"at_most,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	AtLeast uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	AtMost  uint64                 `protobuf:"varint,2,opt,name=at_most,json=atMost,proto3" json:"at_most,omitempty"`
+	// Rises with each change of members, and each start of one on another machine, that the node knows of. The bounds are of one
+	// machine, so at_most proves nothing if a peer knows of more.
+	Lives         uint64 `protobuf:"fixed64,3,opt,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +301,13 @@ func (x *AppliedBounds) GetAtLeast() uint64 {
 func (x *AppliedBounds) GetAtMost() uint64 {
 	if x != nil {
 		return x.AtMost
+	}
+	return 0
+}
+
+func (x *AppliedBounds) GetLives() uint64 {
+	if x != nil {
+		return x.Lives
 	}
 	return 0
 }
@@ -438,10 +448,11 @@ const file_api_quarantine_proto_rawDesc = "" +
 	"\n" +
 	"reopenings\x18\x03 \x01(\rR\n" +
 	"reopenings\x123\n" +
-	"\aapplied\x18\x04 \x01(\v2\x19.keelson.v1.AppliedBoundsR\aapplied\"C\n" +
+	"\aapplied\x18\x04 \x01(\v2\x19.keelson.v1.AppliedBoundsR\aapplied\"Y\n" +
 	"\rAppliedBounds\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x17\n" +
-	"\aat_most\x18\x02 \x01(\x04R\x06atMost\"R\n" +
+	"\aat_most\x18\x02 \x01(\x04R\x06atMost\x12\x14\n" +
+	"\x05lives\x18\x03 \x01(\x06R\x05lives\"R\n" +
 	"\x06Refuse\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +

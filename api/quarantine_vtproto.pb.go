@@ -5,6 +5,7 @@
 package api
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -192,6 +193,12 @@ func (m *AppliedBounds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lives != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lives))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.AtMost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AtMost))
 		i--
@@ -364,6 +371,9 @@ func (m *AppliedBounds) SizeVT() (n int) {
 	}
 	if m.AtMost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AtMost))
+	}
+	if m.Lives != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -864,6 +874,16 @@ func (m *AppliedBounds) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
+			}
+			m.Lives = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Lives = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1532,6 +1552,16 @@ func (m *AppliedBounds) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lives", wireType)
+			}
+			m.Lives = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Lives = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

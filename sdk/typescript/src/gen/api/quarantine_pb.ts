@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/quarantine.proto.
  */
 export const file_api_quarantine: GenFile = /*@__PURE__*/
-  fileDesc("ChRhcGkvcXVhcmFudGluZS5wcm90bxIKa2VlbHNvbi52MSKGAgoJRW50cnlJdGVtEgwKBHRlcm0YASABKAQSDQoFaW5kZXgYAiABKAQSKAoEa2luZBgDIAEoDjIaLmtlZWxzb24udjEuRW50cnlJdGVtLktpbmQSDgoGbnVtYmVyGAQgASgNEg4KBnNlcmlhbBgFIAEoDRIOCgZzaWxlbnQYBiADKA0igQEKBEtpbmQSDQoJS0lORF9OT05FEAASEAoMS0lORF9DT01NQU5EEAESDQoJS0lORF9QT0xMEAISEAoMS0lORF9FRkZFQ1RTEAMSEAoMS0lORF9NRVNTQUdFEAQSEAoMS0lORF9EVUVfUk9XEAUSEwoPS0lORF9TRU5UX1dSSVRFEAYihgEKClF1YXJhbnRpbmUSIwoEaXRlbRgBIAEoCzIVLmtlZWxzb24udjEuRW50cnlJdGVtEhMKC2Rlc2NyaXB0aW9uGAIgASgJEhIKCnJlb3BlbmluZ3MYAyABKA0SKgoHYXBwbGllZBgEIAEoCzIZLmtlZWxzb24udjEuQXBwbGllZEJvdW5kcyIyCg1BcHBsaWVkQm91bmRzEhAKCGF0X2xlYXN0GAEgASgEEg8KB2F0X21vc3QYAiABKAQiOQoGUmVmdXNlEhEKCXBhcnRpdGlvbhgBIAEoDRINCgVpbmRleBgCIAEoBBINCgVmb3JjZRgDIAEoCCIbCgZSZW9wZW4SEQoJcGFydGl0aW9uGAEgASgNQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
+  fileDesc("ChRhcGkvcXVhcmFudGluZS5wcm90bxIKa2VlbHNvbi52MSKGAgoJRW50cnlJdGVtEgwKBHRlcm0YASABKAQSDQoFaW5kZXgYAiABKAQSKAoEa2luZBgDIAEoDjIaLmtlZWxzb24udjEuRW50cnlJdGVtLktpbmQSDgoGbnVtYmVyGAQgASgNEg4KBnNlcmlhbBgFIAEoDRIOCgZzaWxlbnQYBiADKA0igQEKBEtpbmQSDQoJS0lORF9OT05FEAASEAoMS0lORF9DT01NQU5EEAESDQoJS0lORF9QT0xMEAISEAoMS0lORF9FRkZFQ1RTEAMSEAoMS0lORF9NRVNTQUdFEAQSEAoMS0lORF9EVUVfUk9XEAUSEwoPS0lORF9TRU5UX1dSSVRFEAYihgEKClF1YXJhbnRpbmUSIwoEaXRlbRgBIAEoCzIVLmtlZWxzb24udjEuRW50cnlJdGVtEhMKC2Rlc2NyaXB0aW9uGAIgASgJEhIKCnJlb3BlbmluZ3MYAyABKA0SKgoHYXBwbGllZBgEIAEoCzIZLmtlZWxzb24udjEuQXBwbGllZEJvdW5kcyJBCg1BcHBsaWVkQm91bmRzEhAKCGF0X2xlYXN0GAEgASgEEg8KB2F0X21vc3QYAiABKAQSDQoFbGl2ZXMYAyABKAYiOQoGUmVmdXNlEhEKCXBhcnRpdGlvbhgBIAEoDRINCgVpbmRleBgCIAEoBBINCgVmb3JjZRgDIAEoCCIbCgZSZW9wZW4SEQoJcGFydGl0aW9uGAEgASgNQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
 
 /**
  * EntryItem names one piece of the work that a log entry does.
@@ -176,6 +176,14 @@ export type AppliedBounds = Message<"keelson.v1.AppliedBounds"> & {
    * @generated from field: uint64 at_most = 2;
    */
   atMost: bigint;
+
+  /**
+   * Rises with each change of members, and each start of one on another machine, that the node knows of. The bounds are of one
+   * machine, so at_most proves nothing if a peer knows of more.
+   *
+   * @generated from field: fixed64 lives = 3;
+   */
+  lives: bigint;
 };
 
 /**
