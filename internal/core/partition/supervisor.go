@@ -37,7 +37,10 @@ func refusals(layout *api.Layout, partition uint32) replica.Refusals {
 }
 
 // Track has the partition record its progress in p, which outlives the process. Call it before the first Advance.
-func (p *Partition) Track(progress *witness.Progress) { p.supervisor.progress = progress }
+func (p *Partition) Track(progress *witness.Progress) {
+	p.supervisor.progress = progress
+	p.noteHistory()
+}
 
 func (s *supervisor) begin(term, index uint64) {
 	s.numbers = s.numbers[:0]
@@ -58,6 +61,14 @@ func (s *supervisor) Enter(item view.Item) (refused bool) {
 	}
 	s.progress.SetItem(uint32(item.Kind), item.Number)
 	return slices.Contains(s.numbers, item.Number)
+}
+
+// noteHistory precedes each entry, which may end the process, and follows each Advance.
+func (p *Partition) noteHistory() {
+	p.supervisor.progress.NoteLives(p.Lives())
+	if p.InDoubt() {
+		p.supervisor.progress.ForgetBoot()
+	}
 }
 
 // noteBoot waits until the replica serves, since only then does its log hold all that an earlier life may have applied.

@@ -73,6 +73,9 @@ func (r *Replica) startDoubt(why string) {
 	r.callRoll()
 }
 
+// InDoubt is true while the replica cannot show that its disk holds all that its member has done.
+func (r *Replica) InDoubt() bool { return r.doubt != nil }
+
 // standsAside is true while doubt keeps the replica out of Raft altogether.
 func (r *Replica) standsAside() bool { return r.doubt != nil && !r.doubt.resumed }
 

@@ -45,6 +45,16 @@ func (r *Replica) incarnationOf(member uint64) uint64 {
 	return standingOf(r.roster.known, member).GetIncarnation()
 }
 
+// Lives rises with each table and each incarnation that the replica hears of. So a folder that was left behind has fewer than its peers.
+func (r *Replica) Lives() uint64 {
+	const tableShift = 44 // Above it, the order may be wrong, but numbers that differ still do.
+	lives := uint64(r.newestTable.GetVersion()) << tableShift
+	for _, m := range r.newestTable.GetList() {
+		lives += r.incarnationOf(m.Id)
+	}
+	return lives
+}
+
 // raiseStanding takes the greater of each number.
 func (r *Replica) raiseStanding(news *replicapb.Standing) {
 	old := standingOf(r.roster.known, news.Member)

@@ -136,3 +136,31 @@ func TestTwoCopiesOfAFolderNeverClaimTheSameIncarnation(t *testing.T) {
 		t.Fatalf("both claim incarnation %d", ofFirst)
 	}
 }
+
+// Quarantined peers answer no roll call, so only this shows that the folder's witness has not seen all that its node has applied.
+func TestAFolderThatWasLeftBehindKnowsOfFewerLivesThanItsPeers(t *testing.T) {
+	for _, secondDisk := range []string{"a copy", "empty"} {
+		g := newGroup(t, 1, 3)
+		g.write(5)
+		g.settle()
+		goBack := g.Node(2).Relocate()
+		if secondDisk == "empty" {
+			g.Node(2).SwapDisk(nil)
+		}
+		g.start(2)
+		g.settle()
+		g.Run(time.Second)
+		lives := g.procs[1].r.Lives()
+		if g.procs[2].r.Lives() != lives || g.procs[3].r.Lives() != lives {
+			t.Errorf("with %s: replicas that are level differ in their lives", secondDisk)
+		}
+		g.kill(1, 3)
+		goBack()
+		g.start(2)
+		g.Run(time.Second)
+		if r := g.procs[2].r; r.InDoubt() || r.Lives() >= lives {
+			t.Errorf("with %s: the first folder has %d lives, and its peers have %d; in doubt: %v", secondDisk, r.Lives(), lives, r.InDoubt())
+		}
+		g.kill(2)
+	}
+}

@@ -106,6 +106,10 @@ func (s *survey) findQuarantine(p *api.Partition, index uint64) (*api.Quarantine
 
 // checkUnapplied fails if a replica has applied the entry, or may be about to. It returns a risk if that cannot be known of one.
 func (s *survey) checkUnapplied(p *api.Partition, index uint64) (risk string, err *api.Error) {
+	var lives uint64
+	for _, id := range p.Hosts() {
+		lives = max(lives, s.nodes[id].replica(p.Id).GetEverApplied().GetLives())
+	}
 	for _, id := range p.Hosts() {
 		switch r := s.nodes[id].replica(p.Id); {
 		case r.GetEverApplied() == nil:
@@ -117,7 +121,9 @@ func (s *survey) checkUnapplied(p *api.Partition, index uint64) (risk string, er
 			r.Quarantine != nil && r.Quarantine.Reopenings < p.Reopenings:
 			return "", api.Errorf(api.Code_CODE_UNAVAILABLE, "node %d may be about to apply entry %d: try again in a moment", id, index)
 		case r.EverApplied.AtMost >= index:
-			risk = fmt.Sprintf("node %d has rebooted or has only just been given its replica, and cannot show that it never applied entry %d", id, index)
+			risk = fmt.Sprintf("node %d has rebooted, has moved or has only just been given its replica, and cannot show that it never applied entry %d", id, index)
+		case r.EverApplied.Lives < lives:
+			risk = fmt.Sprintf("node %d has an old folder: it may have run on another machine since, and applied entry %d there", id, index)
 		}
 	}
 	// A majority that is open could elect a leader at any moment.

@@ -54,6 +54,7 @@ func TestAnItemIsRefusedOnlyIfNobodyCanHaveHeardOfIt(t *testing.T) {
 		"it is outside any command": {func(p *poisoned) { p.replica(2).Quarantine.Item = &api.EntryItem{Index: 10} }, "nothing to refuse", false},
 		"one is silent":             {func(p *poisoned) { p.statuses[3] = &api.NodeStatus{Error: "down"} }, "node 3 does not say", true},
 		"one has rebooted":          {func(p *poisoned) { p.replica(3).EverApplied.AtMost = 10 }, "node 3 has rebooted", true},
+		"one was left behind":       {func(p *poisoned) { p.replica(1).EverApplied.Lives, p.replica(2).EverApplied.Lives = 2, 2 }, "node 3 has an old folder", true},
 		"it is an outbox's write":   {func(p *poisoned) { p.replica(2).Quarantine.Item.Kind = api.EntryItem_KIND_SENT_WRITE }, "dead letter", true},
 		"most are silent": {func(p *poisoned) {
 			p.statuses[1], p.statuses[3] = &api.NodeStatus{Error: "down"}, &api.NodeStatus{Error: "down"}

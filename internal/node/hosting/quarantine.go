@@ -220,5 +220,5 @@ func (h *Hosted) reopenings() uint32 {
 
 func appliedBounds(progress *witness.Progress) *api.AppliedBounds {
 	atLeast, atMost := progress.EverApplied()
-	return &api.AppliedBounds{AtLeast: atLeast, AtMost: atMost}
+	return &api.AppliedBounds{AtLeast: atLeast, AtMost: atMost, Lives: progress.Lives()}
 }

@@ -25,6 +25,9 @@ type Progress struct {
 	// description is of the present item, and is written only while the suspect is applied.
 	description      [512]byte
 	descriptionBytes int
+
+	// lives comes last, since a page that an earlier release has left ends before it.
+	lives atomic.Uint64
 }
 
 // Position is an item of an entry. Kind and Number are 0 outside of any item.
@@ -98,7 +101,20 @@ func (p *Progress) KnowsBoot() bool { return p.unappliedAtBoot.Load() != 0 }
 // NoteBoot records that nothing after an index was applied here before the machine booted.
 func (p *Progress) NoteBoot(lastIndex uint64) { p.unappliedAtBoot.Store(lastIndex + 1) }
 
-// EverApplied bounds the highest index that this node has ever applied.
+// ForgetBoot is for a replica in doubt, which may have applied anything on another machine.
+func (p *Progress) ForgetBoot() { p.unappliedAtBoot.Store(0) }
+
+// NoteLives keeps replica.Lives for a time when the replica is closed.
+func (p *Progress) NoteLives(lives uint64) {
+	if p.lives.Load() != lives {
+		p.lives.Store(lives)
+	}
+}
+
+// Lives is what NoteLives was last given.
+func (p *Progress) Lives() uint64 { return p.lives.Load() }
+
+// EverApplied bounds the highest index that this node has ever applied, unless it has since run on another machine. Its peers' Lives show that.
 func (p *Progress) EverApplied() (atLeast, atMost uint64) {
 	atLeast = p.applied.Load()
 	if !p.KnowsBoot() {
