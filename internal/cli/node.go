@@ -90,7 +90,7 @@ It ignores SIGHUP, and drops lines of its log rather than wait for their reader.
 		"how much log each replica keeps for followers that fall behind; all logs together take a quarter of the disk at most (default 640MiB)")
 	flags.DurationVar(&cfg.ScrubEvery, "scrub-every", hosting.DefaultScrubEvery, "how often each replica reads all of its files, to find damage")
 	flags.Var(&cfg.Rows, "follower-rows",
-		"when followers take their leader's rows and need not execute the log, which saves cores and reads for more traffic: auto (while the node is short of those), always or never")
+		"when followers take their leader's rows and need not execute the log, which saves cores and reads for more traffic: auto (while the node is short of those, and one follower still executes), always or never")
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	return cmd

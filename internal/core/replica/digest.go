@@ -22,7 +22,7 @@ type digests struct {
 	recent   []comparison
 	mismatch string
 
-	// givers has the nodes whose rows it has taken since all members last agreed, each with the last index of those.
+	// givers has the nodes whose rows or snapshots it has taken since all members last agreed, each with the last index of those.
 	givers map[NodeID]uint64
 	// failedCheck is set if it has parted from its leader within a stretch that all must execute.
 	failedCheck bool

@@ -52,7 +52,8 @@ type group struct {
 	givenUp  map[uint32]uint64 // by node: a member whose history a vouch has given up
 
 	// room, unless it is nil, gives how much of a snapshot a node may fetch.
-	room func(node uint32) int64
+	room      func(node uint32) int64
+	executors map[uint64][]uint32 // by index
 
 	readmitsNobody bool
 	overtaken      bool // what heirs are told
@@ -74,7 +75,7 @@ func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)
 func newGroupIn(founding uint32, t *testing.T, seed uint64, size int, tune ...func(*replica.Config)) *group {
 	cryptotest.SetGlobalRandom(t, seed)
 	g := &group{
-		World: virtual.New(seed, maxNodes), t: t, padding: 200, told: map[uint32]*replica.Placement{},
+		World: virtual.New(seed, maxNodes), t: t, padding: 200, told: map[uint32]*replica.Placement{}, executors: map[uint64][]uint32{},
 		procs: map[uint32]*proc{}, refused: map[uint64]bool{}, leaders: map[uint64]uint32{}, refusals: map[uint32]replica.Refusals{},
 	}
 	g.tune = func(cfg *replica.Config) {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -216,7 +217,7 @@ func (p *proc) require(ok bool, format string, args ...any) {
 	}
 }
 
-var countKey = []byte("\x01count\xff\xff")
+var countKey, wrongKey = []byte("\x01count\xff\xff"), []byte("\x03oops\xff\xff")
 
 func rowKey(n int) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{2}, uint64(n)), 0xff, 0xff)
@@ -246,9 +247,12 @@ func (p *proc) Apply(index uint64, at replica.Stamp, data []byte) {
 	p.store.Insert(rowKey(p.count), data)
 	p.count++
 	p.executed++
+	if !slices.Contains(g.executors[index], p.id) {
+		g.executors[index] = append(g.executors[index], p.id)
+	}
 	p.store.Put(countKey, binary.BigEndian.AppendUint64(nil, uint64(p.count)))
 	if p.skewed {
-		p.store.Put([]byte("\x03oops\xff\xff"), nil)
+		p.store.Put(wrongKey, nil)
 	}
 	if number, ok := p.mine[index]; ok {
 		p.require(number == entry.number, "index %d was promised to proposal %d and went to %d", index, number, entry.number)

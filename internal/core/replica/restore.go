@@ -34,7 +34,7 @@ func Restore(fs vfs.FS, dir string, node NodeID, founders []NodeID, from Backup)
 		if state, err = decodeState(value, format.CheckBackup); err != nil {
 			return err
 		}
-		state.Members, state.Forks = members, nil
+		state.Members, state.Forks, state.Givers = members, nil, nil
 		if err := checkpointState(copied, state, stateDir); err != nil || state.Format >= from.Format {
 			return err
 		}

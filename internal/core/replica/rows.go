@@ -14,6 +14,9 @@ import (
 // A follower that stands at the beginning of a stretch, and has all of it committed and synced, takes the rows in place of
 // executing it (rows_take.go).
 //
+// Rows are a copy of whatever the leader has got wrong. So one voter, the checker, is given none, and executes the stretch. Without
+// a voter that is fit for that, nobody is given any.
+//
 // Rows are only a shortcut. Nothing waits for them for long, none is sent twice, and whoever lacks them executes the log.
 // journal/design/rows.md has the reasons.
 const (
@@ -36,6 +39,8 @@ const (
 	heldStretchBytes = 256
 	// A follower that has been seen to lag counts as a laggard for laggardTicks.
 	laggardTicks = 10 * second
+	// A checker may trail by so much log, or by half of what is kept. What it has yet to execute would stay unchecked if it were lost.
+	maxUncheckedBytes = 32 << 20
 )
 
 // RowsConfig is a part of the Config. Zero values are good.
@@ -51,6 +56,8 @@ type RowsConfig struct {
 type RowsWish struct {
 	Ask  bool
 	Give Giving
+	// Unchecked does without a checker.
+	Unchecked bool
 }
 
 // Giving chooses among the followers that ask.

@@ -17,6 +17,7 @@ type giver struct {
 	began    time.Duration
 	logBytes int
 	count    uint64
+	checker  uint64 // the member that was last chosen
 	// spare had the last notes, and takes the next.
 	spare []byte
 }
@@ -24,23 +25,73 @@ type giver struct {
 // asker is what a leader keeps about rows for each peer.
 type asker struct {
 	asks         bool
-	expects      bool  // it was sent the last stretch
+	takes        bool  // the open stretch is for it
 	laggardUntil int64 // a tick
 }
 
 // Recapping tells the Machine, within Apply, that Recap should tell of this entry.
 func (r *Replica) Recapping() bool { return r.giver.noting }
 
-func (r *Replica) gives(p *peer) bool {
+// wouldGive leaves the checker out of account.
+func (r *Replica) wouldGive(p *peer) bool {
 	if !p.rows.asks || r.ticks-p.heardAt > rowsWaitTicks {
 		return false
 	}
 	return r.rowsWish.Give == GiveAll || r.rowsWish.Give == GiveLaggards && r.ticks < p.rows.laggardUntil
 }
 
+// chooseTakers decides whom the next stretch is for, and is false if that is nobody.
+func (r *Replica) chooseTakers() (chosen bool) {
+	var checker *peer
+	if !r.rowsWish.Unchecked && slices.ContainsFunc(r.peers, r.wouldGive) {
+		checker = r.chooseChecker()
+	}
+	for _, p := range r.peers {
+		p.rows.takes = r.wouldGive(p) && (r.rowsWish.Unchecked || checker != nil && checker != p)
+		chosen = chosen || p.rows.takes
+	}
+	return chosen
+}
+
+// chooseChecker prefers a voter that executes anyway, and then the one that it had. Groups differ in their first choice, so that
+// a node's followers are not all checkers. It gives nil if no voter may check.
+func (r *Replica) chooseChecker() (best *peer) {
+	rank := func(p *peer) int {
+		switch {
+		case !r.wouldGive(p):
+			return 0
+		case p.id == r.giver.checker:
+			return 1
+		}
+		return 2
+	}
+	for _, p := range r.peers {
+		if r.mayCheck(p) && (best == nil || rank(p) < rank(best) || rank(p) == rank(best) && standsBefore(r.cfg.Group, p.id, best.id)) {
+			best = p
+		}
+	}
+	if best != nil {
+		r.giver.checker = best.id
+	}
+	return best
+}
+
+// mayCheck is true of a voter that will soon execute what is applied here now. Once states differ, it can confirm nothing.
+func (r *Replica) mayCheck(p *peer) bool {
+	if p.learner || r.ticks-p.heardAt > rowsWaitTicks || p.applied == 0 || p.applied+1 < r.firstIndex() || r.digests.mismatch != "" {
+		return false
+	}
+	return r.trailsBy(p) <= min(maxUncheckedBytes, r.cfg.KeepLogBytes/2, r.disk.KeepLog/2)
+}
+
+// trailsBy is the size of the entries that are applied here, and not on the peer.
+func (r *Replica) trailsBy(p *peer) int64 {
+	return r.log.BytesAfter(p.applied) - r.log.BytesAfter(r.applied.index)
+}
+
 func (r *Replica) tickGiving() {
 	for _, p := range r.peers {
-		if r.leader.leading && p.rows.asks && r.log.BytesAfter(p.applied)-r.log.BytesAfter(r.applied.index) > 2*behindBytes {
+		if r.leader.leading && p.rows.asks && r.trailsBy(p) > 2*behindBytes {
 			p.rows.laggardUntil = r.ticks + laggardTicks
 		}
 	}
@@ -59,7 +110,7 @@ func (r *Replica) beforeExecuting(e *raftpb.Entry) {
 	switch {
 	case g.open != nil && !r.fitsStretch(e):
 		r.endStretch()
-	case g.open == nil && slices.ContainsFunc(r.peers, r.gives) && r.fitsStretch(e):
+	case g.open == nil && r.chooseTakers() && r.fitsStretch(e):
 		r.beginStretch()
 	}
 	g.logBytes += len(e.Data)
@@ -106,13 +157,14 @@ func (r *Replica) endStretch() {
 	g.open, g.noting = nil, false
 	s.To, s.After = r.applied.index, r.store.Digest()
 	crc := stretchCRC(s)
-	for _, p := range r.peers {
-		expected := p.rows.expects && p.rows.asks
-		if p.rows.expects = r.gives(p); p.rows.expects || expected {
+	takers := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return !p.rows.takes })
+	r.chooseTakers() // Whoever is left out now should not wait for the next.
+	for _, p := range takers {
+		if p.rows.asks {
 			counts.SentBytes += uint64(stretchBytes(s))
 			r.send(nodeOf(p.id), &replicapb.Message{Stretch: &replicapb.Stretch{
 				Build: r.cfg.Rows.Build, Term: s.Term, From: s.From, To: s.To, Before: s.Before, After: s.After,
-				HasRows: s.HasRows, Rows: s.Rows, Recap: s.Recap, Crc32C: crc, Last: !p.rows.expects,
+				HasRows: s.HasRows, Rows: s.Rows, Recap: s.Recap, Crc32C: crc, Last: !p.rows.takes,
 			}})
 		}
 	}

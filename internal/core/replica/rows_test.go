@@ -9,12 +9,12 @@ import (
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
-// rowsGroup has three replicas that ask for rows and give them, under load.
+// rowsGroup has three replicas that ask for rows and give them to all, under load.
 func rowsGroup(t *testing.T, tune ...func(*replica.Config)) (g *group, leader uint32, followers []uint32, stop func()) {
 	g = newGroup(t, 1, 3, append([]func(*replica.Config){func(cfg *replica.Config) { cfg.Rows.Build = 1 }}, tune...)...)
 	leader = g.awaitLeader(g.ids...)
 	for _, p := range g.procs {
-		p.r.SetRows(replica.RowsWish{Ask: true, Give: replica.GiveAll})
+		p.r.SetRows(replica.RowsWish{Ask: true, Give: replica.GiveAll, Unchecked: true})
 	}
 	return g, leader, g.others(leader), g.load(2 * time.Millisecond)
 }

@@ -41,6 +41,7 @@ type hosted struct {
 	// rowsAt is when it next draws its wish for rows, and counted is what the run's counts have of them.
 	rowsAt  time.Duration
 	counted replica.RowsCounts
+	given   givenStretch
 	waits   waitCheck
 }
 
@@ -179,6 +180,9 @@ func (h *hosted) linger(done func()) func() {
 func (h *hosted) Send(to uint32, m *replicapb.Message) {
 	if m.Digest != nil {
 		h.checkDigest(m.Digest)
+	}
+	if m.Stretch != nil {
+		h.checkStretch(to, m.Stretch)
 	}
 	h.Host.Send(to, m)
 }

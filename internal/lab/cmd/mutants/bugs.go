@@ -110,6 +110,21 @@ var bugs = []bug{
 		{"internal/core/replica/roster.go", "if r.incarnationOf(r.home.member) > own && !r.standsAside() {", "if own < 0 {"},
 		{"internal/core/replica/roster.go", "return w.FromIncarnation >= sender && w.ToIncarnation <= own", "return true"},
 	}},
+	{"heartbeat-accepts-a-folder", []edit{
+		{"internal/core/replica/acceptance.go", "return a.counted && a.confirmed", "return a.counted"},
+	}},
+	{"unconfirmed-leader-accepts", []edit{
+		{"internal/core/replica/acceptance.go", "m.Leads && m.Applied > 0", "m.Leads"},
+	}},
+	{"lives-leave-out-incarnations", []edit{
+		{"internal/core/replica/roster.go", "lives += r.incarnationOf(m.Id)", "_ = m"},
+	}},
+	{"doubt-keeps-the-bounds", []edit{
+		{"internal/core/partition/supervisor.go", "if p.InDoubt() {", "if false {"},
+	}},
+	{"seal-goes-by-the-newest-table", []edit{
+		{"internal/core/replica/write.go", "r.log.Seal(r.mayCommitAlone())", "r.log.Seal(r.isLoneVoter())"},
+	}},
 	{"silent-node-holds-nothing", []edit{
 		{"internal/core/replica/rollcall.go", " && r.cfg.HoldsNothing(node)", " && r.ticks-r.doubt.began > 2*second"},
 	}},
@@ -166,7 +181,7 @@ var bugs = []bug{
 
 	{"old-disk-answers", []edit{
 		{"internal/core/replica/status.go", "r.doubt == nil && r.applied.index >= r.servesFrom && ", ""},
-		{"internal/core/replica/status.go", " && r.accepted", ""},
+		{"internal/core/replica/status.go", "r.acceptance.isWhole() && ", ""},
 	}},
 	{"no-fsync", []edit{
 		{"internal/storage/raftlog/disk.go", "err := d.head.SyncData();", "err := error(nil);"},
@@ -278,6 +293,15 @@ var bugs = []bug{
 	}},
 	{"rows-taken-in-mid-stretch", []edit{
 		{"internal/core/replica/rows_take.go", "(position{s.Term, s.From}) != r.applied || s.Before != r.store.Digest()", "s.From > r.applied.index"},
+	}},
+	{"checker-takes-rows", []edit{
+		{"internal/core/replica/rows_give.go", "checker != nil && checker != p", "checker != nil"},
+	}},
+	{"checker-trails-without-bound", []edit{
+		{"internal/core/replica/rows_give.go", "return r.trailsBy(p) <= min(", "return 0 <= min("},
+	}},
+	{"snapshot-has-a-vote", []edit{
+		{"internal/core/replica/state.go", "append(r.digests.listGivers(), r.cfg.Node)", "r.digests.listGivers()"},
 	}},
 	{"views-outlive-taken-rows", []edit{
 		{"internal/core/partition/recap.go", "m.views = OpenViews(m.viewsFormat, m.store, &m.supervisor)", ""},
@@ -397,6 +421,13 @@ var pointedTests = map[string]pointedTest{
 	"readmitted-on-a-leaders-word":    {simulator, "TestADeposedLeaderReadmitsNobody"},
 	"readmitted-by-one-table":         {"./internal/core/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
 	"tables-spread-no-incarnations":   {"./internal/core/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
+	"heartbeat-accepts-a-folder":      {simulator, "TestAWokenLeaderLetsNoLeftBehindFolderServe"},
+	"unconfirmed-leader-accepts":      {"./internal/core/replica", "TestADeposedLeaderLetsNoLeftBehindFolderServe"},
+	"lives-leave-out-incarnations":    {"./internal/core/replica", "TestAFolderThatWasLeftBehindKnowsOfFewerLivesThanItsPeers"},
+	"doubt-keeps-the-bounds":          {"./internal/core/partition", "TestDoubtClearsTheBoundOnWhatWasEverApplied"},
+	"seal-goes-by-the-newest-table":   {"./internal/core/replica", "TestALoneVoterSealsUntilItHasAppliedItsNewPeers"},
+	"checker-trails-without-bound":    {"./internal/core/replica", "TestTheOtherFollowerExecutesOnceTheCheckerIsGoneOrFarBehind"},
+	"snapshot-has-a-vote":             {"./internal/core/replica", "TestAReplicaThatCameFromASnapshotOutvotesNobody"},
 	"restart-trusts-the-cache":        {simulator, "TestAPowerCutAfterAKillBreaksNoPromise"},
 	"bad-sector-is-no-damage":         {simulator, "TestReadsThatFailBreakNoPromise"},
 	"refusal-fences-nobody":           {simulator, "TestANodeThatWasSilentAtARefusalBreaksNoPromise"},
