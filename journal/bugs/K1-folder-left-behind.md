@@ -21,6 +21,7 @@ Each member has an **incarnation**, a number that rises whenever it leaves doubt
 4. Reports and offers of snapshots carry the roster. It is saved before the replica resumes or installs.
 5. After a start, a replica answers no stale read until it leads, or a leader's heartbeat shows that its log has been counted, or it has installed a leader's snapshot, whose offer had the roster.
    Without that last part, `TestAFollowerCatchesUpAfterTheLogWasTruncated` failed 92 times of 96 on crowded cores: the follower was cut off before its next heartbeat.
+   That leader might be deposed, so a follower now also needs [a confirmed one's answer](../design/old-disks.md#when-a-proven-folder-may-answer).
 
 **Why that is enough.** Let folder A pass for proven, though its member has since acknowledged something from folder B. B began without a matching witness, and so in doubt.
 It was either a new member, and then A's member has promised nothing more, or it claimed an incarnation. That is above A's, since an intact peer had saved A's and reported it.

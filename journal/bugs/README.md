@@ -770,3 +770,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TA1](TA1-a-marks-time-was-too-late.md) | An archive's instant lacked writes from before its time. |
 | [TA2](TA2-a-refused-frame-led-to-a-commit-without-its-reads.md) | Python's steps lost updates on a node of format 9. |
 | [TC3 to TC6](TC3-TC4-TC5-TC6-open-finds-in-clients.md) | Four open bugs of the clients. |
+| [a-late-heartbeat-and-a-left-behind-folder](a-late-heartbeat-and-a-left-behind-folder.md) | A heartbeat from before a move let an old folder answer stale reads |
+| [RW1](RW1-a-deposed-leader-accepts-a-left-behind-folder.md) | A leader that woke from a freeze let a left-behind folder answer stale reads. |
+| [RW4](RW4-a-refusal-trusts-one-machines-witness.md) | `cluster refuse` undid a write that a node had acknowledged on another machine. |
+| [KO4](KO4-nobody-checks-a-busy-leader.md) | A busy leader's wrong rows spread to all copies unnoticed. |
+| [KO23](KO23-unsealed-writes-of-a-lone-voter.md) | Some writes that only one disk held were not sealed. |
+| [KO35](KO35-a-clones-collector-comes-too-soon.md) | A clone's collector could judge rows by a catalog that did not fit its files. |
+| [a-dead-leaders-last-word](a-dead-leaders-last-word.md) | A dead leader's last message put off the election by 0.6 s. |

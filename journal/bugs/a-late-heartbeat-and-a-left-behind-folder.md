@@ -1,6 +1,6 @@
 # A late heartbeat lets a left-behind folder answer stale reads
 
-**This is open.** Seed 27011037 of the simulator found it, among 2,000 that had never been played. It breaks promise 6: a replica answered before it had caught up.
+**This was mended as [RW1](RW1-a-deposed-leader-accepts-a-left-behind-folder.md).** What follows was written while it was open. Seed 27011037 of the simulator found it, among 2,000 that had never been played. It breaks promise 6: a replica answered before it had caught up.
 
 ## What happened
 

@@ -39,7 +39,6 @@ sentence of its line.
 - OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. Its test passes now and then. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops or signals its child hangs with that child. The signal is new in format 13, as the price of PR4's fix
-- [A heartbeat from before a move](a-late-heartbeat-and-a-left-behind-folder.md) lets a left-behind folder answer stale reads. That breaks promise 6, and no real process has shown it
 - In a backlog, claims push the rows of signals out before their entry is applied. So a cold partition that is [far behind](../design/behind.md) can stall for 1 to 3 s after a split
 - A leader turns away a visitor whose code has not tried its blocked runs. So among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees those more slowly than in `c0b31c01`
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`

@@ -113,6 +113,35 @@ its group's next table. So when it hears of a newer one, or from a member that a
 
 `olddisk_move_test.go` has a story for each part, and one of them fails when any part is taken out.
 
+## When a proven folder may answer
+
+A folder that was [left behind](../bugs/K1-folder-left-behind.md) passes for proven, and must not answer even stale reads. So there is one more rule, for every start (`replica/acceptance.go`).
+
+5. A replica answers no read until it has led, or until both of these hold. A leader has counted its log or replaced its state. And a leader has answered a roll call
+   with a round that only this start has, **after a majority has confirmed that leader since the call came**, with no verdict, the same count of refusals,
+   and no later voter on its own node.
+
+That report has the leader's table and roster, which take effect first. A child of a fork inherits the acceptance of its parent, in the same process.
+
+**Proof.** Let folder A start at time σ, and let its node have answered or acknowledged anything from another folder or machine, B. A node runs one process at a time,
+so that was before σ. Let L be the leader whose report A accepts. The round was drawn at σ, so a majority followed L after σ, and L has applied all that was committed before σ.
+Intact members follow no earlier incarnation, so L is not left behind itself. B began in doubt, and left that in one of three ways.
+
+- **As a new member.** It served only as a voter, by a table that was committed before σ. So L's has that voter, or lacks A's member.
+- **By readmission.** Its incarnation is in a table that was committed before σ, and so in L's.
+- **By a claim.** Every node on its roll had saved that. So L has saved it, or has got it with a snapshot or in leaving doubt, as K1 shows for every member.
+
+In each case the report names a later voter, or puts A in doubt before it counts. If a vouch has fenced A, L has committed in the later era and gives its verdict.
+If A comes to lead, a majority has voted for it after σ, and no intact member does that.
+
+The old rule asked only for the first half. It took a heartbeat for a leader's present word, and a leader that was frozen through the move still names the old incarnation.
+The first draft of this proof showed one more hole: while a joint table relieves the old member, nothing has removed that yet.
+Roll calls and their confirmation are unchanged since format 12, so leaders of those releases give the answer too.
+
+**What was ever applied.** [A refusal](quarantine.md) needs an upper bound on that from each node, and a witness has it only for its own machine. Doubt therefore clears the bound, until the replica serves again.
+A left-behind folder is not in doubt while its peers are quarantined, and cannot wait for a leader. But by the three cases above, some peer has heard of a later table or incarnation.
+Each replica keeps a number that rises with both, its *lives*, beside the bound, and a bound counts only if no peer has more. Without `--force`, every peer must have answered.
+
 ## What we got wrong
 
 - **One report from each node seemed enough.** The second case of the proof would not close, and the gap was real. C

@@ -1,6 +1,10 @@
 package replica
 
-import "keelson.dev/keelson/internal/core/replica/replicapb"
+import (
+	"slices"
+
+	"keelson.dev/keelson/internal/core/replica/replicapb"
+)
 
 // acceptance shows that the group still counts on this folder, and a replica answers no read without it. Its witness cannot show
 // that: the member may have run elsewhere since, or been fenced. Nor can a heartbeat, whose sender may have been deposed before
@@ -33,7 +37,14 @@ func (r *Replica) hearHeartbeat(from NodeID, w *replicapb.Raft) {
 // hearAcceptance is given a report whose table, roster and verdict have had their effect.
 func (r *Replica) hearAcceptance(m *replicapb.Report) {
 	byConfirmedLeader := m.Leads && m.Applied > 0 // See mayBeDeposed.
-	if m.Round == r.life && byConfirmedLeader && m.Verdict == nil && m.Refusals == r.cfg.Refusals.count() {
+	if m.Round == r.life && byConfirmedLeader && m.Verdict == nil && m.Refusals == r.cfg.Refusals.count() && !r.isRelieved() {
 		r.acceptance.confirmed = true
 	}
+}
+
+// isRelieved is true if a later member on this node has a vote, and so may have served.
+func (r *Replica) isRelieved() bool {
+	return slices.ContainsFunc(r.newestTable.GetList(), func(m *replicapb.Member) bool {
+		return !m.Learner && nodeOf(m.Id) == r.cfg.Node && m.Id > r.home.member
+	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
@@ -85,5 +86,25 @@ func TestADeposedLeaderLetsNoLeftBehindFolderServe(t *testing.T) {
 			g.write(1)
 			g.settle()
 		})
+	}
+}
+
+// The node's new member has a vote and serves, and the group has yet to do without the old one.
+func TestAFolderWhoseMemberIsBeingRelievedDoesNotServe(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.settle()
+	moved := g.others(g.awaitLeader(g.ids...))[0]
+	goBack := g.Node(moved).Relocate()
+	g.Node(moved).SwapDisk(nil)
+	g.write(5)
+	g.start(moved)
+	g.await("the new member to serve", func() bool { return g.status(moved).Serving })
+	g.watch(func(_, _ uint32, m *replicapb.Message) bool { return raftType(m) == raftpb.MsgApp })
+	goBack()
+	g.start(moved)
+	g.Run(time.Second)
+	if s := g.status(moved); s.Role != replica.RoleFollower || s.Leader == 0 || s.Serving {
+		t.Fatalf("the old member should follow, and not serve: %+v", s)
 	}
 }
