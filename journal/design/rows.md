@@ -42,6 +42,32 @@ Rejected without building: an estimate of what the load would be without rows, w
 So was discounting the vote of a follower that has copied its digest, which leaves a damaged third replica unrepaired. [A later test](../bugs/rows-under-test.md)
 built that, and has most of the figures that are missing below.
 
+## One voter checks
+
+Rows repeat [whatever the leader has got wrong](../bugs/KO4-nobody-checks-a-busy-leader.md). So unless it is told `always`, a leader chooses a *checker* as each stretch begins, and sends it none of that stretch.
+
+- It is a voter that was heard within 0.3 s, and trails by at most 32 MiB of log, or half of what is kept. If there is none, or states are known to differ, nobody gets rows.
+- One that executes anyway comes first, then the last checker, and then an order that differs from group to group. So a checker that trails changes places with the other follower.
+- The leader is never slowed for it. With no checker all execute, and the bound on a follower's backlog holds as it does with `never`.
+- What a checker has yet to execute stays unchecked if it is then rebuilt. To close that, rows would have to wait for the checker, and so for the slowest follower.
+- Each flushed state names its own node as a giver, which only another node heeds. So a snapshot has no vote until all have agreed, even after a restart, and needs no new field.
+
+The leader and its copies against the checker are a tie. So a damaged checker is not rebuilt by itself either, since the two look alike.
+
+**The cost** is about a tenth more of the nodes' CPU while they are short of it. Three nodes shared one core, on a machine that was busy with other work. "Before" is `f3fb8e5f` with an unused format 14. The runs took turns, all audits passed, and under 0.1% was stolen.
+
+    tidewell bench workloads/sprint.json --nodes 3 --partitions 1 --node-cores 1 --rate RATE --follower-rows MODE
+
+| bookings a second | build and mode | nodes' µs a step | steps a second | p99, ms |
+|---|---|---|---|---|
+| 2,500 | before, `auto` | 62, 66, 66 | 12,514, 12,517, 12,281 | 147, 635, 512 |
+| | after, `auto` | 67, 77, 73 | 12,521, 12,042, 12,208 | 72, 938, 606 |
+| 3,000 | before, `auto` | 61, 56, 58 | 15,202, 15,000, 15,079 | 2,556, 418, 741 |
+| | after, `auto` | 63, 61, 74 | 14,977, 15,954, 13,445 | 578, 1,057, 7,045 |
+| | after, `never` | 64, 103, 73 | 14,784, 9,675, 13,624 | 373, 12,386, 4,047 |
+
+3,000 is at the edge of that core. The old build kept up in three runs, the new in two, and `never` in one. Cold data, where rows also save reads, was not measured.
+
 ## What it gains by itself
 
 One run each of a 14 s `sprint.json` at 2,000 bookings a second, with three nodes and one partition. They shared four cores with the
