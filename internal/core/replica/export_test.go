@@ -7,3 +7,5 @@ const MaxUnsyncedBytes = maxUnsyncedBytes
 func (r *Replica) IncarnationOf(member uint64) uint64 { return r.incarnationOf(member) }
 
 func (r *Replica) NewestTable() *replicapb.Members { return r.newestTable }
+
+func (r *Replica) Life() uint64 { return r.life }

@@ -138,11 +138,12 @@ func TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp(t *testing.T) {
 	for range 2 {
 		g.kill(leader)
 		g.start(leader)
-		// A new leader has counted the start of its log.
+		// A new leader has counted the start of its log, and has answered its roll call.
 		s := g.status(leader)
 		other := s.Members[leader%3]
 		beat := &replicapb.Raft{Type: uint32(raftpb.MsgHeartbeat), From: other.ID, To: s.Member, Term: s.Term + 1, LogTerm: 1, Commit: 1}
 		g.deliver(other.Node, leader, &replicapb.Message{Raft: beat})
+		g.deliver(other.Node, leader, &replicapb.Message{Report: &replicapb.Report{Round: g.procs[leader].r.Life(), Leads: true, Applied: 1}})
 		if g.RunUntil(5*time.Second, func() bool { return g.status(leader).Serving }) {
 			t.Fatalf("it serves with %d of the %d writes that it has answered for", g.procs[leader].count, g.acked)
 		}
