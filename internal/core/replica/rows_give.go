@@ -81,6 +81,10 @@ func (r *Replica) mayCheck(p *peer) bool {
 	if p.learner || r.ticks-p.heardAt > rowsWaitTicks || p.applied == 0 || p.applied+1 < r.firstIndex() || r.digests.mismatch != "" {
 		return false
 	}
+	// A member that is being replaced on its own node is gone, however lately it was heard.
+	if slices.ContainsFunc(r.members.List, func(m *replicapb.Member) bool { return nodeOf(m.Id) == nodeOf(p.id) && m.Id > p.id }) {
+		return false
+	}
 	return r.trailsBy(p) <= min(maxUncheckedBytes, r.cfg.KeepLogBytes/2, r.disk.KeepLog/2)
 }
 
