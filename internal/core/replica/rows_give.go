@@ -32,9 +32,15 @@ type asker struct {
 // Recapping tells the Machine, within Apply, that Recap should tell of this entry.
 func (r *Replica) Recapping() bool { return r.giver.noting }
 
+// isPresent is false of a member that its node is replacing, however lately it was heard. Rows for it would reach its successor.
+func (r *Replica) isPresent(p *peer) bool {
+	replaces := func(m *replicapb.Member) bool { return nodeOf(m.Id) == nodeOf(p.id) && m.Id > p.id }
+	return r.ticks-p.heardAt <= rowsWaitTicks && !slices.ContainsFunc(r.members.List, replaces)
+}
+
 // wouldGive leaves the checker out of account.
 func (r *Replica) wouldGive(p *peer) bool {
-	if !p.rows.asks || r.ticks-p.heardAt > rowsWaitTicks {
+	if !p.rows.asks || !r.isPresent(p) {
 		return false
 	}
 	return r.rowsWish.Give == GiveAll || r.rowsWish.Give == GiveLaggards && r.ticks < p.rows.laggardUntil
@@ -78,11 +84,7 @@ func (r *Replica) chooseChecker() (best *peer) {
 
 // mayCheck is true of a voter that will soon execute what is applied here now. Once states differ, it can confirm nothing.
 func (r *Replica) mayCheck(p *peer) bool {
-	if p.learner || r.ticks-p.heardAt > rowsWaitTicks || p.applied == 0 || p.applied+1 < r.firstIndex() || r.digests.mismatch != "" {
-		return false
-	}
-	// A member that is being replaced on its own node is gone, however lately it was heard.
-	if slices.ContainsFunc(r.members.List, func(m *replicapb.Member) bool { return nodeOf(m.Id) == nodeOf(p.id) && m.Id > p.id }) {
+	if p.learner || !r.isPresent(p) || p.applied == 0 || p.applied+1 < r.firstIndex() || r.digests.mismatch != "" {
 		return false
 	}
 	return r.trailsBy(p) <= min(maxUncheckedBytes, r.cfg.KeepLogBytes/2, r.disk.KeepLog/2)
