@@ -6,6 +6,6 @@ Found by an independent test of workflows, on real processes.
 
 **Fix.** [Rule 4](../design/four-rules-for-runs.md). It reaches the fork, and other starts are refused. If the fork ends without reading it, it starts the id's next run.
 
-**Left.** One that a race's loser in the fork has read and given back has lost its start, and is listed if it then stays unread.
+**Left.** A fork from before the raise gets such a signal without its start, and lists it if it stays unread.
 
 **Test.** `TestAStandInHasItsChildsIDUntilItEnds`.

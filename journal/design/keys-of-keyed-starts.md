@@ -12,7 +12,7 @@ retention looks just like a new one, so its keys must change with time.
 | From the key alone, or with the request's hash. | Always the same keys. | The same keys, so a monthly charge under one key is dropped. | None. |
 | The same, and a row for each forgotten key. | The same keys. | New ones, for as long as the row is kept. | At 10,000 keyed pushes a second and 30 days, over a terabyte. |
 | Pause every keyed start until the release. | Paused. | New keys. | An operator asks the service about each. |
-| **From the key and its period, which is as long as the retention.** | The same keys, or a pause if a period has ended meanwhile. | New keys. | One hash for each keyed start. |
+| **From the key and its period, which is a day, or a shorter retention.** | The same keys, or a pause if a period has ended meanwhile. | New keys. | One hash for each keyed start. |
 
 These were reasoned, and only the last was built. A loss of 30 s that is mended in an hour meets the end of a day's period once in 24 times.
 A period that ends at another time for each key would pause a share of the runs after every loss, so all end together.
@@ -20,8 +20,17 @@ A period that ends at another time for each key would pause a share of the runs 
 A run with old keys may take another path, so it is in doubt like any that was under way. Nothing tells a repeat from a new request. So all keyed
 starts are in doubt until the release, which the runbook has after the repeats. The release frees them, unless their period is in doubt too.
 
+## Wrong guesses
+
+An independent test of these changes found each.
+
+- The job's number was kept out of a run's incarnation, but a call's key has the run's id too, which had that number. The tests had compared only incarnations.
+  The run of a keyed job is now named by its origin (TD1, TD8).
+- Only a command's own key counted. A transaction has none, and a signal has its own (TD2).
+- A period was as long as the retention, so any change of that gave new keys. It is now a day at most (TD7).
+
 ## Left
 
 - A start without a key, and a repeat that comes after the release and in a later period, have new keys.
-- So has one whose lost history had changed the retention of keys.
+- So has one whose lost history had changed the retention of keys from or to less than a day.
 - Two clusters that are sent one request under one key on one day give its run the same keys, as they do for a schedule's.

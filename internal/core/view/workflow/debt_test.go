@@ -51,6 +51,10 @@ func TestADebtIsReportedAndNeverReadFromAText(t *testing.T) {
 			loseRace(h, join())
 			h.failReporting("boom", "")
 		}, "in_doubt", "in_doubt:refund"},
+		"a loser's error without a report, in a run whose end has one": {func(h *held) {
+			loseRace(h, join())
+			h.failReporting("boom\ncompensation: declined", "")
+		}, "failed", "compensation_failed:"},
 		"a terminate between compensations, after a report": {func(h *held) {
 			loseRace(h, reporting(""))
 			h.step("1", refund())

@@ -155,6 +155,38 @@ func TestAStandInHasItsChildsIDUntilItEnds(t *testing.T) {
 	}
 }
 
+func TestAStandInHandsItsUnreadSignalsBackInOrder(t *testing.T) {
+	c, _, h := story(t)
+	id := in(site, "kid")
+	fork := c.forkChild(c.forkChild(c.startAndTake(h, "0", id)))
+	want(t, "one for the fork's own id", c.send(withStart(fork.id(), "own")), api.Code_CODE_ALREADY_EXISTS.Name())
+	c.send(withStart(id, "given back"))
+	fork.read("1.0/0")
+	later := withStart(id, "later")
+	later.Name = "a"
+	c.send(later)
+	fork.step("1.1/0", win())
+	fork.step("1", join())
+	fork.finish("")
+	want(t, "one that comes at once", c.send(withStart(id, "last")), "accepted")
+	next := c.takeAt(id)
+	want(t, "the next run's input", string(next.Input), "for given back")
+	want(t, "what it reads", next.read("0")+", "+next.read("1"), "given back, last")
+	c.wantUndelivered("")
+}
+
+func TestTheForkOfACanceledRunListsNoSignalAgain(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0", call("reserve", ""))
+	c.send(keyed(h.id(), "paid"))
+	h.read("1")
+	c.control(h.id(), cancel)
+	h.step("2", commit("book"))
+	h.fail()
+	c.refused(c.tryEffect(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: 3}), api.Code_CODE_WRONG_STATUS)
+	c.wantUndelivered("in_doubt:signal=paid")
+}
+
 func TestASignalThatADeletedStandInHasReadIsADuplicate(t *testing.T) {
 	c, _, h := story(t)
 	id := in(site, "kid")

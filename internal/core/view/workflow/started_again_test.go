@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -156,42 +157,57 @@ func TestWhatIsFirstStartedAfterALossIsNotHeld(t *testing.T) {
 	want(t, "a schedule's run is held", c.isHeld(site, true), false)
 }
 
-// startKeyed sends a request under an idempotency key, as a new one, and gives the incarnations of the runs that it leads to.
-func (c *cluster) startKeyed(kinds ...proto.Message) (runs []*held, incarnations string) {
+// startKeyed sends a request under an idempotency key, as a new one, and gives what the keys of its runs are made of.
+func (c *cluster) startKeyed(request keyedStart) (runs []*held, keys string) {
 	c.t.Helper()
-	c.ok(c.try(&api.Command{IdempotencyKey: "order-7", Effects: effects(kinds...)}))
+	c.ok(c.try(&api.Command{IdempotencyKey: request.key, Effects: effects(request.kinds...)}))
 	c.settle()
-	runs = c.worker(site, longLease).claim(uint32(len(kinds)))
-	want(c.t, "runs", len(runs), len(kinds))
+	runs = c.worker(site, longLease).claim(uint32(request.runs))
+	want(c.t, "runs", len(runs), request.runs)
+	slices.SortFunc(runs, func(a, b *held) int { return strings.Compare(a.id(), b.id()) })
 	for _, h := range runs {
-		want(c.t, "another has its keys", strings.Contains(incarnations, string(h.Incarnation)), false)
-		incarnations += string(h.Incarnation)
+		own := string(h.Incarnation) + h.id()
+		want(c.t, "another has its keys", strings.Contains(keys, own), false)
+		keys += own
 	}
-	return runs, incarnations
+	return runs, keys
 }
 
-var keyedStarts = map[string][]proto.Message{
-	"a start":                {startOf(in(site, "booking"))},
-	"a signal with a start":  {withStart(in(site, "booking"), "k")},
-	"a push":                 {&api.Push{Queue: jobs, RunId: in(site, "booking")}},
-	"pushes without run ids": {&api.Push{Queue: jobs, Route: routes[site]}, &api.Push{Queue: jobs, Route: routes[site]}},
+type keyedStart struct {
+	key   string
+	kinds []proto.Message
+	runs  int
 }
+
+var (
+	jobWithoutID = &api.Push{Queue: jobs, Route: routes[site]}
+	onceMark     = &api.Put{Key: api.OncePrefix + in(site, "order-7"), TtlMs: day}
+	keyedStarts  = map[string]keyedStart{
+		"a start":                {"order-7", []proto.Message{startOf(in(site, "booking"))}, 1},
+		"a signal with a start":  {"order-7", []proto.Message{withStart(in(site, "booking"), "k")}, 1},
+		"a push":                 {"order-7", []proto.Message{&api.Push{Queue: jobs, RunId: in(site, "booking")}}, 1},
+		"pushes without run ids": {"order-7", []proto.Message{jobWithoutID, jobWithoutID}, 2},
+		"a transaction":          {"", []proto.Message{onceMark, startOf(in(site, "booking")), jobWithoutID}, 2},
+		"a signal's own key":     {"", []proto.Message{withStart(in(site, "booking"), "k")}, 1},
+	}
+)
 
 func TestAKeyedStartThatIsSentAgainAfterALossHasItsKeys(t *testing.T) {
-	for name, kinds := range keyedStarts {
+	for name, request := range keyedStarts {
 		for _, released := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", released ", released), func(t *testing.T) {
 				c := newCluster(t)
 				c.retain(day)
 				recoverSite := c.survivor(site)
 				c.pass(minute)
-				_, lost := c.startKeyed(kinds...)
+				_, lost := c.startKeyed(request)
 				recoverSite()
 				c.pass(minute)
-				if c.retain(2 * day); released {
+				c.retain(2 * day)
+				if c.hearOfRecovery(); released {
 					c.releaseRuns("")
 				}
-				runs, again := c.startKeyed(kinds...)
+				runs, again := c.startKeyed(request)
 				want(t, "the keys are the same", again == lost, true)
 				h := runs[0]
 				want(t, "its first call is made", h.step("0", opening("reserve")).RetryNow, true)
@@ -205,16 +221,16 @@ func TestAKeyedStartThatIsSentAgainAfterALossHasItsKeys(t *testing.T) {
 }
 
 func TestAKeyedStartThatIsSentAgainInAnotherPeriodIsPaused(t *testing.T) {
-	for name, kinds := range keyedStarts {
+	for name, request := range keyedStarts {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			c.retain(day)
 			c.pass(day - c.at.Now%day - minute)
 			recoverSite := c.survivor(site)
-			c.startKeyed(kinds...)
+			c.startKeyed(request)
 			c.pass(2 * minute)
 			recoverSite()
-			runs, _ := c.startKeyed(kinds...)
+			runs, _ := c.startKeyed(request)
 			runs[0].step("0", opening("charge"))
 			c.wantNewKey(runs[0].id(), true)
 		})
@@ -222,7 +238,7 @@ func TestAKeyedStartThatIsSentAgainInAnotherPeriodIsPaused(t *testing.T) {
 }
 
 func TestAKeyThatIsUsedAgainOnceItIsForgottenGivesNewKeys(t *testing.T) {
-	for name, kinds := range keyedStarts {
+	for name, request := range keyedStarts {
 		t.Run(name, func(t *testing.T) {
 			c, seen := newCluster(t), map[string]bool{}
 			for i, keptMs := range []int64{minute, minute, 2 * minute, minute, minute} {
@@ -230,7 +246,7 @@ func TestAKeyThatIsUsedAgainOnceItIsForgottenGivesNewKeys(t *testing.T) {
 					c.survivor(site)()
 					c.releaseRuns("")
 				}
-				runs, incarnations := c.startKeyed(kinds...)
+				runs, incarnations := c.startKeyed(request)
 				want(t, "an earlier run had those keys", seen[incarnations], false)
 				seen[incarnations] = true
 				for _, h := range runs {
@@ -241,4 +257,41 @@ func TestAKeyThatIsUsedAgainOnceItIsForgottenGivesNewKeys(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAChangeOfALongRetentionKeepsTheKeysOfAKeyedStart(t *testing.T) {
+	c := newCluster(t)
+	c.retain(day)
+	recoverSite := c.survivor(site)
+	c.retain(7 * day)
+	_, lost := c.startKeyed(keyedStarts["a start"])
+	c.retain(day)
+	recoverSite()
+	_, again := c.startKeyed(keyedStarts["a start"])
+	want(t, "the keys are the same", again == lost, true)
+}
+
+func TestAKeyedStartIsPausedForAsLongAsARaisedRetentionLasts(t *testing.T) {
+	c := newCluster(t)
+	c.retain(minute)
+	c.survivor(site)()
+	c.retain(day)
+	c.hearOfRecovery() // which brings the settings
+	c.pass(5 * minute)
+	runs, _ := c.startKeyed(keyedStarts["a start"])
+	runs[0].step("0", opening("charge"))
+	c.wantNewKey(runs[0].id(), true)
+}
+
+// The key is forgotten with its run, and may then name another signal within the period.
+func TestASignalsKeyGivesNoKeysIfRunsAreKeptForLessThanItsPeriod(t *testing.T) {
+	c := newCluster(t)
+	c.retainApart(minute, day)
+	recoverSite := c.survivor(site)
+	_, lost := c.startKeyed(keyedStarts["a signal's own key"])
+	recoverSite()
+	runs, again := c.startKeyed(keyedStarts["a signal's own key"])
+	want(t, "the keys are the same", again == lost, false)
+	runs[0].step("0", opening("charge"))
+	c.wantNewKey(runs[0].id(), true)
 }

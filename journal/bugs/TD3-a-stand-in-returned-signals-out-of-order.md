@@ -1,0 +1,9 @@
+# TD3: a stand-in returned signals out of order
+
+Found by an independent test of format 14's rules for runs, on real processes. One that its race had given back lost its start (TD9).
+
+**Cause.** The first fix of FE4 sent each unread signal anew as its mailbox was drained: by name, in batches, and behind newer ones.
+
+**Fix.** The fork keeps them as any run does, and its end hands the whole mailbox back in the same entry. So that the mailbox has one owner, a signal with a start for the fork's own id is refused.
+
+**Test.** `TestAStandInHandsItsUnreadSignalsBackInOrder`.
