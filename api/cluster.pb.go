@@ -117,7 +117,9 @@ type Layout struct {
 	// For partitions that were down meanwhile. Oldest first, and at most 8. It is set from format 12 on.
 	LoweredRetentions []*LoweredRetentions `protobuf:"bytes,120,rep,name=lowered_retentions,json=loweredRetentions,proto3" json:"lowered_retentions,omitempty"`
 	// When the format was last raised, or 0. It is set from format 13 on.
-	RaisedMs      int64 `protobuf:"varint,130,opt,name=raised_ms,json=raisedMs,proto3" json:"raised_ms,omitempty"`
+	RaisedMs int64 `protobuf:"varint,130,opt,name=raised_ms,json=raisedMs,proto3" json:"raised_ms,omitempty"`
+	// The version leaps to the time in milliseconds plus this, which rises with each restore and each recovery of the directory.
+	VersionLead   uint64 `protobuf:"varint,145,opt,name=version_lead,json=versionLead,proto3" json:"version_lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *Layout) GetLoweredRetentions() []*LoweredRetentions {
 func (x *Layout) GetRaisedMs() int64 {
 	if x != nil {
 		return x.RaisedMs
+	}
+	return 0
+}
+
+func (x *Layout) GetVersionLead() uint64 {
+	if x != nil {
+		return x.VersionLead
 	}
 	return 0
 }
@@ -2907,7 +2916,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xaa\x06\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xce\x06\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2937,7 +2946,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\achanges\x18Z \x03(\x06R\achanges\x12!\n" +
 	"\fformer_addrs\x18a \x03(\tR\vformerAddrs\x12L\n" +
 	"\x12lowered_retentions\x18x \x03(\v2\x1d.keelson.v1.LoweredRetentionsR\x11loweredRetentions\x12\x1c\n" +
-	"\traised_ms\x18\x82\x01 \x01(\x03R\braisedMs\"@\n" +
+	"\traised_ms\x18\x82\x01 \x01(\x03R\braisedMs\x12\"\n" +
+	"\fversion_lead\x18\x91\x01 \x01(\x04R\vversionLead\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +

@@ -50,6 +50,13 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VersionLead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionLead))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.RaisedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedMs))
 		i--
@@ -2723,6 +2730,9 @@ func (m *Layout) SizeVT() (n int) {
 	if m.RaisedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RaisedMs))
 	}
+	if m.VersionLead != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionLead))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4253,6 +4263,25 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RaisedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionLead", wireType)
+			}
+			m.VersionLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionLead |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10985,6 +11014,25 @@ func (m *Layout) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RaisedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionLead", wireType)
+			}
+			m.VersionLead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionLead |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
