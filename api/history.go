@@ -29,8 +29,24 @@ func (l *Layout) HasForgotten(version uint64) bool {
 	return len(l.GetAncestors()) == MaxAncestors && version < l.Ancestors[0].Version
 }
 
-// VersionLeap takes a recovery's layout past all that a lost directory can have made.
+// VersionLeap is the least by which a recovery of the directory raises the version. No other layout is that far above its parent.
 const VersionLeap = 1_000_000
+
+// recoveryLead keeps a recovery's versions above those of the nodes that it gave up, even if they are vouched for within 30 days.
+// The views shift a version by 20 bits, which leaves room for thousands of these.
+const recoveryLead = 30 * 24 * 3600 * 1000
+
+// VersionAt is above every version that a layout with the same lead can have had before that time, also in a history that has left
+// no trace: a leap goes to the time, and a layout changes less than once in a millisecond.
+func (l *Layout) VersionAt(nowMs int64) uint64 {
+	return max(l.Version+1, uint64(nowMs)+l.VersionLead)
+}
+
+// LeapPastLost takes the version past all that a lost directory can have made, for a recovery or a restore.
+func (l *Layout) LeapPastLost(nowMs int64) {
+	l.VersionLead += recoveryLead
+	l.Version = max(l.Version+VersionLeap, l.VersionAt(nowMs))
+}
 
 // RecoveredFrom is 0 unless the layout is the very one with which the directory was recovered. It is then the version of the
 // layout that the recovery started from. The heir's log may hold later settings, which the next layout takes over.

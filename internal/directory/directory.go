@@ -31,8 +31,6 @@ const (
 	clockKey  = "clock"
 	// troubleDelay is how long Follow leaves a directory that it cannot use alone.
 	troubleDelay = 5 * time.Second
-	// vouchLeap stays far below the leap of a recovery, which must pass any vouches that it gives up.
-	vouchLeap = api.VersionLeap / 50
 )
 
 // Follow calls found with the layout, and with each later one, until ctx ends. d must be trusted
@@ -196,11 +194,14 @@ func (w *Writer) Branch(ctx context.Context, vouched bool) (*api.Layout, error) 
 	if err != nil {
 		return nil, err
 	}
-	layout := proto.CloneOf(parent)
 	if vouched {
-		layout.Version += vouchLeap
-		layout.Configured = layout.Version
+		now, err := Time(ctx, w.driver)
+		if err != nil {
+			return nil, err
+		}
+		parent = leapt(parent, now)
 	}
+	layout := proto.CloneOf(parent)
 	return layout, w.write(ctx, layout, parent, keyVersion, true)
 }
 

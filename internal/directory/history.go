@@ -4,11 +4,11 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/directory/placement"
 )
 
 // Branch makes next a child of parent, and the first layout of a new timeline.
@@ -16,6 +16,16 @@ func Branch(next, parent *api.Layout) {
 	var id [8]byte
 	_, _ = rand.Read(id[:]) // never fails
 	descend(next, parent, binary.BigEndian.Uint64(id[:]))
+}
+
+// leapt is a child of parent whose version has leapt to the time. It is never written, and is only the parent of the layout after
+// a vouch. That one is thus no leap above its own parent, which is the mark of a recovery.
+func leapt(parent *api.Layout, now time.Time) *api.Layout {
+	next := proto.CloneOf(parent)
+	next.Version = parent.VersionAt(now.UnixMilli())
+	next.Configured = next.Version
+	Branch(next, parent)
+	return next
 }
 
 // descend makes next a child of parent, in a timeline all of whose layouts parent includes.
@@ -67,7 +77,7 @@ func salvage(recovered, logged *api.Layout) *api.Layout {
 func continuesBase(logged, recovered *api.Layout) bool {
 	version := recovered.Version
 	for _, a := range slices.Backward(recovered.Ancestors) {
-		if version < a.Version+placement.VersionLeap {
+		if version < a.Version+api.VersionLeap {
 			break
 		}
 		if logged.Includes(a.Timeline, a.Version) {

@@ -31,7 +31,7 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	layout.FormerAddrs = nil
 	layout.Timeline, layout.Ancestors, layout.Format = fresh.Timeline, nil, fresh.Format
 	// The higher version has each leader tell its views first thing, even if those know of layouts that a vouch has given up.
-	layout.Version += api.VersionLeap
+	layout.LeapPastLost(wish.OperatorTimeMs)
 	layout.Configured = layout.Version
 	layout.RestoredFrom, layout.BackedUpMs = wish.Manifest.Backup, wish.Manifest.TimeMs
 	for i, p := range layout.Partitions {

@@ -2,11 +2,11 @@ package directory
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/directory/placement"
 )
 
 func TestOnlyWhatCameAfterARecoverysBaseIsSalvaged(t *testing.T) {
@@ -19,7 +19,7 @@ func TestOnlyWhatCameAfterARecoverysBaseIsSalvaged(t *testing.T) {
 	}
 	recovered := func(parent *api.Layout) *api.Layout {
 		next := proto.CloneOf(parent)
-		next.Version += placement.VersionLeap
+		next.LeapPastLost(0)
 		next.Partitions[0].Recoveries++
 		Branch(next, parent)
 		return next
@@ -37,6 +37,7 @@ func TestOnlyWhatCameAfterARecoverysBaseIsSalvaged(t *testing.T) {
 		"no layout":                   {recovered(base), new(api.Layout), false},
 		"another history":             {recovered(base), changed(changed(root, 3), 4), false},
 		"after a change":              {changed(recovered(base), 5), later, false},
+		"given up by a vouch":         {recovered(changed(leapt(base, time.UnixMilli(1e9)), 5)), later, false},
 		"after a change and recovery": {recovered(changed(recovered(base), 5)), later, false},
 	} {
 		if next := salvage(c.known, c.logged); (next != nil) != c.taken || c.taken && next.Settings.WatchWindowMs != 2 {

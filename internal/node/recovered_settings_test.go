@@ -7,7 +7,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -35,7 +34,10 @@ func TestARecoveryKeepsTheSettingsAndRevocationsThatOnlyTheHeirsLogHas(t *testin
 		return err == nil
 	})
 
-	c.Await("the first layout after the recovery's", func() bool { return c.Node(heir).Layout().Version > before.Version+placement.VersionLeap })
+	c.Await("the first layout after the recovery's", func() bool {
+		layout := c.Node(heir).Layout()
+		return layout.Recovered != 0 && layout.Version > layout.Recovered
+	})
 	if settings := c.Node(heir).Layout().Settings; settings.WatchWindowMs != 5001 {
 		t.Errorf("the settings have gone back to %v", settings)
 	}

@@ -7,9 +7,6 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// VersionLeap takes a layout past all that a lost directory can have made.
-const VersionLeap = api.VersionLeap
-
 // Recover finds the groups that have lost their majority, and the heir of each. If the wish is confirmed,
 // it edits the layout to say so, version and all. It needs a status for every node, and the newest layout
 // that any of them has. journal/design/lost-majority.md has the reasons.
@@ -31,7 +28,11 @@ func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Rec
 		return nil, refusal
 	}
 	if wish.Confirm {
-		layout.Version += choose[uint64](headless, VersionLeap, 1)
+		if headless {
+			layout.LeapPastLost(wish.OperatorTimeMs)
+		} else {
+			layout.Version++
+		}
 		layout.Recovered, layout.Configured, recovery.LayoutVersion = layout.Version, layout.Version, layout.Version
 		s.bequeath(recovery.Groups)
 		s.giveUp(wish.GiveUp, headless)

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,6 +30,8 @@ func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Re
 			return nil, err
 		}
 	}
+	// The layout's version leaps to this time, which no heir checks if none has a copy.
+	wish.OperatorTimeMs = min(wish.OperatorTimeMs, time.Now().UnixMilli())
 	var known, next *api.Layout
 	var recovery *api.Recovery
 	for stale := true; stale; { // The heirs are chosen again after a wait for their clocks.
