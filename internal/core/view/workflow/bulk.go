@@ -98,7 +98,7 @@ func (b *bulk) agenda() state.Table {
 func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
 	if request.BegunAtMs != 0 {
 		order := &pb.BulkOrder{Bulk: proto.CloneOf(request), CreatedAtMs: request.BegunAtMs}
-		if order.Bulk.BegunAtMs = 0; !tx.MayHaveForgottenBulk(order.CreatedAtMs) {
+		if order.Bulk.BegunAtMs = 0; mayHaveBegun(tx, order.CreatedAtMs) && !tx.MayHaveForgottenBulk(order.CreatedAtMs) {
 			takeBulkOrder(tx, order)
 		}
 		return nil
@@ -116,6 +116,12 @@ func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
 		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the id %q is taken by another bulk action: use a new one", request.Id)
 	}
 	return nil
+}
+
+// mayHaveBegun judges a client's word for the time at which a deletion began. The share's expiry will raise a mark that all namespaces
+// have in common to that time, which must have passed by then. A deletion that is not believed still comes with the partitions' order.
+func mayHaveBegun(tx *state.Tx, atMs int64) bool {
+	return !tx.HasFormat(14) || tx.Config().Slot != 0 && atMs <= tx.Now+bulkGraceMs
 }
 
 // StopBulk does nothing where the action has yet to come. The first partition's order will stop it there.

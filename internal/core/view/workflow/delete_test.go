@@ -273,3 +273,31 @@ func TestADeletionSparesARunWhoseForkHasItsPlaceInAScope(t *testing.T) {
 		want(c.t, "afterwards", c.delete("late", failed), "completed 1+0")
 	})
 }
+
+func TestATimeThatAClientMakesUpHoldsUpNoOtherDeletion(t *testing.T) {
+	t.Parallel()
+	for _, aheadMs := range []int64{minute, 1000 * 365 * 24 * 60 * minute} {
+		c, id := newCluster(t), in(third, "b")
+		bring := func(bulk *api.Bulk) {
+			c.ok(c.try(&api.Command{Slot: c.partitions[third].config.Slot, Effects: effects(bulk)}))
+		}
+		c.retain(1000)
+		madeUp := deletion("made-up", &api.ListRuns{Workflow: "none"})
+		madeUp.BegunAtMs = c.at.Now + aheadMs
+		bring(madeUp)
+		for range 5 {
+			c.pass(minute)
+		}
+		c.retain(60 * minute)
+		c.do(startOf(id))
+		c.control(id, terminate)
+		bulk := deletion("d", &api.ListRuns{Workflow: flow})
+		bulk.BegunAtMs = c.at.Now
+		bring(bulk)
+		for range 4 {
+			c.advance(10)
+			c.apply(third, new(viewpb.Entry))
+		}
+		c.wantGone(id, "")
+	}
+}
