@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/directory"
@@ -84,6 +86,21 @@ func describeLeftOut(w *api.Standstill) string {
 	return text.String()
 }
 
+// describeUnled has a line for the groups that have no leader and are not listed, if there are any.
+func describeUnled(status *api.ClusterStatus, listed *api.Standstill) string {
+	var ids []uint32
+	for _, p := range status.Layout.GetPartitions() {
+		if leaderOf(status, p.Id) == nil && !hasGroup(listed, p.Id) {
+			ids = append(ids, p.Id)
+		}
+	}
+	if len(ids) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\n  partitions %v have no leader: if their replicas are still applying their logs, vouch again when they have; "+
+		"`keelson cluster status` says what they wait for", ids)
+}
+
 func (s *session) vouchAll(without []uint, force bool) error {
 	if !force {
 		return s.explainVouchAll()
@@ -110,11 +127,13 @@ func (s *session) vouchAll(without []uint, force bool) error {
 		return err
 	}
 	leftOut := describeLeftOut(vouched)
+	explained := proto.CloneOf(vouched)
 	vouched.Groups = slices.DeleteFunc(vouched.Groups, isLeftOut)
 	// A half that has yet to be forked is in doubt like its parent, and can be vouched for only once that has gone on.
 	// Only a directory that has gone on may show it, so each status is searched anew.
 	halfWaits := false
-	settled := func(status *api.ClusterStatus) bool {
+	settled := func(now *api.ClusterStatus) bool {
+		status = now
 		var halves []uint32
 		for _, p := range status.Layout.GetPartitions() {
 			if p.Parent != 0 && p.OtherHalf == p.Parent && hasGroup(vouched, p.Parent) && !hasGroup(vouched, p.Id) {
@@ -140,6 +159,7 @@ func (s *session) vouchAll(without []uint, force bool) error {
 		}
 		vouched.Groups = append(vouched.Groups, slices.DeleteFunc(more.Groups, isLeftOut)...)
 	}
+	leftOut += describeUnled(status, explained)
 	if err := s.print(vouched, "%s went on, each with a leader.\n\n%s", counted(len(vouched.Groups), "group"), afterVouch); err != nil || leftOut == "" {
 		return err
 	}
@@ -147,7 +167,7 @@ func (s *session) vouchAll(without []uint, force bool) error {
 }
 
 func hasGroup(w *api.Standstill, partition uint32) bool {
-	return slices.ContainsFunc(w.Groups, func(g *api.WaitingGroup) bool { return g.Partition == partition })
+	return slices.ContainsFunc(w.GetGroups(), func(g *api.WaitingGroup) bool { return g.Partition == partition })
 }
 
 func (s *session) explainVouchAll() error {
@@ -157,7 +177,8 @@ func (s *session) explainVouchAll() error {
 	}
 	w := status.Standstill
 	if w == nil {
-		return api.Errorf(api.Code_CODE_CONFLICT, "no group waits only for silent nodes; for one that has lost its majority, see `keelson cluster recover`")
+		return api.Errorf(api.Code_CODE_CONFLICT, "no group waits only for silent nodes; for one that has lost its majority, see `keelson cluster recover`%s",
+			describeUnled(status, w))
 	}
 	var text strings.Builder
 	t := newTable(&text)
@@ -166,8 +187,8 @@ func (s *session) explainVouchAll() error {
 		t.row(choose(g.Partition == directory.ID, "directory", fmt.Sprint("partition ", g.Partition)), joinIDs(g.Waiting, ", "), joinIDs(g.Silent, ", "))
 	}
 	_ = t.Flush() // into memory
-	if leftOut := describeLeftOut(w); leftOut != "" {
-		fmt.Fprintf(&text, "\nSome of them would be left out:%s\n", leftOut)
+	if leftOut := describeLeftOut(w) + describeUnled(status, w); leftOut != "" {
+		fmt.Fprintf(&text, "\nSome groups would be left out:%s\n", leftOut)
 	}
 	return s.print(w, "%s%s\nNothing has been changed. To go on, run:\n  keelson cluster vouch --all --without %s --force",
 		text.String(), vouchRisk+oldDiskRisk+"\n\n"+afterVouch+"\n", joinIDs(w.Silent, ","))

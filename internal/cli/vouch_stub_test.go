@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,14 +50,15 @@ func (c *cutInASplit) VouchAll(context.Context, *api.VouchAll) (*api.Standstill,
 
 func TestAVouchForAllCoversAHalfThatForksAfterIt(t *testing.T) {
 	t.Parallel()
-	// A partition that is no half of one that was vouched for is not what the operator has agreed to.
+	// A partition that is no half of one that was vouched for is not what the operator has agreed to. It is named instead.
 	for parent, want := range map[uint32]uint32{1: 2, 0: 1} {
 		cluster, mux := &cutInASplit{parent: parent}, http.NewServeMux()
 		mux.Handle(apiconnect.NewClusterHandler(cluster))
 		server := httptest.NewServer(mux)
 		t.Cleanup(server.Close)
 		err := runCluster(t.Context(), "vouch", "--all", "--without", "3", "--force", "--addr", server.Listener.Addr().String())
-		if got := cluster.vouches.Load(); err != nil || got != want {
+		named := err != nil && strings.Contains(err.Error(), "partitions [2] have no leader")
+		if got := cluster.vouches.Load(); got != want || want == 2 && err != nil || want == 1 && !named {
 			t.Errorf("with the parent %d there were %d vouches, and the command gives %v", parent, got, err)
 		}
 	}
