@@ -57,7 +57,7 @@ long as they were ahead. Disks from before then cannot know of it, and would giv
 
 const lostLayout = `
 The directory goes on from the newest layout that a node has, with any later settings and tokens that its heir's log has.
-Other changes of settings, tokens and nodes may be lost.
+Other changes of settings, tokens and nodes may be lost. So tokens are refused until you run "keelson token reinstate".
 `
 
 const damagedHeir = `

@@ -105,7 +105,7 @@ The exit code is 0 once every node has confirmed that. It is 3 if some have not,
 
 func (g *globals) tokenReinstate() *cobra.Command {
 	var all bool
-	cmd := g.bareVerb("reinstate [NAME]...", cobra.ArbitraryArgs, "Let tokens work again after a restore",
+	cmd := g.bareVerb("reinstate [NAME]...", cobra.ArbitraryArgs, "Let tokens work again after a restore or a recovery",
 		"  keelson token reinstate bookings ada\n  keelson token reinstate --all",
 		func(s *session, names []string) error {
 			list, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.Reinstate, &api.ReinstateTokens{Names: names, All: all})
@@ -114,7 +114,7 @@ func (g *globals) tokenReinstate() *cobra.Command {
 			}
 			return s.print(list, "reinstated %s", counted(len(list.Tokens), "token"))
 		})
-	cmd.Long = `Let tokens work again after a restore. It suspends them all, since a backup cannot know which were revoked later.
+	cmd.Long = `Let tokens work again after a restore, or a recovery of the directory. Those suspend all, since a revocation may be lost.
 Name those that are still good, or revoke the others again and then give --all.`
 	cmd.Flags().BoolVar(&all, "all", false, "every token that is not revoked")
 	return cmd

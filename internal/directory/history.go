@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
 )
 
 // Branch makes next a child of parent, and the first layout of a new timeline.
@@ -62,7 +63,8 @@ func salvage(recovered, logged *api.Layout) *api.Layout {
 		return nil
 	}
 	next := proto.CloneOf(recovered)
-	next.Settings, next.Tokens, next.Changes = logged.Settings, logged.Tokens, logged.Changes
+	next.Settings, next.Tokens, next.Changes = logged.Settings, proto.CloneOf(logged).Tokens, logged.Changes
+	placement.SuspendTokens(next)
 	next.LoweredRetentions = logged.LoweredRetentions
 	if logged.Revoked > recovered.Revoked {
 		next.Revoked = recovered.Version + 1

@@ -37,9 +37,7 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	for i, p := range layout.Partitions {
 		layout.Partitions[i] = &api.Partition{Id: p.Id, Slot: p.Slot, SlotEnd: p.SlotEnd}
 	}
-	for _, token := range layout.Tokens {
-		token.Suspended = token.RevokedAtMs == 0 // Only the lost history knows which were revoked later.
-	}
+	placement.SuspendTokens(layout)
 	placement.Spread(layout)
 	return layout, nil
 }

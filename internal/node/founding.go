@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/node/admin"
 	"keelson.dev/keelson/internal/node/nodepb"
 )
 
@@ -86,8 +87,11 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 		return &api.Empty{}, nil
 	}
 	reserved := f.empty.reservedFor != "" && f.empty.reservedFor == identity.Layout.GetClusterId()
-	if !reserved || f.Layout() != nil || f.ctx.Err() != nil {
-		return nil, errors.New("the node is not reserved for this cluster")
+	if !reserved || f.Layout() != nil {
+		return nil, errors.New(admin.NotReserved)
+	}
+	if f.ctx.Err() != nil {
+		return nil, errors.New("the node is stopping")
 	}
 	f.empty = emptiness{}
 	if err := f.folder.Claim(identity.Layout.ClusterId); err != nil {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,17 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
+
+func TestARestoreRevokesTheKeysOfTheNodesThatItLeavesOut(t *testing.T) {
+	t.Parallel()
+	old := proto.CloneOf(nodetest.Start(t, nodetest.Options{}).Node(0).Layout())
+	empty := nodetest.Start(t, nodetest.Options{Secure: true, Empty: true})
+	old.Nodes[0].Keys = []string{"gone", sure(apiconnect.NewClusterClient(empty.Client.At(empty.Addrs[0])).LocalStatus(t.Context(), &api.Empty{})).Key}
+	wish := &api.Restore{Manifest: &api.Manifest{Backup: 1, Layout: old}, OperatorTimeMs: nowMs()}
+	if keys := sure(apiconnect.NewBackupsClient(empty.Client.At(empty.Addrs[0])).Restore(t.Context(), wish)).Layout.RevokedKeys; !slices.Equal(keys, []string{"gone"}) {
+		t.Errorf("the revoked keys are %v", keys)
+	}
+}
 
 func TestARestoreRefusesANodeWhoseKeyTheBackupHasRevoked(t *testing.T) {
 	old := proto.CloneOf(nodetest.Start(t, nodetest.Options{}).Node(0).Layout())

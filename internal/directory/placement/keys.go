@@ -23,14 +23,27 @@ func (r *round) noteKeys() {
 	}
 }
 
-// revoke leaves out the keys that a remaining node has used too.
 func (r *round) revoke(keys []string) {
+	for _, key := range RevokeKeys(r.layout, keys) {
+		r.change("the key %s is revoked", key)
+	}
+}
+
+// RevokeKeys leaves out the keys that a node of the layout has used too, and gives those that it has revoked.
+func RevokeKeys(layout *api.Layout, keys []string) (revoked []string) {
 	for _, key := range keys {
 		shares := func(n *api.Node) bool { return slices.Contains(n.Keys, key) }
-		if !slices.ContainsFunc(r.layout.Nodes, shares) && !slices.Contains(r.layout.RevokedKeys, key) {
-			r.layout.RevokedKeys = lastOf(append(r.layout.RevokedKeys, key), maxRevokedKeys)
-			r.change("the key %s is revoked", key)
+		if !slices.ContainsFunc(layout.Nodes, shares) && !slices.Contains(layout.RevokedKeys, key) {
+			layout.RevokedKeys, revoked = lastOf(append(layout.RevokedKeys, key), maxRevokedKeys), append(revoked, key)
 		}
+	}
+	return revoked
+}
+
+// SuspendTokens is for a layout that goes on without later ones. Only those know which tokens were revoked.
+func SuspendTokens(layout *api.Layout) {
+	for _, token := range layout.Tokens {
+		token.Suspended = token.RevokedAtMs == 0
 	}
 }
 

@@ -30,6 +30,7 @@ func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Rec
 	if wish.Confirm {
 		if headless {
 			layout.LeapPastLost(wish.OperatorTimeMs)
+			SuspendTokens(layout)
 		} else {
 			layout.Version++
 		}
@@ -256,7 +257,14 @@ func (s *survey) noteLeap(g *group, found *api.StrickenGroup) {
 // giveUp takes nodes out of the cluster at once, so that no node which hears of it lets them near a group again.
 func (s *survey) giveUp(gone []uint32, headless bool) {
 	isGone := func(id uint32) bool { return slices.Contains(gone, id) }
+	var keys []string
+	for _, n := range s.layout.Nodes {
+		if isGone(n.Id) {
+			keys = append(keys, n.Keys...)
+		}
+	}
 	s.removeNodes(func(n *api.Node) bool { return isGone(n.Id) })
+	RevokeKeys(s.layout, keys)
 	for _, g := range s.groups {
 		// A group may have been told of a move that only the lost directory knew.
 		if headless || slices.ContainsFunc(g.Hosts(), isGone) {

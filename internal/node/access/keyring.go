@@ -47,13 +47,13 @@ func NewKeyring(layout *api.Layout, fetch func(context.Context) (*api.Layout, er
 	return &Keyring{fetch: fetch, fetching: make(chan struct{}, 1), layout: layout, inUse: map[uint64]standing{}}
 }
 
-// SetLayout takes a newer layout. When it returns, the Standing of each revoked token has ended.
+// SetLayout takes a newer layout. When it returns, the Standing of each revoked or suspended token has ended.
 func (k *Keyring) SetLayout(layout *api.Layout) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.layout = layout
 	for id, standing := range k.inUse {
-		if refusal := ended(k.token(id), time.Now()); refusal != nil {
+		if refusal := barred(k.token(id), time.Now()); refusal != nil {
 			standing.end(refusal)
 			delete(k.inUse, id)
 		}
@@ -106,11 +106,8 @@ func (k *Keyring) admit(id uint64, hash []byte) (Caller, *api.Error) {
 	if subtle.ConstantTimeCompare(hash, token.GetHash()) == 0 {
 		return Caller{}, errUnknown
 	}
-	if refusal := ended(token, time.Now()); refusal != nil {
+	if refusal := barred(token, time.Now()); refusal != nil {
 		return Caller{}, refusal
-	}
-	if token.Suspended {
-		return Caller{}, errSuspended
 	}
 	s, ok := k.inUse[id]
 	if !ok || s.Err() != nil { // The clock may have been set back since it expired.

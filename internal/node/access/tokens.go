@@ -114,7 +114,15 @@ func (c Caller) EndedIn(layout *api.Layout, now time.Time) *api.Error {
 	if i < 0 {
 		return errRevoked
 	}
-	return ended(layout.Tokens[i], now)
+	return barred(layout.Tokens[i], now)
+}
+
+// barred says why a token gives no rights at present, if it does not.
+func barred(t *api.Token, now time.Time) *api.Error {
+	if refusal := ended(t, now); refusal != nil || !t.Suspended {
+		return refusal
+	}
+	return errSuspended
 }
 
 // ended says why a token is no longer good, if it is not.
@@ -133,8 +141,8 @@ var (
 	errUnknown         = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "this cluster has no such token")
 	errRevoked         = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has been revoked")
 	errExpired         = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has expired")
-	errSuspended       = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token comes from a backup, and may have been revoked since: an operator must run `keelson token reinstate`")
-	errMaybeReinstated = api.Errorf(api.Code_CODE_UNAVAILABLE, "a restore has suspended the token, and the directory, which knows whether it has been reinstated, does not answer")
+	errSuspended       = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token comes from a backup or a recovery, and may have been revoked since: an operator must run `keelson token reinstate`")
+	errMaybeReinstated = api.Errorf(api.Code_CODE_UNAVAILABLE, "a restore or a recovery has suspended the token, and the directory, which knows whether it has been reinstated, does not answer")
 	errNoSuchName      = api.Errorf(api.Code_CODE_NOT_FOUND, "no token has that name: see `keelson token ls`")
 	errUnheard         = api.Errorf(api.Code_CODE_UNAVAILABLE, "the token may be newer than all that this node has heard, and the directory does not answer")
 )

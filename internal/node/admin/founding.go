@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,11 @@ import (
 )
 
 // A founding has two rounds, so that no node is touched unless all are fit: each is reserved, and then each is founded.
+// A later reservation replaces an earlier one, so that a command can be repeated at once. Of two foundings on the same nodes, only
+// the one that gets the node with the lowest address goes on to the others.
+
+// NotReserved is how a node refuses a founding other than the last that has reserved it.
+const NotReserved = "the node is not reserved for this cluster"
 
 const (
 	// foundingTime bounds the second round, and then the wait for the new groups.
@@ -63,7 +69,7 @@ func (n *Node) reserve(ctx context.Context, layout *api.Layout) ([]*nodepb.Reser
 	}
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	reserved, err := tellAll(ctx, layout, func(ctx context.Context, node *api.Node) (*nodepb.Reservation, error) {
+	return tellAll(ctx, layout, func(ctx context.Context, node *api.Node) (*nodepb.Reservation, error) {
 		for pause := (driver.Backoff{}); ; {
 			reservation, err := n.Peers.Founding(node.Addr).Reserve(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
 			if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" || pause.Wait(starting) != nil {
@@ -71,16 +77,12 @@ func (n *Node) reserve(ctx context.Context, layout *api.Layout) ([]*nodepb.Reser
 			}
 		}
 	})
-	if err != nil {
-		return nil, api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %v", err)
-	}
-	return reserved, nil
 }
 
 func (n *Node) reserveAndSpread(ctx context.Context, layout *api.Layout) ([]*nodepb.Reservation, error) {
 	reserved, err := n.reserve(ctx, layout)
 	if err != nil {
-		return nil, err
+		return nil, api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %v", err)
 	}
 	for i, node := range layout.Nodes {
 		node.Zone = reserved[i].Zone
@@ -93,9 +95,16 @@ func (n *Node) reserveAndSpread(ctx context.Context, layout *api.Layout) ([]*nod
 func (n *Node) found(ctx context.Context, layout *api.Layout) error {
 	telling, cancel := context.WithTimeout(n.Life, foundingTime)
 	defer cancel()
-	_, err := tellAll(telling, layout, func(ctx context.Context, node *api.Node) (*api.Empty, error) {
-		return n.Peers.Founding(node.Addr).Found(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
-	})
+	first := slices.MinFunc(layout.Nodes, func(a, b *api.Node) int { return strings.Compare(a.Addr, b.Addr) })
+	_, err := n.Peers.Founding(first.Addr).Found(telling, &nodepb.Identity{Node: first.Id, Layout: layout})
+	switch {
+	case err == nil:
+		_, err = tellAll(telling, layout, func(ctx context.Context, node *api.Node) (*api.Empty, error) { return n.take(ctx, node, layout) })
+	case strings.Contains(err.Error(), NotReserved):
+		return api.Errorf(api.Code_CODE_CONFLICT, "%s has restarted, or another init or restore has taken it: see `keelson cluster status`, and try again", first.Addr)
+	default:
+		err = failedAt(first, err)
+	}
 	if err != nil {
 		remedy := "empty every node's folder, and try again"
 		if layout.RestoredFrom != 0 {
@@ -107,6 +116,20 @@ func (n *Node) found(ctx context.Context, layout *api.Layout) error {
 		return brokeOff("the cluster is founded, but not ready: see `keelson cluster status`: %v", err)
 	}
 	return nil
+}
+
+// take founds a node, though a founding that has lost the first node may reserve it in between.
+func (n *Node) take(ctx context.Context, node *api.Node, layout *api.Layout) (*api.Empty, error) {
+	founder, identity := n.Peers.Founding(node.Addr), &nodepb.Identity{Node: node.Id, Layout: layout}
+	for {
+		done, err := founder.Found(ctx, identity)
+		if err == nil || !strings.Contains(err.Error(), NotReserved) {
+			return done, err
+		}
+		if _, err := founder.Reserve(ctx, identity); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // awaitFounders waits until every replica takes part in its group. A new one has no witness, and so
@@ -139,10 +162,18 @@ func tellAll[Answer any](ctx context.Context, layout *api.Layout, tell func(cont
 	for i, node := range layout.Nodes {
 		all.Go(func() (err error) {
 			if answers[i], err = tell(ctx, node); err != nil {
-				return fmt.Errorf("%s: %w", node.Addr, peers.WithoutCode(err))
+				return failedAt(node, err)
 			}
 			return nil
 		})
 	}
 	return answers, all.Wait()
+}
+
+// failedAt leaves out the outcome of the node's own call, since the caller states that of the whole.
+func failedAt(node *api.Node, err error) error {
+	if refusal := driver.WireRefusal(err); refusal != nil {
+		return fmt.Errorf("%s: %s", node.Addr, refusal.Message)
+	}
+	return fmt.Errorf("%s: %w", node.Addr, peers.WithoutCode(err))
 }

@@ -101,14 +101,27 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 	if refusal != nil {
 		return nil, refusal
 	}
-	if founded := s.findRestored(ctx, plan); founded != nil {
-		_, err := s.reserve(ctx, founded)
+	founded := s.findRestored(ctx, plan)
+	if founded == nil {
+		restoration, err := s.restoreAnew(ctx, wish, plan, operator)
 		if err == nil {
-			err = s.found(ctx, founded)
+			return restoration, nil
 		}
-		return &api.Restoration{Layout: founded.Public(), Founded: true, Repeated: true}, err
+		// An earlier restore may have been founding the nodes meanwhile.
+		if founded = s.findRestored(ctx, plan); founded == nil || founded.ClusterId == plan.ClusterId {
+			return nil, err
+		}
 	}
+	if _, err := s.reserve(ctx, founded); err != nil {
+		return nil, brokeOff("an earlier restore of this backup has founded cluster %s, but not all of its nodes are ready: run the restore again: %v", founded.ClusterId, err)
+	}
+	return &api.Restoration{Layout: founded.Public(), Founded: true, Repeated: true}, s.found(ctx, founded)
+}
+
+// restoreAnew founds the plan's cluster if all copies are staged.
+func (s backupService) restoreAnew(ctx context.Context, wish *api.Restore, plan *api.Layout, operator member.OperatorClock) (*api.Restoration, error) {
 	var reserved []*nodepb.Reservation
+	var err error
 	clock, refusal := placement.ReadClock(func() (placement.ClockReading, *api.Error) {
 		clock := placement.ClockReading{Name: "the median of the nodes' clocks", AskedMs: operator.NowMs()}
 		if reserved, err = s.reserveAndSpread(ctx, plan); err != nil {
@@ -124,7 +137,7 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 	if refusal != nil {
 		return nil, refusal
 	}
-	if err := s.checkKeys(ctx, plan); err != nil {
+	if err := s.settleKeys(ctx, plan, wish.Manifest.Layout); err != nil {
 		return nil, err
 	}
 	for _, p := range plan.Partitions {
@@ -152,9 +165,14 @@ func lastLeapMs(old *api.Layout) int64 {
 	return ms
 }
 
-// checkKeys refuses a node whose key the backup has revoked. The others would cease to call it once they had been founded.
-func (n *Node) checkKeys(ctx context.Context, plan *api.Layout) error {
-	if len(plan.RevokedKeys) == 0 {
+// settleKeys revokes the keys of the backup's nodes that no new one uses, since those may have been removed or lost afterwards.
+// It refuses a node whose key the backup has revoked. The others would cease to call it once they had been founded.
+func (n *Node) settleKeys(ctx context.Context, plan, old *api.Layout) error {
+	var oldKeys []string
+	for _, node := range old.Nodes {
+		oldKeys = append(oldKeys, node.Keys...)
+	}
+	if len(plan.RevokedKeys)+len(oldKeys) == 0 {
 		return nil
 	}
 	statuses, err := tellAll(ctx, plan, func(ctx context.Context, node *api.Node) (*api.NodeStatus, error) {
@@ -170,7 +188,11 @@ func (n *Node) checkKeys(ctx context.Context, plan *api.Layout) error {
 			return api.Errorf(api.Code_CODE_INVALID, "the certificate of %s was revoked with the removal of its node, before the backup: "+
 				"make one with a new key, with `keelson certs add`, or leave that node out", plan.Nodes[i].Addr)
 		}
+		if status.Key != "" {
+			plan.Nodes[i].Keys = []string{status.Key}
+		}
 	}
+	placement.RevokeKeys(plan, oldKeys)
 	return nil
 }
 
