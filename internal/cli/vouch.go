@@ -86,14 +86,9 @@ func describeLeftOut(w *api.Standstill) string {
 	return text.String()
 }
 
-// describeUnled has a line for the groups that have no leader and are not listed, if there are any.
+// describeUnled has a line for the groups that may need a vouch and are not listed, if there are any.
 func describeUnled(status *api.ClusterStatus, listed *api.Standstill) string {
-	var ids []uint32
-	for _, p := range status.Layout.GetPartitions() {
-		if leaderOf(status, p.Id) == nil && !hasGroup(listed, p.Id) {
-			ids = append(ids, p.Id)
-		}
-	}
+	ids := slices.DeleteFunc(placement.MayNeedVouch(status), func(id uint32) bool { return hasGroup(listed, id) })
 	if len(ids) == 0 {
 		return ""
 	}

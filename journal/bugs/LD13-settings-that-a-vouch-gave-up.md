@@ -2,6 +2,6 @@
 
 Found by an independent test. It knew a higher version of the layout than the directory did.
 
-**Fix.** The version leaps by 20,000 at a vouch, and by a million at a restore. A vouch that gives up an earlier vouch is not covered.
+**Fix.** The version leaps by 20,000 at a vouch, and by a million at a restore. [TB6](TB6-the-layouts-version-leapt-by-a-constant.md) replaced the constants.
 
-**Test.** None yet, so this is not shown to be fixed.
+**Test.** Those of TB6.

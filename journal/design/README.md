@@ -83,6 +83,7 @@
 | [Tokens](tokens.md) | They live in the layout, rights are a ladder, and the leader judges each call. |
 | [Backups](backups.md) | All leaders pause for one round trip, which makes a backup one instant of the whole cluster. |
 | [Two histories](two-histories.md) | A node believes only a layout that descends from its own, and a lone voter waits for every node that it has been told of. |
+| [How the version leaps](version-leaps.md) | To the time in milliseconds, with a lead that rises at each recovery. |
 | [A majority that is gone](lost-majority.md) | Recovery is one edit of the layout, made while the survivors run, and it says first what may be lost. |
 | [Metrics, readiness and logs](monitoring.md) | Each part keeps plain numbers that a scrape reads. A node is ready once it has caught up. |
 | [The console](console.md) | Static files on the public API. A search walks all runs, so that starting one pays for no index. |

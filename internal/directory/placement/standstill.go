@@ -24,6 +24,25 @@ func Standstill(layout *api.Layout, statuses Statuses) *api.Standstill {
 	return all
 }
 
+// MayNeedVouch lists the groups that are part of the standstill, or may be once their replicas have opened and applied their logs.
+func MayNeedVouch(status *api.ClusterStatus) (ids []uint32) {
+	statuses := Statuses{}
+	for _, n := range status.Nodes {
+		statuses[n.Node.GetId()] = n
+	}
+	s := newSurvey(status.Layout, statuses)
+	for _, g := range s.groups {
+		silent := func(id uint32) bool { return s.nodes[id].silent() }
+		opening := func(id uint32) bool { return s.nodes[id].answers() && s.nodes[id].replica(g.Id).GetHolding() == nil }
+		waits := func(w *api.WaitingGroup) bool { return w.Partition == g.Id }
+		if slices.ContainsFunc(status.Standstill.GetGroups(), waits) ||
+			g.leader == nil && slices.ContainsFunc(g.Hosts(), silent) && (g.hasQuorum(s) || slices.ContainsFunc(g.Hosts(), opening)) {
+			ids = append(ids, g.Id)
+		}
+	}
+	return ids
+}
+
 func (s *survey) waitingGroup(g *group) *api.WaitingGroup {
 	if g.leader != nil || !g.hasQuorum(s) {
 		return nil
