@@ -285,8 +285,9 @@ func TestATimeThatAClientMakesUpHoldsUpNoOtherDeletion(t *testing.T) {
 		madeUp := deletion("made-up", &api.ListRuns{Workflow: "none"})
 		madeUp.BegunAtMs = c.at.Now + aheadMs
 		bring(madeUp)
-		for range 5 {
+		for range 8 {
 			c.pass(minute)
+			c.settle()
 		}
 		c.retain(60 * minute)
 		c.do(startOf(id))
