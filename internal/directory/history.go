@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,16 @@ func Branch(next, parent *api.Layout) {
 	var id [8]byte
 	_, _ = rand.Read(id[:]) // never fails
 	descend(next, parent, binary.BigEndian.Uint64(id[:]))
+}
+
+// leapt is a child of parent whose version has leapt to the time. It is never written, and is only the parent of the layout after
+// a vouch. That one is thus no leap above its own parent, which is the mark of a recovery.
+func leapt(parent *api.Layout, now time.Time) *api.Layout {
+	next := proto.CloneOf(parent)
+	next.Version = parent.VersionAt(now.UnixMilli())
+	next.Configured = next.Version
+	Branch(next, parent)
+	return next
 }
 
 // descend makes next a child of parent, in a timeline all of whose layouts parent includes.
@@ -52,7 +63,8 @@ func salvage(recovered, logged *api.Layout) *api.Layout {
 		return nil
 	}
 	next := proto.CloneOf(recovered)
-	next.Settings, next.Tokens, next.Changes = logged.Settings, logged.Tokens, logged.Changes
+	next.Settings, next.Tokens, next.Changes = logged.Settings, proto.CloneOf(logged).Tokens, logged.Changes
+	placement.SuspendTokens(next)
 	next.LoweredRetentions = logged.LoweredRetentions
 	if logged.Revoked > recovered.Revoked {
 		next.Revoked = recovered.Version + 1
@@ -67,7 +79,7 @@ func salvage(recovered, logged *api.Layout) *api.Layout {
 func continuesBase(logged, recovered *api.Layout) bool {
 	version := recovered.Version
 	for _, a := range slices.Backward(recovered.Ancestors) {
-		if version < a.Version+placement.VersionLeap {
+		if version < a.Version+api.VersionLeap {
 			break
 		}
 		if logged.Includes(a.Timeline, a.Version) {

@@ -31,15 +31,13 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	layout.FormerAddrs = nil
 	layout.Timeline, layout.Ancestors, layout.Format = fresh.Timeline, nil, fresh.Format
 	// The higher version has each leader tell its views first thing, even if those know of layouts that a vouch has given up.
-	layout.Version += api.VersionLeap
+	layout.LeapPastLost(wish.OperatorTimeMs)
 	layout.Configured = layout.Version
 	layout.RestoredFrom, layout.BackedUpMs = wish.Manifest.Backup, wish.Manifest.TimeMs
 	for i, p := range layout.Partitions {
 		layout.Partitions[i] = &api.Partition{Id: p.Id, Slot: p.Slot, SlotEnd: p.SlotEnd}
 	}
-	for _, token := range layout.Tokens {
-		token.Suspended = token.RevokedAtMs == 0 // Only the lost history knows which were revoked later.
-	}
+	placement.SuspendTokens(layout)
 	placement.Spread(layout)
 	return layout, nil
 }

@@ -7,9 +7,6 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// VersionLeap takes a layout past all that a lost directory can have made.
-const VersionLeap = api.VersionLeap
-
 // Recover finds the groups that have lost their majority, and the heir of each. If the wish is confirmed,
 // it edits the layout to say so, version and all. It needs a status for every node, and the newest layout
 // that any of them has. journal/design/lost-majority.md has the reasons.
@@ -31,7 +28,12 @@ func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Rec
 		return nil, refusal
 	}
 	if wish.Confirm {
-		layout.Version += choose[uint64](headless, VersionLeap, 1)
+		if headless {
+			layout.LeapPastLost(wish.OperatorTimeMs)
+			SuspendTokens(layout)
+		} else {
+			layout.Version++
+		}
 		layout.Recovered, layout.Configured, recovery.LayoutVersion = layout.Version, layout.Version, layout.Version
 		s.bequeath(recovery.Groups)
 		s.giveUp(wish.GiveUp, headless)
@@ -255,7 +257,14 @@ func (s *survey) noteLeap(g *group, found *api.StrickenGroup) {
 // giveUp takes nodes out of the cluster at once, so that no node which hears of it lets them near a group again.
 func (s *survey) giveUp(gone []uint32, headless bool) {
 	isGone := func(id uint32) bool { return slices.Contains(gone, id) }
+	var keys []string
+	for _, n := range s.layout.Nodes {
+		if isGone(n.Id) {
+			keys = append(keys, n.Keys...)
+		}
+	}
 	s.removeNodes(func(n *api.Node) bool { return isGone(n.Id) })
+	RevokeKeys(s.layout, keys)
 	for _, g := range s.groups {
 		// A group may have been told of a move that only the lost directory knew.
 		if headless || slices.ContainsFunc(g.Hosts(), isGone) {
