@@ -97,7 +97,7 @@ type Token struct {
 	RevokedAtMs int64 `protobuf:"varint,7,opt,name=revoked_at_ms,json=revokedAtMs,proto3" json:"revoked_at_ms,omitempty"`
 	// The SHA-256 of the secret. Only between nodes.
 	Hash []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
-	// It comes from a backup, and may have been revoked since. It is refused until it has been reinstated.
+	// It comes from a backup or a recovered directory, and may have been revoked since. It is refused until it has been reinstated.
 	Suspended     bool `protobuf:"varint,9,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

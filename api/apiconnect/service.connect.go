@@ -1935,7 +1935,7 @@ type TokensClient interface {
 	List(context.Context, *api.Empty) (*api.TokenList, error)
 	// Revoke tells every node, and says which of them did not confirm. It is safe to repeat.
 	Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error)
-	// Reinstate makes tokens good again that a restore has suspended, and lists them. It is safe to repeat.
+	// Reinstate makes tokens good again that a restore or a recovery has suspended, and lists them. It is safe to repeat.
 	Reinstate(context.Context, *api.ReinstateTokens) (*api.TokenList, error)
 }
 
@@ -2045,7 +2045,7 @@ type TokensHandler interface {
 	List(context.Context, *api.Empty) (*api.TokenList, error)
 	// Revoke tells every node, and says which of them did not confirm. It is safe to repeat.
 	Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error)
-	// Reinstate makes tokens good again that a restore has suspended, and lists them. It is safe to repeat.
+	// Reinstate makes tokens good again that a restore or a recovery has suspended, and lists them. It is safe to repeat.
 	Reinstate(context.Context, *api.ReinstateTokens) (*api.TokenList, error)
 }
 

@@ -69,7 +69,7 @@ export type Token = Message<"keelson.v1.Token"> & {
   hash: Uint8Array;
 
   /**
-   * It comes from a backup, and may have been revoked since. It is refused until it has been reinstated.
+   * It comes from a backup or a recovered directory, and may have been revoked since. It is refused until it has been reinstated.
    *
    * @generated from field: bool suspended = 9;
    */
