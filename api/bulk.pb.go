@@ -161,7 +161,10 @@ type Bulk struct {
 	Uids []string `protobuf:"bytes,9,rep,name=uids,proto3" json:"uids,omitempty"`
 	// Only for an SDK that takes a deletion, which slot 0 has begun, to another partition: BulkInfo.created_at_ms. The order that
 	// partitions pass on may wait behind data that a full disk refuses.
-	BegunAtMs     int64 `protobuf:"varint,10,opt,name=begun_at_ms,json=begunAtMs,proto3" json:"begun_at_ms,omitempty"`
+	BegunAtMs int64 `protobuf:"varint,10,opt,name=begun_at_ms,json=begunAtMs,proto3" json:"begun_at_ms,omitempty"`
+	// Goes with begun_at_ms: BulkInfo.digest. A request that is not the one which slot 0 has begun is ALREADY_EXISTS. From format 14 on,
+	// a partition passes over one without it, and waits for the order.
+	BegunDigest   uint64 `protobuf:"fixed64,11,opt,name=begun_digest,json=begunDigest,proto3" json:"begun_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +269,13 @@ func (x *Bulk) GetBegunAtMs() int64 {
 	return 0
 }
 
+func (x *Bulk) GetBegunDigest() uint64 {
+	if x != nil {
+		return x.BegunDigest
+	}
+	return 0
+}
+
 // StopBulk ends a bulk action early in one partition, which passes that on to those with higher slots.
 type StopBulk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -326,7 +336,9 @@ type BulkInfo struct {
 	SlotsBegun uint32 `protobuf:"varint,7,opt,name=slots_begun,json=slotsBegun,proto3" json:"slots_begun,omitempty"`
 	SlotsOver  uint32 `protobuf:"varint,8,opt,name=slots_over,json=slotsOver,proto3" json:"slots_over,omitempty"`
 	// How many uids it names.
-	NamedRuns     uint32 `protobuf:"varint,9,opt,name=named_runs,json=namedRuns,proto3" json:"named_runs,omitempty"`
+	NamedRuns uint32 `protobuf:"varint,9,opt,name=named_runs,json=namedRuns,proto3" json:"named_runs,omitempty"`
+	// Only in slot 0's share of a deletion, from format 14 on: see Bulk.begun_digest.
+	Digest        uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +432,13 @@ func (x *BulkInfo) GetSlotsOver() uint32 {
 func (x *BulkInfo) GetNamedRuns() uint32 {
 	if x != nil {
 		return x.NamedRuns
+	}
+	return 0
+}
+
+func (x *BulkInfo) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
 	}
 	return 0
 }
@@ -553,7 +572,7 @@ var File_api_bulk_proto protoreflect.FileDescriptor
 const file_api_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/bulk.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/runs.proto\"\xc5\x03\n" +
+	"keelson.v1\x1a\x0eapi/runs.proto\"\xe8\x03\n" +
 	"\x04Bulk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x06filter\x18\x02 \x01(\v2\x14.keelson.v1.ListRunsR\x06filter\x12/\n" +
@@ -565,7 +584,8 @@ const file_api_bulk_proto_rawDesc = "" +
 	"\x04rate\x18\b \x01(\rR\x04rate\x12\x12\n" +
 	"\x04uids\x18\t \x03(\tR\x04uids\x12\x1e\n" +
 	"\vbegun_at_ms\x18\n" +
-	" \x01(\x03R\tbegunAtMs\"\x94\x01\n" +
+	" \x01(\x03R\tbegunAtMs\x12!\n" +
+	"\fbegun_digest\x18\v \x01(\x06R\vbegunDigest\"\x94\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x14\n" +
@@ -576,7 +596,7 @@ const file_api_bulk_proto_rawDesc = "" +
 	"\x12\x11\n" +
 	"\rACTION_DELETE\x10\v\"\x1a\n" +
 	"\bStopBulk\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x96\x03\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xae\x03\n" +
 	"\bBulkInfo\x12$\n" +
 	"\x04bulk\x18\x01 \x01(\v2\x10.keelson.v1.BulkR\x04bulk\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.keelson.v1.BulkInfo.StatusR\x06status\x12\"\n" +
@@ -589,7 +609,9 @@ const file_api_bulk_proto_rawDesc = "" +
 	"\n" +
 	"slots_over\x18\b \x01(\rR\tslotsOver\x12\x1d\n" +
 	"\n" +
-	"named_runs\x18\t \x01(\rR\tnamedRuns\"^\n" +
+	"named_runs\x18\t \x01(\rR\tnamedRuns\x12\x16\n" +
+	"\x06digest\x18\n" +
+	" \x01(\x06R\x06digest\"^\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATUS_RUNNING\x10\x01\x12\x14\n" +

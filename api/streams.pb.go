@@ -326,7 +326,7 @@ func (x *Retain) GetKeepMaxBytes() bool {
 }
 
 // RetentionChange sets how much of a stream is kept. A bound of 0 deletes nothing, and one that is left out stays as it is, so an
-// age that was never set follows the cluster's default. With neither bound, the stream is kept whole.
+// age that was never set follows the cluster's default. It must name at least one.
 type RetentionChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/bulk.proto.
  */
 export const file_api_bulk: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvYnVsay5wcm90bxIKa2VlbHNvbi52MSLyAgoEQnVsaxIKCgJpZBgBIAEoCRIkCgZmaWx0ZXIYAiABKAsyFC5rZWVsc29uLnYxLkxpc3RSdW5zEicKBmFjdGlvbhgDIAEoDjIXLmtlZWxzb24udjEuQnVsay5BY3Rpb24SDgoGcmVhc29uGAQgASgJEg4KBnNpZ25hbBgFIAEoCRIPCgdwYXlsb2FkGAYgASgMEhYKDnBheWxvYWRfZGlnZXN0GAcgASgMEgwKBHJhdGUYCCABKA0SDAoEdWlkcxgJIAMoCRITCgtiZWd1bl9hdF9tcxgKIAEoAyKUAQoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEEhEKDUFDVElPTl9TSUdOQUwQChIRCg1BQ1RJT05fREVMRVRFEAsiFgoIU3RvcEJ1bGsSCgoCaWQYASABKAkivgIKCEJ1bGtJbmZvEh4KBGJ1bGsYASABKAsyEC5rZWVsc29uLnYxLkJ1bGsSKwoGc3RhdHVzGAIgASgOMhsua2VlbHNvbi52MS5CdWxrSW5mby5TdGF0dXMSFQoNY3JlYXRlZF9hdF9tcxgDIAEoAxIPCgd0cmVhdGVkGAQgASgEEg8KB3JlZnVzZWQYBSABKAQSDwoHcmVmdXNhbBgGIAEoCRITCgtzbG90c19iZWd1bhgHIAEoDRISCgpzbG90c19vdmVyGAggASgNEhIKCm5hbWVkX3J1bnMYCSABKA0iXgoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhIKDlNUQVRVU19SVU5OSU5HEAESFAoQU1RBVFVTX0NPTVBMRVRFRBACEhIKDlNUQVRVU19TVE9QUEVEEAMiNQoJTGlzdEJ1bGtzEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNEgoKAmlkGAMgASgJIlMKD0xpc3RCdWxrc1Jlc3VsdBIjCgVidWxrcxgBIAMoCzIULmtlZWxzb24udjEuQnVsa0luZm8SDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCUIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_runs]);
+  fileDesc("Cg5hcGkvYnVsay5wcm90bxIKa2VlbHNvbi52MSKIAwoEQnVsaxIKCgJpZBgBIAEoCRIkCgZmaWx0ZXIYAiABKAsyFC5rZWVsc29uLnYxLkxpc3RSdW5zEicKBmFjdGlvbhgDIAEoDjIXLmtlZWxzb24udjEuQnVsay5BY3Rpb24SDgoGcmVhc29uGAQgASgJEg4KBnNpZ25hbBgFIAEoCRIPCgdwYXlsb2FkGAYgASgMEhYKDnBheWxvYWRfZGlnZXN0GAcgASgMEgwKBHJhdGUYCCABKA0SDAoEdWlkcxgJIAMoCRITCgtiZWd1bl9hdF9tcxgKIAEoAxIUCgxiZWd1bl9kaWdlc3QYCyABKAYilAEKBkFjdGlvbhIWChJBQ1RJT05fVU5TUEVDSUZJRUQQABIRCg1BQ1RJT05fQ0FOQ0VMEAESFAoQQUNUSU9OX1RFUk1JTkFURRACEhAKDEFDVElPTl9QQVVTRRADEhEKDUFDVElPTl9SRVNVTUUQBBIRCg1BQ1RJT05fU0lHTkFMEAoSEQoNQUNUSU9OX0RFTEVURRALIhYKCFN0b3BCdWxrEgoKAmlkGAEgASgJIs4CCghCdWxrSW5mbxIeCgRidWxrGAEgASgLMhAua2VlbHNvbi52MS5CdWxrEisKBnN0YXR1cxgCIAEoDjIbLmtlZWxzb24udjEuQnVsa0luZm8uU3RhdHVzEhUKDWNyZWF0ZWRfYXRfbXMYAyABKAMSDwoHdHJlYXRlZBgEIAEoBBIPCgdyZWZ1c2VkGAUgASgEEg8KB3JlZnVzYWwYBiABKAkSEwoLc2xvdHNfYmVndW4YByABKA0SEgoKc2xvdHNfb3ZlchgIIAEoDRISCgpuYW1lZF9ydW5zGAkgASgNEg4KBmRpZ2VzdBgKIAEoBiJeCgZTdGF0dXMSFgoSU1RBVFVTX1VOU1BFQ0lGSUVEEAASEgoOU1RBVFVTX1JVTk5JTkcQARIUChBTVEFUVVNfQ09NUExFVEVEEAISEgoOU1RBVFVTX1NUT1BQRUQQAyI1CglMaXN0QnVsa3MSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0SCgoCaWQYAyABKAkiUwoPTGlzdEJ1bGtzUmVzdWx0EiMKBWJ1bGtzGAEgAygLMhQua2VlbHNvbi52MS5CdWxrSW5mbxIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM", [file_api_runs]);
 
 /**
  * Bulk does one thing to each run that a filter finds and that has not ended, or deletes those that have. It goes on without
@@ -87,6 +87,14 @@ export type Bulk = Message<"keelson.v1.Bulk"> & {
    * @generated from field: int64 begun_at_ms = 10;
    */
   begunAtMs: bigint;
+
+  /**
+   * Goes with begun_at_ms: BulkInfo.digest. A request that is not the one which slot 0 has begun is ALREADY_EXISTS. From format 14 on,
+   * a partition passes over one without it, and waits for the order.
+   *
+   * @generated from field: fixed64 begun_digest = 11;
+   */
+  begunDigest: bigint;
 };
 
 /**
@@ -224,6 +232,13 @@ export type BulkInfo = Message<"keelson.v1.BulkInfo"> & {
    * @generated from field: uint32 named_runs = 9;
    */
   namedRuns: number;
+
+  /**
+   * Only in slot 0's share of a deletion, from format 14 on: see Bulk.begun_digest.
+   *
+   * @generated from field: fixed64 digest = 10;
+   */
+  digest: bigint;
 };
 
 /**

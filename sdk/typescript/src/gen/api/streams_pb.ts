@@ -157,7 +157,7 @@ export const RetainSchema: GenMessage<Retain> = /*@__PURE__*/
 
 /**
  * RetentionChange sets how much of a stream is kept. A bound of 0 deletes nothing, and one that is left out stays as it is, so an
- * age that was never set follows the cluster's default. With neither bound, the stream is kept whole.
+ * age that was never set follows the cluster's default. It must name at least one.
  *
  * @generated from message keelson.v1.RetentionChange
  */
