@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"keelson.dev/keelson"
 )
@@ -23,7 +24,10 @@ func ExampleClient_Checkpoint() {
 	var client *keelson.Client
 	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
 		scan.Handle(w, func(run *keelson.Run, pages int64) (struct{}, error) {
-			doc := "{" + run.ID() + "}"
+			doc := run.ID()
+			if !strings.Contains(doc, "{") { // A scheduled run's id has its route in braces already, as a fork's does.
+				doc = "{" + doc + "}"
+			}
 			err := run.Call("scan", func(ctx context.Context, _ string) error {
 				var done int64
 				err := client.Checkpoint(ctx, func(tx *keelson.Tx) (err error) {
@@ -52,10 +56,10 @@ func ExampleClient_Checkpoint() {
 	})
 	defer stop()
 
-	if _, err := scan.Execute(ctx, client, "contract-7", 4); err != nil {
+	if _, err := scan.Execute(ctx, client, "{contracts}/7", 4); err != nil {
 		panic(err)
 	}
-	for record, err := range texts.Read(ctx, client, "{contract-7}") {
+	for record, err := range texts.Read(ctx, client, "{contracts}/7") {
 		fmt.Println(record.Value, err)
 	}
 	// Output:

@@ -128,3 +128,6 @@ func (c *CreateToken) Check() *Error {
 	k.duration("TTL", c.TtlMs)
 	return k.err
 }
+
+// IsForAllCopies tells whether every node would have refused every copy of the request, since a token's right never changes.
+func (e *Error) IsForAllCopies() bool { return e.GetCode() == Code_CODE_DENIED }

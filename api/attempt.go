@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,6 +42,40 @@ func ParseAttemptToken(text string) (t AttemptToken, ok bool) {
 	t.Epoch, t.Failures, t.Number = number(64), uint32(number(32)), uint32(number(32))
 	t.Branch, t.RunID, _ = strings.Cut(text, "@")
 	return t, ok && t.RunID != ""
+}
+
+// markDigits is the length of a namespace's mark.
+const markDigits = 8
+
+func markOf(namespace string) string {
+	sum := sha256.Sum256([]byte(namespace))
+	return hex.EncodeToString(sum[:markDigits/2])
+}
+
+// MarkToken gives the form of a token that leaves its worker: "MARK/TOKEN". A run in another namespace may have the same token.
+func MarkToken(namespace, token string) string { return markOf(namespace) + "/" + token }
+
+// cutMark gives no mark for a token without one.
+func cutMark(text string) (mark, token string) {
+	if strings.IndexAny(text, ":/") != markDigits || text[markDigits] != '/' {
+		return "", text
+	}
+	return text[:markDigits], text[markDigits+1:]
+}
+
+// unmarkTokens takes the marks off, since no log has them, and refuses a token of another namespace.
+func (c *Command) unmarkTokens() *Error {
+	for i, condition := range c.Conditions {
+		mark, token := cutMark(condition.GetAttempt())
+		if mark == "" {
+			continue
+		}
+		if mark != markOf(c.Namespace) {
+			return Errorf(Code_CODE_INVALID, "the attempt's token is not of the namespace %q: send it to its run's", c.Namespace)
+		}
+		c.Conditions[i] = AttemptIs(token)
+	}
+	return nil
 }
 
 // AttemptIs gives the condition that makes a transaction a checkpoint.

@@ -46,10 +46,23 @@ func (l *Limit) Over(old *Limit) (*Limit, *Error) {
 }
 
 // Effect makes the change.
-func (c *RetentionChange) Effect() *Effect {
-	r := &Retain{Stream: c.Stream, MaxAgeMs: c.GetMaxAgeMs(), MaxBytes: c.GetMaxBytes()}
-	if c.MaxAgeMs != nil || c.MaxBytes != nil {
-		r.KeepMaxAge, r.KeepMaxBytes = c.MaxAgeMs == nil, c.MaxBytes == nil
+func (c *RetentionChange) Effect() (*Effect, *Error) {
+	if c.MaxAgeMs == nil && c.MaxBytes == nil {
+		return nil, Errorf(Code_CODE_INVALID, "the retention of the stream %q names no bound: give an age or a size, "+
+			"or remove one with an explicit 0 (in Go, AnyAge or AnySize)", c.Stream)
 	}
-	return &Effect{Kind: &Effect_Retain{Retain: r}}
+	return &Effect{Kind: &Effect_Retain{Retain: &Retain{
+		Stream: c.Stream, MaxAgeMs: c.GetMaxAgeMs(), MaxBytes: c.GetMaxBytes(), KeepMaxAge: c.MaxAgeMs == nil, KeepMaxBytes: c.MaxBytes == nil,
+	}}}, nil
+}
+
+// CheckBounds refuses a transaction that would remove a stream's bound. Its effect cannot tell a 0 from a field that was left out.
+func (t *Transaction) CheckBounds() *Error {
+	for _, effect := range t.Effects {
+		if r := effect.GetRetain(); r != nil && (r.MaxAgeMs == 0 && !r.KeepMaxAge || r.MaxBytes == 0 && !r.KeepMaxBytes) {
+			return Errorf(Code_CODE_INVALID, "the transaction would remove a bound of the stream %q: give each bound or its keep field, "+
+				"and remove one with Streams/Retain or `keelson stream retain`", r.Stream)
+		}
+	}
+	return nil
 }

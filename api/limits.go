@@ -46,6 +46,8 @@ const (
 	MaxWait = 30 * time.Second
 	// RetryWindow is how long after its first send a command can still be retried.
 	RetryWindow = 10 * time.Minute
+	// LapseRetention is for how long a queue can tell a lease that has run out from one whose holder has ended it.
+	LapseRetention = 30 * 24 * time.Hour
 
 	MaxPriority = 255
 	// DefaultAttempts is how often a job is leased before it becomes a dead letter.

@@ -119,6 +119,7 @@ func (k *checker) bulk(b *Bulk) {
 		k.require(!deletes || !f.OfUnfinished(), "the filter finds only live runs, and those cannot be deleted: cancel or terminate them first")
 	}
 	k.require(deletes || b.BegunAtMs == 0, "only a deletion has begun_at_ms")
+	k.require(b.BegunAtMs != 0 || b.BegunDigest == 0, "begun_digest needs begun_at_ms")
 	k.time("begun_at", b.BegunAtMs)
 	k.atMost("uids of a bulk action", len(b.Uids), MaxBulkUIDs)
 	for _, uid := range b.Uids[:min(len(b.Uids), MaxBulkUIDs)] {

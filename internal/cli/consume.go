@@ -50,8 +50,8 @@ func (g *globals) streamConsume() *cobra.Command {
 		if cmd.Flags().Changed("exec") && strings.TrimSpace(command) == "" {
 			return errors.New("--exec is empty, so the group would move past records that nothing has handled: give it a command")
 		}
-		if command == "" && !commitOnPrint && isKind(cmd.OutOrStdout(), fs.ModeNamedPipe|fs.ModeSocket) {
-			return errors.New("the output is a pipe or a socket, which does not tell whether a record was handled: " +
+		if out := cmd.OutOrStdout(); command == "" && !commitOnPrint && (isKind(out, fs.ModeNamedPipe|fs.ModeSocket) || isDiscarded(out)) {
+			return errors.New("the output is closed, the null device, a pipe or a socket, and so does not tell whether a record was handled: " +
 				"use --exec COMMAND to move the group when that succeeds, or --commit-on-print if records may be lost")
 		}
 		return nil
@@ -60,7 +60,7 @@ func (g *globals) streamConsume() *cobra.Command {
 
 The streams are added to the group if it lacks them. Each line has a stream, an offset, a time
 and the data. The group moves past a record once it is printed to a terminal or a file.
-A pipe or a socket can lose what was printed, so those need --exec or --commit-on-print.
+Any other output can lose what was printed, and needs --exec or --commit-on-print.
 
 With --exec, sh runs the command for one record at a time. Its standard input is the data, or with --json
 the whole line, and it gets $KEELSON_STREAM, $KEELSON_OFFSET and $KEELSON_TIME. If it fails, so does consume.
@@ -70,12 +70,23 @@ once the lease is lost or consume dies, it is ended with all that it has started
 Positions are saved every second, so some records come again if consume is killed.`
 	cmd.Flags().StringVar(&command, "exec", "", "run this `command` for each record, and move the group only if it exits with 0")
 	// It is off because a reader that exits or dies loses the lines that it has not handled. See journal/design/consume-into-a-pipe.md.
-	cmd.Flags().BoolVar(&commitOnPrint, "commit-on-print", false, "print into a pipe or a socket, and move the group past each line even if nobody reads it")
+	cmd.Flags().BoolVar(&commitOnPrint, "commit-on-print", false, "print into any output, and move the group past each line even if nobody reads it")
 	cmd.Flags().IntVar(&limit, "limit", 0, "stop after this many records")
 	cmd.Flags().DurationVar(&opts.Lease, "lease", api.DefaultGroupLease, "how long streams stay with this member if it dies")
 	cmd.Flags().BoolVar(&opts.SkipTruncated, "skip-truncated", false, "go on at the first record kept if retention has overtaken the group")
 	cmd.MarkFlagsMutuallyExclusive("exec", "commit-on-print")
 	return cmd
+}
+
+// isDiscarded holds for a closed output too, in whose place Go's runtime opens the null device.
+func isDiscarded(out io.Writer) bool {
+	file, ok := out.(*os.File)
+	if !ok {
+		return false
+	}
+	own, _ := file.Stat() // SameFile takes nil for another file.
+	null, _ := os.Stat(os.DevNull)
+	return os.SameFile(own, null)
 }
 
 // asStored is the codec of a reader that shows payloads as they are stored. It writes none.
@@ -114,6 +125,7 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int, ha
 		if err := cmp.Or(ctx.Err(), handling.Err()); err != nil {
 			return err
 		}
+		s.wrote = s.wrote || len(opts.Streams) > 0 // The group has them now.
 		if err := handle(handling, r); err != nil {
 			if handling.Err() == nil { // Otherwise only this stream or this lease has gone.
 				failure = err
@@ -130,6 +142,7 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int, ha
 	if errors.Is(failure, syscall.EPIPE) || errors.Is(failure, syscall.ECONNRESET) { // The reader has had enough.
 		return nil
 	}
+	s.wrote = s.wrote || len(opts.Streams) > 0 && errors.Is(err, keelson.ErrTruncated) // Only a member reads.
 	return cmp.Or(failure, err)
 }
 

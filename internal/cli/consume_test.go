@@ -65,7 +65,7 @@ func TestConsumeIsRefusedIntoAPipeOrASocketAndNotIntoAFile(t *testing.T) {
 	socket := os.NewFile(uintptr(ends[0]), "socket")
 	defer socket.Close()
 	defer syscall.Close(ends[1])
-	for _, out := range []io.Writer{new(strings.Builder), socket} {
+	for _, out := range []io.Writer{new(strings.Builder), socket, nil} {
 		cmd := consumer(t, addr, "--limit", "1")
 		cmd.Stdout = out
 		if _ = cmd.Run(); cmd.ProcessState.ExitCode() != exitFailed || !strings.Contains(cmd.Stderr.(*strings.Builder).String(), "--exec") {
@@ -122,6 +122,13 @@ func TestAGroupStaysAtTheRecordWhoseCommandFailsOrIsKilled(t *testing.T) {
 			t.Errorf("with %q it ends with %v: %v", failure, err, cmd.Stderr)
 		}
 		wantNext(t, addr, "bad")
+	}
+}
+
+func TestAFailureAtTheFirstRecordDoesNotSayThatNothingHasChanged(t *testing.T) {
+	cmd := consumer(t, withEvents(t, "bad"), "--exec", "false")
+	if _ = cmd.Run(); cmd.ProcessState.ExitCode() != exitUnknown {
+		t.Errorf("it has added a stream to its group, and ends with %v: %v", cmd.ProcessState, cmd.Stderr)
 	}
 }
 

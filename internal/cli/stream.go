@@ -139,7 +139,11 @@ func (g *globals) streamRetain() *cobra.Command {
 			change := &api.RetentionChange{
 				Stream: args[0], MaxAgeMs: ifGiven(cmd, "max-age", api.Millis(age)), MaxBytes: ifGiven(cmd, "max-bytes", bytes),
 			}
-			return s.perform(change.Effect())
+			effect, refusal := change.Effect()
+			if refusal != nil {
+				return refusal
+			}
+			return s.perform(effect)
 		})
 	cmd.Flags().DurationVar(&age, "max-age", 0, "0 for any age (default: as it was set for this stream, or else the cluster's)")
 	cmd.Flags().Uint64Var(&bytes, "max-bytes", 0, "0 for any size (default: as it was set for this stream)")

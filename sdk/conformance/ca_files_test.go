@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
@@ -30,6 +31,7 @@ func TestEverySDKTakesACAFileAsItWasIssuedAndSaved(t *testing.T) {
 	forms := map[string]string{
 		"marked": "\ufeff" + ca, "utf-16le": wide(unicode.LittleEndian), "utf-16be": wide(unicode.BigEndian),
 		"commented": "# ours\n" + ca + "# the end\n", "intermediate": signedByARoot(t, file), "empty": "",
+		"joined": strings.TrimSpace(signedByARoot(t, file)) + ca,
 	}
 	for _, sdk := range []string{"go", "typescript", "python"} {
 		t.Run(sdk, func(t *testing.T) {

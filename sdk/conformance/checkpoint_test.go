@@ -153,7 +153,7 @@ func jobIsRetried(j job, _ string, c *cluster.Cluster) {
 		j.checkpointBy(way, failed, "{r}/n", notCurrent)
 		j.checkpointBy(way, current, "{r}/n", applied)
 		j.checkpointBy(way, current, "{other}/n", "must keep to the run's")
-		job{client{j.subject, j.t, newPlace(c)}, j.gate}.checkpointBy(way, current, "{r}/n", "this namespace has no such run")
+		job{client{j.subject, j.t, newPlace(c)}, j.gate}.checkpointBy(way, current, "{r}/n", "is not of the namespace")
 		for _, malformed := range []string{"", "r", "0" + current, strings.TrimSuffix(current, "r")} {
 			j.checkpointBy(way, malformed, "{r}/n", "is not an attempt's token")
 		}
@@ -266,6 +266,28 @@ func TestACheckpointGoesOnThroughASplitAndIsFencedByARestore(t *testing.T) {
 		for _, each := range []job{j, again} {
 			each.begin(`result {"run": "r"}`).want(`"ok"`)
 			each.wantOutput("begin", "0", "1", "2", "3")
+		}
+	})
+}
+
+// Two runs' tokens may differ in nothing but their marks.
+func TestATokenIsOfNoUseInAnotherNamespace(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		s := startSubject(t, sdk)
+		tokenOf := func(j job) string {
+			worker := j.begin("work")
+			j.start(j.pages(true, ""))
+			worker.awaitEvent("page 2")
+			return worker.tokens()[0]
+		}
+		ours, theirs := newJob(client{s, t, newPlace(c)}), newJob(client{s, t, newPlace(c)})
+		ourMark, _, _ := strings.Cut(tokenOf(ours), "/")
+		_, theirAttempt, _ := strings.Cut(tokenOf(theirs), "/")
+		for way, applied := range appliedBy {
+			theirs.checkpointBy(way, ourMark+"/"+theirAttempt, "{r}/n", "is not of the namespace")
+			theirs.checkpointBy(way, theirAttempt, "{r}/n", applied)
 		}
 	})
 }

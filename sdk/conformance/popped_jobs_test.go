@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/cluster/process"
@@ -116,6 +117,60 @@ func TestACallThatHasWaitedForRoomIsNotMadeForALostJob(t *testing.T) {
 		loseJob(t, c, user)
 		user.begin(`signal {"run": "r", "value": "go"}`).value()
 		user.begin(`signal {"run": "kid", "value": "go"}`).value()
+		user.begin(`result {"run": "r"}`).want(`error {"message": "~was not made"}`)
+	})
+}
+
+func TestALostJobExcusesNoOtherOfItsBatch(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	const takeBoth = `{"op": "commit", "name": "take", "steps": [{"op": "take", "route": "depot", "ms": 1}, {"op": "take", "route": "depot", "ms": 600000}]}`
+	const nap, label = `{"op": "sleep", "name": "nap", "ms": 20}`, `{"op": "call", "name": "label", "catch": true}`
+	eachFullSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		worker := user.begin("work")
+		user.begin(`push {"value": "parcel", "route": "depot"}`).value()
+		user.begin(`push {"value": "parcel", "route": "depot"}`).value()
+		user.begin(`start {"run": "r", "steps": [%s]}`, list(takeBoth, nap, label, `{"op": "wait"}`, label, label)).value()
+		worker.awaitEvent("waiting nudge")
+		worker.stop()
+		loseJob(t, c, user)
+		defer user.begin("work").stop()
+		user.begin(`signal {"run": "r", "value": "go"}`).value()
+		user.begin(`result {"run": "r"}`).want(`"caught:lease_lost go caught:lease_lost ok"`)
+	})
+}
+
+// The fronts make the run's first steps 30 days old, and answer an extension as a queue does that has forgotten the lapse.
+func TestAfterAMonthALeaseThatHasEndedIsNotTakenForTheRunsOwnAck(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	f := startFronts(t, c, frontRules{onAnswer: func(_ *api.Call, a *api.Answer) verdict {
+		if reply := new(api.Reply); reply.UnmarshalVT(a.Reply) == nil && len(a.Reply) > 0 {
+			if reply.Error != nil {
+				reply.Error.Message = strings.Replace(reply.Error.Message, "it has run out", "the job has been acknowledged, or never existed", 1)
+			}
+			for _, result := range reply.Results {
+				for _, run := range result.GetClaim().GetRuns() {
+					for _, event := range run.History[:min(2, len(run.History))] {
+						event.TimeMs -= api.LapseRetention.Milliseconds()
+					}
+				}
+			}
+			a.Reply = api.Encode(reply)
+		}
+		return passOn
+	}})
+	eachFullSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		worker := user.begin("work")
+		user.begin(`push {"value": "parcel", "route": "depot"}`).value()
+		user.begin(`start {"run": "r", "steps": [%s, {"op": "call", "name": "fetch"}, {"op": "wait"}, {"op": "call", "name": "deliver"}]}`, takeForLong).value()
+		worker.awaitEvent("waiting nudge")
+		worker.stop()
+		loseJob(t, c, user)
+		defer client{user.subject, t, with(user.options, "addr", f.first)}.begin("work").stop()
+		user.begin(`signal {"run": "r", "value": "go"}`).value()
 		user.begin(`result {"run": "r"}`).want(`error {"message": "~was not made"}`)
 	})
 }

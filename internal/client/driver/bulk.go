@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,11 +22,11 @@ func (d *Driver) StartBulk(ctx context.Context, namespace string, bulk *api.Bulk
 	}
 	if bulk.Action == api.Bulk_ACTION_DELETE {
 		if err := d.spreadDeletion(ctx, namespace, bulk); err != nil {
-			return nil, perhapsApplied(err)
+			return nil, perhapsApplied(err, true)
 		}
 	}
 	info, err := d.pollBulk(ctx, namespace, bulk.Id, (*api.BulkInfo).GetSlotsBegun)
-	return info, perhapsApplied(err)
+	return info, perhapsApplied(err, true)
 }
 
 // spreadDeletion tells each partition that has yet to hear of a deletion. On full disks, the order that they pass on may wait behind data.
@@ -42,7 +43,7 @@ func (d *Driver) spreadDeletion(ctx context.Context, namespace string, bulk *api
 		return err
 	}
 	begun := proto.CloneOf(bulk)
-	begun.BegunAtMs = first.CreatedAtMs
+	begun.BegunAtMs, begun.BegunDigest = first.CreatedAtMs, first.Digest
 	_, err = eachPart(ctx, d, allSlots, func(ctx context.Context, s span) (*api.Reply, error) {
 		if own, err := share(ctx, s); err != nil || s.slot == 0 || own.GetCreatedAtMs() >= first.CreatedAtMs {
 			return nil, err
@@ -55,9 +56,14 @@ func (d *Driver) spreadDeletion(ctx context.Context, namespace string, bulk *api
 // StopBulk returns once the action is over everywhere. It tells each partition that is at work itself, so that one which is down holds up no other.
 // A repeat writes only where there is still something to stop.
 func (d *Driver) StopBulk(ctx context.Context, namespace, id string) (info *api.BulkInfo, err error) {
+	var wrote atomic.Bool
 	stop := func(ctx context.Context, slot uint32) (*api.Reply, error) {
 		effect := &api.Effect{Kind: &api.Effect_StopBulk{StopBulk: &api.StopBulk{Id: id}}}
-		return d.Do(ctx, &api.Command{Namespace: namespace, Slot: slot, Effects: []*api.Effect{effect}})
+		reply, err := d.Do(ctx, &api.Command{Namespace: namespace, Slot: slot, Effects: []*api.Effect{effect}})
+		if err == nil || Refusal(err).GetOutcomeUnknown() {
+			wrote.Store(true)
+		}
+		return reply, err
 	}
 	_, err = eachPart(ctx, d, allSlots, func(ctx context.Context, s span) (*api.Reply, error) {
 		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListBulks{ListBulks: &api.ListBulks{Id: id}}})
@@ -74,14 +80,18 @@ func (d *Driver) StopBulk(ctx context.Context, namespace, id string) (info *api.
 			info, err = d.AwaitBulk(ctx, namespace, id)
 		}
 	}
-	return info, perhapsApplied(err)
+	return info, perhapsApplied(err, wrote.Load())
 }
 
-// perhapsApplied corrects the error of one of several requests, unless it is a refusal that all of them would get.
-func perhapsApplied(err error) error {
+// perhapsApplied corrects the error of one of several requests, unless none has written and it is a refusal that all of them would get.
+func perhapsApplied(err error, wrote bool) error {
 	forAll := []api.Code{api.Code_CODE_INVALID, api.Code_CODE_TOO_LARGE, api.Code_CODE_DENIED, api.Code_CODE_NOT_FOUND}
-	if err == nil || slices.Contains(forAll, Refusal(err).GetCode()) {
+	refusal := Refusal(err)
+	switch isFinal := slices.Contains(forAll, refusal.GetCode()); {
+	case err == nil, isFinal && !wrote:
 		return err
+	case isFinal: // With another code, a client would send its request again, and meet the same.
+		return &api.Error{Code: refusal.Code, Message: refusal.Message, OutcomeUnknown: true}
 	}
 	return giveUp(err, nil, true)
 }
@@ -128,7 +138,7 @@ func (d *Driver) ListBulks(ctx context.Context, namespace string, list *api.List
 	// An action is gone once the first partition, whose share has the request, has dropped it.
 	result.Bulks = slices.DeleteFunc(p.items, func(info *api.BulkInfo) bool { return info.Bulk.Action == api.Bulk_ACTION_UNSPECIFIED })
 	for _, info := range result.Bulks {
-		if info.SlotsOver < api.Slots {
+		if info.Digest = 0; info.SlotsOver < api.Slots {
 			info.Status = api.BulkInfo_STATUS_RUNNING
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // Followers that have come to the same place in one stream share a read. Whichever answer that gets has the records
-// from that place on, so it is right for one who joins while the read is under way.
+// from that place on, so it is right for one who joins while the read is under way, once that has had an answer of its own.
 
 // place is where a follower waits.
 type place struct {

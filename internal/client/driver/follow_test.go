@@ -23,9 +23,12 @@ func TestFollowersShareAReadAndOutliveTheOneWhoSentIt(t *testing.T) {
 		go func() {
 			for messages, err := node.Receive(); err == nil; messages, err = node.Receive() {
 				for _, message := range messages {
-					var call api.Call
-					_ = call.UnmarshalVT(message)
-					tags <- call.Tag
+					call, query := new(api.Call), new(api.Query)
+					if _, _ = call.UnmarshalVT(message), query.UnmarshalVT(call.Query); query.WaitMs > 0 {
+						tags <- call.Tag
+					} else { // Each follower first asks by itself, and does not wait.
+						_ = node.Send(&api.Answer{Tag: call.Tag, Reply: api.Encode(&api.Reply{Kind: &api.Reply_Read{Read: new(api.ReadResult)}})})
+					}
 				}
 			}
 		}()

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"context"
-	"strings"
 
 	"keelson.dev/keelson/api"
 )
@@ -13,7 +12,7 @@ import (
 // PassHeldJobs takes the refusal of a command. If that was for such a backlog, it has lone pops get past it,
 // and gives a conflict, so that the command is made again. Otherwise it gives the same refusal.
 func (d *Driver) PassHeldJobs(ctx context.Context, cmd *api.Command, refusal *api.Error) *api.Error {
-	if refusal.GetCode() != api.Code_CODE_TOO_LARGE || !strings.HasSuffix(refusal.Message, "pop once outside of one") {
+	if !refusal.IsForHeldJobs() {
 		return refusal
 	}
 	for _, effect := range cmd.Effects {

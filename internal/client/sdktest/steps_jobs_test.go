@@ -3,10 +3,12 @@ package sdktest_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -170,4 +172,33 @@ func TestNoBranchBeginsACallForAJobThatWasLostBeforeTheParallelStep(t *testing.T
 		return info.Status == keelson.RunWaiting
 	})
 	f.ok(f.finishCourier())
+}
+
+// The observer stands for any wait between a call's opening and its code, such as that for a busy worker's processors.
+func TestNoCallBeginsForAJobThatWasLostWhileItWaitedToBegin(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	leases := make(chan parcel, 1)
+	lose := sync.OnceFunc(func() {
+		if err := (<-leases).Ack(f.ctx, f.client); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(api.DefaultJobLease/3 + time.Millisecond) // For so long, an extension is trusted.
+	})
+	worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Observe: func(e keelson.StepEvent) {
+		if e.Name == "deliver" && e.Phase == keelson.StepStarting {
+			lose()
+		}
+	}})
+	var popped sync.Once
+	courier.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
+		pending, _ := keelson.Commit(run, "take", func(tx *keelson.Tx) (keelson.Pending[parcel], error) {
+			return parcels.PopTx(tx, keelson.PopOptions{Route: "depot", Lease: time.Hour})
+		})
+		job, _ := pending.Get()
+		popped.Do(func() { leases <- job })
+		return "", deliverParcel(run, job)
+	})
+	f.background(worker.Run)
+	f.ok(errorOf(parcels.Push(f.ctx, f.client, "lamps", keelson.PushOptions{Route: "depot"})))
+	f.fails(errorOf(courier.Execute(f.ctx, f.client, "r", "")), keelson.ErrLeaseLost)
 }

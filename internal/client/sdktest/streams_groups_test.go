@@ -39,7 +39,7 @@ func TestAGroupIsToldOfRetentionEvenBeforeItsFirstRecord(t *testing.T) {
 				info, err := orders.Describe(f.ctx, f.client, "acme")
 				return err == nil && info.First == info.End
 			})
-			f.ok(orders.Retain(f.ctx, f.client, "acme", keelson.Retention{}))
+			f.ok(orders.Retain(f.ctx, f.client, "acme", keelson.Retention{MaxAge: keelson.AnyAge}))
 			f.ok(errorOf(orders.Append(f.ctx, f.client, "acme", []int{2})))
 
 			var first uint64

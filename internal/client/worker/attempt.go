@@ -134,8 +134,9 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 		if attempt = s.executeInTurn(policy, code); !attempt.Late {
 			break
 		}
-		if s.leaveIfStopping(); s.cancellation() != nil {
-			return Attempt{Failure: s.cancellation(), Permanent: true}
+		s.leaveIfStopping()
+		if failure := cmp.Or(s.cancellation(), attempt.Failure); failure != nil {
+			return Attempt{Failure: failure, Permanent: true}
 		}
 	}
 	attempt = s.orLateSuccess(attempt)

@@ -15,6 +15,9 @@ import (
 // jobsTrust is for how long an extension of popped jobs' leases needs no other.
 const jobsTrust = api.DefaultJobLease / 3
 
+// lapsesKnownFor is for how long a queue surely tells that a lease has run out. A day is left for long calls and wrong clocks.
+const lapsesKnownFor = api.LapseRetention - 24*time.Hour
+
 // poppedJobs are the jobs that a branch holds: those that a step has popped, until a step acks or releases them.
 //
 // A replay must give the recorded jobs, whose leases may have ended. So their leases are extended before a call and while it runs,
@@ -34,9 +37,12 @@ type heldJob struct {
 	mayBeAcked bool
 	// ranOut says that the lease is known to have ended without an ack or a release.
 	ranOut bool
-	// reported is set once a step has told the code of the loss of this job, or of one that was popped with it, or has popped it again.
-	// The job then fails no call, and is extended until the next pop.
+	// seenMs is the time of the pop, or of the latest call since, before which the lease had not run out.
+	seenMs int64
+	// reported is set once a step has told the code of the loss of this job, or has popped it again. The job then fails no call.
 	reported bool
+	// givenUp is set for such a job and those that were popped with it. They are held until the next pop.
+	givenUp bool
 	// inherited is set in an arm for a job that may still fail a call of the forking branch. No pop drops it, since the arm may lose a race.
 	inherited bool
 	// shared is set in the arms of a parallel step that came after the pop.
@@ -109,13 +115,15 @@ func (p *poppedJobs) take(jobs []heldJob) {
 	if len(jobs) == 0 {
 		return
 	}
-	p.drop(func(job heldJob) bool { return job.reported && !job.inherited })
+	p.drop(func(job heldJob) bool { return job.givenUp && !job.inherited })
 	p.jobs, p.extended = append(p.jobs, jobs...), time.Time{}
 	isOutdated := func(old heldJob) bool {
 		return slices.ContainsFunc(jobs, func(job heldJob) bool { return job.FencingToken > old.FencingToken && job.Id == old.Id })
 	}
 	for i, job := range p.jobs {
-		p.jobs[i].reported = job.reported || isOutdated(job)
+		if isOutdated(job) {
+			p.jobs[i].reported, p.jobs[i].givenUp = true, true
+		}
 	}
 }
 
@@ -127,7 +135,7 @@ func (p *poppedJobs) note(event *api.Event) {
 		switch effect.Kind {
 		case "pop":
 			for _, job := range effect.Jobs {
-				popped = append(popped, heldJob{Job: job})
+				popped = append(popped, heldJob{Job: job, seenMs: event.TimeMs})
 				popped[len(popped)-1].first = popped[0].Job
 			}
 		case "ack", "release":
@@ -138,7 +146,11 @@ func (p *poppedJobs) note(event *api.Event) {
 		}
 	}
 	if len(p.jobs) > 0 && mayHaveAcked {
-		p.update(func(job *heldJob) { job.mayBeAcked = true })
+		p.update(func(job *heldJob) {
+			if job.mayBeAcked = true; event.Kind == api.StepKind_STEP_KIND_CALL {
+				job.seenMs = event.TimeMs
+			}
+		})
 	}
 	if saysLeaseLost(event.Failure) {
 		p.noteReport(event.Failure.Message)
@@ -148,14 +160,14 @@ func (p *poppedJobs) note(event *api.Event) {
 
 // noteReport is given the message of a step that has failed for a lost lease. The protocol fixes how that names jobs.
 func (p *poppedJobs) noteReport(message string) {
-	named := map[*api.Job]bool{}
-	for _, job := range p.jobs {
+	batches := map[*api.Job]bool{}
+	p.update(func(job *heldJob) {
 		lease, _, _ := strings.Cut(job.Lease, "@") // Quoting may have changed the route.
 		if !job.reported && (strings.Contains(message, `the lease "`+lease+"@") || strings.Contains(message, "the job "+job.Id+",")) {
-			named[job.first] = true
+			job.reported, batches[job.first] = true, true
 		}
-	}
-	p.update(func(job *heldJob) { job.reported = job.reported || named[job.first] })
+	})
+	p.update(func(job *heldJob) { job.givenUp = job.givenUp || batches[job.first] })
 }
 
 func saysLeaseLost(f *api.Failure) bool {
@@ -173,7 +185,8 @@ func (p *poppedJobs) join(arms []*Branch) {
 		p.update(func(job *heldJob) {
 			same := theirs[job.Job]
 			job.mayBeAcked, job.ranOut = job.mayBeAcked || same.mayBeAcked, job.ranOut || same.ranOut
-			job.reported = job.reported || same.reported && !arm.lostRace
+			job.reported, job.givenUp = job.reported || same.reported && !arm.lostRace, job.givenUp || same.givenUp && !arm.lostRace
+			job.seenMs = max(job.seenMs, same.seenMs)
 		})
 		for _, job := range arm.popped.jobs {
 			if before[job.Job].Job == nil && !arm.lostRace {
@@ -212,7 +225,7 @@ func (s *step) confirmJobs() *api.Failure {
 		if err != nil {
 			r.leave(r.handBack())
 		}
-		lost = append(lost, p.noteExtension(kept, ranOut)...)
+		lost = append(lost, p.noteExtension(kept, ranOut, max(s.lastMs, time.Now().UnixMilli()))...)
 	}
 	for _, job := range p.jobs {
 		if job.ranOut {
@@ -225,12 +238,14 @@ func (s *step) confirmJobs() *api.Failure {
 	return nil
 }
 
-// noteExtension drops the jobs whose leases have ended without running out. It gives those of them that the run cannot have acked.
-func (p *poppedJobs) noteExtension(kept, ranOut []*api.Job) (lost []heldJob) {
+// noteExtension drops the jobs whose leases have ended without running out. It gives those of them that the run cannot have acked,
+// and those of which the queue may have forgotten that they ran out.
+func (p *poppedJobs) noteExtension(kept, ranOut []*api.Job, nowMs int64) (lost []heldJob) {
 	p.update(func(job *heldJob) { job.ranOut = job.ranOut || slices.Contains(ranOut, job.Job) })
 	p.drop(func(job heldJob) bool {
 		ended := !job.ranOut && !slices.Contains(kept, job.Job)
-		if ended && !job.mayBeAcked && (job.shared == nil || !job.shared.inUse) {
+		mayBeOwn := job.mayBeAcked || job.shared != nil && job.shared.inUse
+		if ended && (!mayBeOwn || nowMs-job.seenMs > lapsesKnownFor.Milliseconds()) {
 			lost = append(lost, job)
 		}
 		return ended

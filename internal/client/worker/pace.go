@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"keelson.dev/keelson/api"
 )
 
 // maxSchedulingDelay is how long a goroutine may have to wait for a processor before no more code begins.
@@ -207,7 +209,7 @@ func (p *pace) takeRoomBesideLine(most int) int {
 	return runs
 }
 
-// executeInTurn is execute at the worker's pace. The attempt is late if its code may not begin after all.
+// executeInTurn is execute at the worker's pace. The attempt is late if its code may not begin after all, and then has a failure if it never may.
 func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) Attempt {
 	w := s.run.worker
 	if w.Remote != nil {
@@ -218,6 +220,11 @@ func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) 
 		return Attempt{Late: true}
 	}
 	defer w.pace.end(turn, w.pace.batches.Load())
+	if s.kind == api.StepKind_STEP_KIND_CALL { // The wait may have outlasted what it knew of its jobs' leases.
+		if lost := s.confirmJobs(); lost != nil {
+			return Attempt{Late: true, Failure: lost}
+		}
+	}
 	// It keeps its turn while it renews its clearance, since a second wait in the line would outlast that too.
 	if !s.isCleared() && (s.awaitClearance() != cleared || s.run.mustStandDown() || !s.isCleared()) {
 		return Attempt{Late: true}

@@ -29,6 +29,13 @@ func TestABoundOfZeroIsNotOneThatIsLeftOut(t *testing.T) {
 	streams := service(g, apiconnect.NewStreamsClient)
 	must(streams.Retain(g.ctx, &api.RetentionChange{Stream: "s", MaxAgeMs: new(int64(9000)), MaxBytes: new(uint64(50))}))(g)
 	must(streams.Retain(g.ctx, &api.RetentionChange{Stream: "s", MaxAgeMs: new(int64)}))(g)
+	if _, err := streams.Retain(g.ctx, &api.RetentionChange{Stream: "s"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("a retention without a bound: got %v", err)
+	}
+	onlyAge := &api.Transaction{Effects: []*api.Effect{{Kind: &api.Effect_Retain{Retain: &api.Retain{Stream: "s", MaxAgeMs: 9000}}}}}
+	if _, err := service(g, apiconnect.NewTransactionsClient).Commit(g.ctx, onlyAge); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("a transaction that leaves a bound out: got %v", err)
+	}
 	if got := must(streams.Describe(g.ctx, &api.DescribeStream{Stream: "s"}))(g); got.MaxAgeMs != 0 || got.MaxBytes != 50 {
 		t.Errorf("the stream is %v", got)
 	}

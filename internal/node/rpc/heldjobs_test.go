@@ -8,9 +8,16 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/node/rpc"
 )
 
-func TestATransactionThatPopsGetsPastABacklogUnderANewLimit(t *testing.T) {
+func TestATransactionThatPopsGetsPastABacklogUnderANewLimit(t *testing.T) { popPastABacklog(t) }
+
+func TestAKeyedTransactionThatPopsGetsPastABacklogUnderANewLimit(t *testing.T) {
+	popPastABacklog(t, rpc.IdempotencyKeyHeader, "once")
+}
+
+func popPastABacklog(t *testing.T, headers ...string) {
 	t.Parallel()
 	addr := nodetest.Start(t, nodetest.Options{Nodes: 1, Configure: nodetest.InMemory}).Addrs[0]
 	g := dial(t, addr)
@@ -26,7 +33,8 @@ func TestATransactionThatPopsGetsPastABacklogUnderANewLimit(t *testing.T) {
 	}
 	pop := &api.Effect{Kind: &api.Effect_Pop{Pop: &api.Pop{Queue: "jobs", Route: "depot"}}}
 	count := &api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: "depot", Delta: 1}}}
-	must(transactions.Commit(g.ctx, &api.Transaction{Effects: []*api.Effect{pop, count}}))(g)
+	ctx, _ := g.with(headers...)
+	must(transactions.Commit(ctx, &api.Transaction{Effects: []*api.Effect{pop, count}}))(g)
 	if times := must(keelson.NewKeys[int]("").Get(g.ctx, admin, "depot"))(g); times != 1 {
 		t.Errorf("it has applied %d times", times)
 	}

@@ -72,13 +72,17 @@ func (keys) Watch(ctx context.Context, r *api.WatchRequest, out *connect.ServerS
 type transactions struct{}
 
 func (transactions) Commit(ctx context.Context, tx *api.Transaction) (*api.TransactionResult, error) {
+	if refusal := tx.CheckBounds(); refusal != nil {
+		return nil, refusal
+	}
 	cmd, err := command(ctx, tx.Conditions, tx.Effects)
 	if err != nil {
 		return nil, err
 	}
-	for caller := callerOf(ctx); ; {
+	for caller, again := callerOf(ctx), false; ; again = true {
 		reply, err := caller.Transact(ctx, cmd, nil)
-		if refusal := driver.Refusal(err); refusal.GetOutcomeUnknown() || caller.PassHeldJobs(ctx, cmd, refusal) == refusal {
+		isFinal := again && cmd.IdempotencyKey != "" // Before format 14, such a refusal was recorded under the key.
+		if refusal := driver.Refusal(err); isFinal || refusal.GetOutcomeUnknown() || caller.PassHeldJobs(ctx, cmd, refusal) == refusal {
 			return &api.TransactionResult{Results: reply.GetResults()}, err
 		}
 	}

@@ -35,7 +35,7 @@ func (l *link) respond(ctx context.Context, r *api.ThinRequest, refusal *api.Err
 	}
 	if refusal != nil {
 		// Another node may have judged an earlier copy otherwise.
-		err = &api.Error{Code: refusal.Code, Message: refusal.Message, OutcomeUnknown: r.InDoubt}
+		err = &api.Error{Code: refusal.Code, Message: refusal.Message, OutcomeUnknown: r.InDoubt && !refusal.IsForAllCopies()}
 	} else {
 		err = l.perform(ctx, r, response)
 	}
@@ -115,7 +115,11 @@ func (l *link) perform(ctx context.Context, r *api.ThinRequest, out *api.ThinRes
 	case *api.ThinRequest_FindDead:
 		out.Spans, err = d.FindDead(ctx, l.Namespace, kind.FindDead.Queue)
 	case *api.ThinRequest_Retain:
-		_, err = d.Do(l.onBehalf(ctx, r), &api.Command{Namespace: l.Namespace, Effects: []*api.Effect{kind.Retain.Effect()}})
+		effect, refusal := kind.Retain.Effect()
+		if refusal != nil {
+			return refusal
+		}
+		_, err = d.Do(l.onBehalf(ctx, r), &api.Command{Namespace: l.Namespace, Effects: []*api.Effect{effect}})
 	case *api.ThinRequest_SetLimit:
 		err = d.SetLimit(l.onBehalf(ctx, r), l.Namespace, kind.SetLimit)
 	case *api.ThinRequest_RemoveLimit:

@@ -164,6 +164,8 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 			}
 			return keelson.Permanent(fmt.Errorf("charge: %w", declined{step.Value}))
 		})
+	case "export":
+		return w.export(run, step), nil
 	case "stray":
 		return "", run.Commit(step.Name, func(tx *keelson.Tx) error {
 			if w.Edition == 0 {
@@ -323,6 +325,20 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 		return "", errBoom
 	}
 	return "ok", nil
+}
+
+// export reads the stream Name from its first offset in a call, and tells what the recorded error says of an erasure.
+func (w *worker) export(run *keelson.Run, step request) string {
+	err := run.Call("export", func(ctx context.Context, _ string) error {
+		for _, err := range streams.Read(ctx, w.client, step.Name, keelson.ReadOptions{Offset: new(uint64(0))}) {
+			return keelson.Permanent(err)
+		}
+		return nil
+	})
+	if gone, ok := errors.AsType[*keelson.Error](err); ok && gone.Erased {
+		return fmt.Sprint("erased below ", gone.Offset)
+	}
+	return "not erased"
 }
 
 // takeTime stands for work that heeds its context.

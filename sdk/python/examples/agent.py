@@ -80,7 +80,7 @@ class Agent:
 
     async def think(self, key: str, ticket: str, turn: int, messages: list[Message]) -> Message:
         async def say(text: str | None) -> None:
-            await keelson.checkpoint(lambda tx: transcripts.append(tx, f"{{{ticket}}}", Words(turn, text)))
+            await keelson.checkpoint(lambda tx: transcripts.append(tx, routed(ticket), Words(turn, text)))
 
         await say(None)  # No earlier attempt can write after this mark.
         return await self.model(messages, say)
@@ -96,10 +96,15 @@ class Agent:
         raise keelson.ApplicationError(f"the model has found no answer in {MAX_TURNS} turns", code="gave_up")
 
 
+def routed(ticket: str) -> str:
+    """Gives a name with the run's route. An id may have that in braces already, as a scheduled run's does."""
+    return ticket if "{" in ticket else f"{{{ticket}}}"
+
+
 async def said_so_far(client: keelson.Client, ticket: str) -> str:
     """A web page would `follow` the stream in the same way, and clear the turn at each mark."""
     turns: dict[int, str] = {}
-    async for record in transcripts.read(client, f"{{{ticket}}}"):
+    async for record in transcripts.read(client, routed(ticket)):
         words = record.value
         turns[words.turn] = "" if words.text is None else turns[words.turn] + words.text
     return "".join(turns.values())

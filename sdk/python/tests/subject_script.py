@@ -132,6 +132,8 @@ class Scripts:
                 await run.call(name, lambda _: self.client.runs.cancel(run.id))
             case "decline":
                 await run.call(name, decline, step["value"])
+            case "export":
+                return await self.export(run, name)
             case "between" if not self.edition:
                 await self.stray(None, step)
             case "stray" | "between":
@@ -203,6 +205,14 @@ class Scripts:
         if self.edition >= step["count"] and (0 < (step["target"] or 0) <= self.edition or await run.version_at_least(step["count"])):
             return f"new({await self.play(run, step['steps'])})"
         return f"old({await self.play(run, step['old'])})"
+
+    async def export(self, run, stream):
+        try:
+            await run.call("export", lambda _: anext(streams.read(self.client, stream, offset=0)), max_attempts=1)
+        except keelson.Failure as failure:
+            if (gone := failure.details("keelson:truncated")).get("erased"):
+                return f"erased below {gone['offset']}"
+        return "not erased"
 
     async def flawed(self, _, step) -> float:
         return 1 if self.edition else float("nan") if step["value"] == "result" else step.count

@@ -23,3 +23,13 @@ async def test_runs_are_found_by_their_tags_and_treated_in_bulk(client):
         assert await flow.result(client, "r5") == "go" and await client.runs.count(status="terminated") == 3
     assert (await client.bulks.stop("end")).status == "completed"
     assert [(bulk.id, bulk.action) async for bulk in client.bulks.list()] == [("end", "terminate"), ("wake", "signal")]
+
+
+async def test_a_deletion_keeps_the_filter_that_it_was_called_with(client):
+    await keelson.Workflow("booking", None, None).start(client, "b", None, tags={"shipper": "globex"})
+    await client.runs.terminate("b")
+    tags = {"shipper": "acme"}
+    deleting = client.bulks.delete("d", {"tags": tags})
+    tags["shipper"] = "globex"
+    await deleting
+    assert (await client.bulks.result("d")).treated == 0

@@ -5,7 +5,7 @@ import { encode } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { SLOTS } from "./driver/limits.js";
 import { compareNames, eachPart, merge } from "./driver/spans.js";
-import { codeOf, giveUp, invalid, refuse } from "./errors.js";
+import { giveUp, invalid, KeelsonError, refuse } from "./errors.js";
 import { Bulk_Action as Action, BulkInfo_Status as Status, type BulkInfo as Share, type BulkSchema } from "./gen/api/bulk_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { checkOptions } from "./options.js";
@@ -13,6 +13,7 @@ import type { RequestOptions } from "./scope.js";
 import { filterOf, requireSearch, type RunFilter } from "./search.js";
 import type { Signal } from "./signal.js";
 import { Tx } from "./tx.js";
+import { wordOf } from "./words.js";
 
 /** A bulk action has a share in every partition, even in a namespace with one route. */
 const ALL_SLOTS = { slot: 0, slotEnd: SLOTS };
@@ -109,9 +110,20 @@ export class Bulks {
   async stop(id: string, { signal }: RequestOptions = {}): Promise<BulkInfo> {
     Tx.checkOutside();
     const { driver } = this.#client;
-    return eachPart(driver, ALL_SLOTS, ({ slot }) => driver.applyOne({ case: "stopBulk", value: { id } }, { slot }, signal))
-      .then(() => this.result(id, { signal }))
-      .catch(perhapsApplied);
+    if (!id) throw invalid("the bulk action's id is empty");
+    requireSearch(driver);
+    let wrote = false;
+    try {
+      await eachPart(driver, ALL_SLOTS, async (part) => {
+        const { bulks } = partOf(await driver.ask({ ...part, kind: { case: "listBulks", value: { id } } }, signal), "listBulks");
+        if (bulks.length === 0) return; // If it has yet to come here, the first partition's order to stop follows it.
+        await driver.applyOne({ case: "stopBulk", value: { id } }, { slot: part.slot }, signal);
+        wrote = true;
+      });
+      return await this.result(id, { signal });
+    } catch (error) {
+      throw perhapsApplied(error, wrote);
+    }
   }
 
   /** Yields all actions in the order of their ids. */
@@ -129,11 +141,14 @@ export class Bulks {
       const isEmpty = (value ?? "") === "" || (name === "tags" && Object.keys(value!).length === 0);
       if (isEmpty) throw invalid(`the condition "${name}" is empty: give it a value, or leave it out`);
     }
-    await this.#client.write(() => ({ case: "bulk", value: { id, action, filter: filterOf(filter), rate, reason, ...message } }), {
-      signal,
-    });
-    if (action === Action.DELETE) await this.#spread({ id, action, filter: filterOf(filter), rate, reason }, signal).catch(perhapsApplied);
-    return this.#poll(id, signal, "slotsBegun").catch(perhapsApplied);
+    const bulk = { id, action, filter: filterOf(filter), rate, reason, ...message }; // The caller's filter may change at any await.
+    await this.#client.write(() => ({ case: "bulk", value: bulk }), { signal });
+    try {
+      if (action === Action.DELETE) await this.#spread(bulk, signal);
+      return await this.#poll(id, signal, "slotsBegun");
+    } catch (error) {
+      throw perhapsApplied(error, true);
+    }
   }
 
   /** Tells each partition of a deletion. On full disks, the order that they pass on may wait behind data. */
@@ -141,7 +156,7 @@ export class Bulks {
     const { driver } = this.#client;
     const { value: shares } = await this.#shares(bulk.id, signal).next();
     if (!shares || shares[0]!.status === Status.STOPPED || sum(shares, "slotsBegun") === SLOTS) return;
-    const value = { ...bulk, begunAtMs: shares[0]!.createdAtMs };
+    const value = { ...bulk, begunAtMs: shares[0]!.createdAtMs, begunDigest: shares[0]!.digest };
     await eachPart(driver, ALL_SLOTS, async ({ slot }) => slot > 0 && driver.applyOne({ case: "bulk", value }, { slot }, signal));
   }
 
@@ -185,7 +200,7 @@ function infoOf(shares: Share[]): BulkInfo {
   const ending = shares.some(({ status }) => status === Status.STOPPED) ? "stopped" : "completed";
   return {
     id: bulk!.id,
-    action: Action[bulk!.action].toLowerCase() as BulkInfo["action"],
+    action: wordOf(Action, bulk!.action) as BulkInfo["action"],
     status: sum(shares, "slotsOver") < SLOTS ? "running" : ending,
     createdAt: new Date(Number(createdAtMs)),
     treated: sum(shares, "treated"),
@@ -194,8 +209,9 @@ function infoOf(shares: Share[]): BulkInfo {
   };
 }
 
-/** Corrects the error of one of several requests, unless it is a refusal that all of them would get. */
-function perhapsApplied(error: unknown): never {
-  const code = codeOf(error);
-  throw code === Code.INVALID || code === Code.DENIED || code === Code.NOT_FOUND ? error : giveUp(error, true);
+/** Corrects the error of one of several requests, unless none has written and it is a refusal that all of them would get. */
+function perhapsApplied(error: unknown, wrote: boolean): unknown {
+  const isFinal = error instanceof KeelsonError && [Code.INVALID, Code.DENIED, Code.NOT_FOUND].includes(error.refusal.code);
+  if (!isFinal) return giveUp(error, true);
+  return wrote ? new KeelsonError({ ...error.refusal, outcomeUnknown: true }) : error;
 }

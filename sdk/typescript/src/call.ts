@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import type { Client } from "./client.js";
 import type { Attempt } from "./engine/attempt.js";
 import { refuse } from "./errors.js";
@@ -5,6 +6,9 @@ import { Code } from "./gen/api/errors_pb.js";
 import { checkOptions, refuseIdempotencyKey } from "./options.js";
 import type { Committed, RequestOptions } from "./scope.js";
 import { Tx } from "./tx.js";
+
+/** The first format in which every node takes a token with its namespace's mark. */
+const MARKED_TOKENS_SINCE = 14;
 
 /** What the code of a call is given. */
 export interface CallContext {
@@ -45,6 +49,7 @@ export class Context implements CallContext {
   ) {
     this.#attempt = attempt;
     this.#client = client;
+    Object.defineProperties(this, OWN_PARTS);
   }
 
   get signal(): AbortSignal {
@@ -55,7 +60,7 @@ export class Context implements CallContext {
     return async (code, options = {}) => {
       checkOptions(options);
       refuseIdempotencyKey(options, "read the call's progress in the checkpoint");
-      const [token, signal] = [this.attemptToken(), options.signal ?? this.signal];
+      const [token, signal] = [this.#token(), options.signal ?? this.signal];
       signal.throwIfAborted();
       return Tx.transact(this.#client, code, signal, token);
     };
@@ -63,10 +68,25 @@ export class Context implements CallContext {
 
   get attemptToken(): () => string {
     return () => {
-      const attempt = this.#attempt;
-      attempt.usedToken = true;
-      if (attempt.step) return attempt.step.token;
-      throw refuse(Code.LEASE_LOST, "the checkpoint's attempt is over: its code has returned, or has outlasted its time-out");
+      const [token, { driver }] = [this.#token(), this.#client];
+      if (!driver.hasFormat(MARKED_TOKENS_SINCE)) return token;
+      // A run in another namespace may have the same token.
+      return `${createHash("sha256").update(driver.namespace).digest("hex").slice(0, 8)}/${token}`;
     };
   }
+
+  #token(): string {
+    const attempt = this.#attempt;
+    attempt.usedToken = true;
+    if (attempt.step) return attempt.step.token;
+    throw refuse(Code.LEASE_LOST, "the checkpoint's attempt is over: its code has returned, or has outlasted its time-out");
+  }
 }
+
+/** A copy such as `{ ...context, ttlMs }` takes only own properties, and must not lose the signal. */
+const OWN_PARTS = Object.fromEntries(
+  ["signal", "checkpoint", "attemptToken"].map((name) => [
+    name,
+    { ...Object.getOwnPropertyDescriptor(Context.prototype, name), enumerable: true },
+  ]),
+);

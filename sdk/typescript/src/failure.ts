@@ -211,8 +211,9 @@ export function chainOf(thrown: unknown): unknown[] {
 function causesOf(error: unknown): Cause[] {
   if (error instanceof Failure || error instanceof ApplicationError) return error.causes;
   if (error instanceof KeelsonError) {
-    const { outcomeUnknown, offset, epoch } = error;
-    return [{ code: REQUEST_PREFIX + error.code, details: json.encode({ outcomeUnknown, offset, ...(epoch ? { epoch } : {}) }) }];
+    const { outcomeUnknown, offset, epoch, erased } = error;
+    const details = { outcomeUnknown, offset, ...(epoch ? { epoch } : {}), ...(erased ? { erased } : {}) };
+    return [{ code: REQUEST_PREFIX + error.code, details: json.encode(details) }];
   }
   const code = error instanceof Error && ABORT_CODES[error.name];
   return typeof code === "string" ? [{ code }] : [];

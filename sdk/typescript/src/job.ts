@@ -1,6 +1,7 @@
 import { createHash } from "node:crypto";
 import { Undelivered_Reason, type Job as JobMessage, type Undelivered as UndeliveredMessage } from "./gen/api/queues_pb.js";
 import type { Sealer } from "./payload.js";
+import { wordOf } from "./words.js";
 
 /** A payload, and the lease under which it is worked on. Unless it is acked, it is handed out again when the lease ends. */
 export interface Job<T> {
@@ -48,7 +49,7 @@ export interface Undelivered {
 
 function undeliveredOf({ reason, kind, target, uid, step, signal, signalKey, workflow, queue }: UndeliveredMessage): Undelivered {
   const names = Object.entries({ uid, step, signal, signalKey, workflow, queue }).filter(([, name]) => name);
-  return { reason: Undelivered_Reason[reason].toLowerCase() as Undelivered["reason"], kind, target, ...Object.fromEntries(names) };
+  return { reason: wordOf(Undelivered_Reason, reason) as Undelivered["reason"], kind, target, ...Object.fromEntries(names) };
 }
 
 /** @internal An id is unique only in one namespace of one cluster. This must never change, and must be the same in every SDK. */

@@ -15,6 +15,7 @@ import {
 import { checkOptions } from "./options.js";
 import type { RequestOptions } from "./scope.js";
 import { Tx } from "./tx.js";
+import { wordOf } from "./words.js";
 
 /** A change of limits passes through all partitions in the order of their slots, so the last one knows what is in force everywhere. */
 const LAST_SLOT = { slot: SLOTS - 1, slotEnd: SLOTS };
@@ -140,7 +141,7 @@ export class Limits {
       },
     });
     for await (const usage of all) {
-      const cause = usage.cause ? (Usage_Cause[usage.cause].toLowerCase() as Usage["cause"]) : undefined;
+      const cause = usage.cause ? (wordOf(Usage_Cause, usage.cause) as Usage["cause"]) : undefined;
       yield { limit: limitOf(usage.limit!), active: Number(usage.active), held: Number(usage.held), cause };
     }
   }

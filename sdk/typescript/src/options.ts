@@ -5,7 +5,7 @@ import { inspect } from "node:util";
 import { invalid } from "./errors.js";
 
 /** Any method may be given these, so that one object, such as a call's context, can serve several requests. */
-const COMMON = ["signal", "idempotencyKey", "stale", "plain"] as const;
+const COMMON = ["signal", "idempotencyKey", "stale", "plain", "checkpoint", "attemptToken"] as const;
 /** For these, null is a value like any other, or can do no harm. */
 const MAY_BE_NULL = ["signal", "ifValue", "error", "reason"];
 /** The protocol takes these for absent if they are empty. */

@@ -13,6 +13,7 @@ import { checkOptions } from "./options.js";
 import type { Sealer } from "./payload.js";
 import type { RequestOptions } from "./scope.js";
 import { countRuns, listRuns, type RunFilter, type Tags } from "./search.js";
+import { wordOf } from "./words.js";
 
 /** Where a run stands. A ready one needs a worker. One waits for a signal, a timer, a retry, a child, another partition or a limit. */
 export type RunStatus = Exclude<Lowercase<keyof typeof Status>, "unspecified">;
@@ -304,7 +305,7 @@ function runInfoOf(run: RunMessage, sealer: Sealer): RunInfo {
     uid: run.uid,
     previousUid: run.previousUid || undefined,
     workflow: run.workflow,
-    status: Status[run.status].toLowerCase() as RunStatus,
+    status: wordOf(Status, run.status) as RunStatus,
     createdAt: new Date(Number(run.createdAtMs)),
     endedAt: dateOf(run.endedAtMs),
     failure: run.failure && new Failure(sealer.showFailure(run.failure)),
@@ -312,7 +313,7 @@ function runInfoOf(run: RunMessage, sealer: Sealer): RunInfo {
     unreadSignals: run.unreadSignals,
     unansweredUpdates: run.unansweredUpdates,
     undeliveredSignals: run.undeliveredSignals,
-    owedCompensation: run.owedCompensation ? (Owed[run.owedCompensation].toLowerCase() as OwedCompensation) : undefined,
+    owedCompensation: run.owedCompensation ? (wordOf(Owed, run.owedCompensation) as OwedCompensation) : undefined,
     repeatedStarts: run.repeatedStarts,
     lostLeases: run.lostLeases,
     wakeAt: dateOf(run.wakeAtMs),

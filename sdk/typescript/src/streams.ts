@@ -175,17 +175,17 @@ export class Streams<T> {
 
   /**
    * Sets a stream's retention. A bound that is left out stays as it is, so an age that was never set follows the cluster's default.
-   * With neither bound, the whole stream is kept.
+   * A bound of 0 is none, and at least one must be given.
    */
   async retain(client: Client, stream: string, options: Retention & RequestOptions): Promise<void> {
     checkOptions(options, "maxAgeMs", "maxBytes");
     const { maxAgeMs, maxBytes } = options;
-    const keeps = (bound?: number): boolean => bound === undefined && (maxAgeMs ?? maxBytes) !== undefined;
+    if ((maxAgeMs ?? maxBytes) === undefined) throw invalid("the retention names no bound: give maxAgeMs or maxBytes, or 0 to remove one");
     const keep = {
       maxAgeMs: millis("maxAgeMs", maxAgeMs),
       maxBytes: whole("maxBytes", maxBytes),
-      keepMaxAge: keeps(maxAgeMs),
-      keepMaxBytes: keeps(maxBytes),
+      keepMaxAge: maxAgeMs === undefined,
+      keepMaxBytes: maxBytes === undefined,
     };
     await client.write(() => ({ case: "retain", value: { stream: fullName(this.#prefix, stream), ...keep } }), options);
   }
@@ -239,13 +239,15 @@ export class Streams<T> {
       const found = partOf(await client.driver.ask({ consistency: consistencyOf(options), kind }, options.signal), "read");
       return found.records[0]?.offset ?? found.nextOffset;
     };
+    let hasRead = false;
     for (const stream = this.#short(name); ;) {
       const kind = {
         case: "read",
         value: { stream: name, from, limit: MAX_PAGE, epoch: seen.epoch, provenance: seen.provenance },
       } as const;
-      // It waits only once it knows an offset and its epoch, or a recovery or retention during the wait would go unnoticed.
-      const query = { consistency: consistencyOf(options), waitMs: seen.epoch === undefined || from.case !== "offset" ? 0 : waitMs, kind };
+      // The first read does not wait. It finds the offset and its epoch, or a recovery or retention during the wait would go unnoticed.
+      // Nor is it shared, since another's may be from before this follower began, and so from before an erasure.
+      const query = { consistency: consistencyOf(options), waitMs: hasRead ? waitMs : 0, kind };
       const shared = query.waitMs === MAX_WAIT_MS;
       let reply;
       try {
@@ -262,6 +264,7 @@ export class Streams<T> {
       }
       const { records, nextOffset, end, epoch, provenance } = partOf(reply, "read");
       [seen.epoch, seen.provenance] = [epoch, provenance];
+      hasRead = true;
       // A record that was appended while clocks disagreed may be newer than it shows, and only its partition can tell.
       let first = 0n;
       if (sinceMs !== undefined && from.case === "offset" && records[0] && records[0].timeMs < sinceMs) first = await firstSince(sinceMs);

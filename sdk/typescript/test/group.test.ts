@@ -18,7 +18,7 @@ test("a group is told of retention even before its first record", async (t) => {
   );
   await prices.retain(client, "lamps", { maxAgeMs: 100 });
   await eventually(async () => (await prices.describe(client, "lamps")).first === 3);
-  await prices.retain(client, "lamps", {});
+  await prices.retain(client, "lamps", { maxAgeMs: 0 });
   await prices.append(client, "lamps", 3);
   await assert.rejects(
     consume(() => assert.fail("it has skipped records")),

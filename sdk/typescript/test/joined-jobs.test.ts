@@ -32,7 +32,7 @@ async function play(popped: PoppedJobs, steps: string): Promise<{ popped: Popped
     if (kind === "call") popped.note(create(EventSchema, { kind: StepKind.CALL }));
     else if (kind === "told")
       popped.note(create(EventSchema, { failure: refused({ code: Code.LEASE_LOST, message: `the lease "${name}@r" is not live` }) }));
-    else if (kind === "lapse") await popped.confirm(driverThat((lease) => lease === name && "it has run out"));
+    else if (kind === "lapse") await popped.confirm(driverThat((lease) => lease === name && "it has run out"), 0);
     else if (kind !== "lose")
       popped.note(create(EventSchema, { effects: name.split("+").map((name) => ({ kind, name, jobs: [jobOf(name)] })) }));
   }
@@ -48,7 +48,9 @@ const cases: [before: string, parallels: string, ifRunOut: string, ifAcked: stri
   ["pop:a told:a", "", "", ""],
   ["pop:a told:a pop:b", "", "b", "b"],
   ["pop:a pop:b told:b pop:c", "", "a c", "a c"],
-  ["pop:a+b pop:c told:b", "", "c", "c"],
+  ["pop:a+b pop:c told:b", "", "a c", "a c"],
+  ["pop:a+b told:b pop:c", "", "c", "c"],
+  ["pop:a+b", "told:b|; pop:c", "c", "c"],
   ["pop:own", "pop:a told:a|", "own", "own"],
   ["pop:own", "told:own|", "", ""],
   ["pop:own", "told:own lose|", "own", "own"],
@@ -79,7 +81,7 @@ for (const [before, parallels, ifRunOut, ifAcked] of cases) {
     for (const arms of parallels.split(";"))
       popped.join(await Promise.all(arms.split("|").map((steps) => play(new PoppedJobs(popped), steps))));
     const failing = async (why: string) =>
-      (await new PoppedJobs(popped).confirm(driverThat(() => why))).map(({ lease }) => lease).join(" ");
+      (await new PoppedJobs(popped).confirm(driverThat(() => why), 0)).map(({ lease }) => lease).join(" ");
     assert.deepEqual([await failing("it has run out"), await failing("it has ended")], [ifRunOut, ifAcked]);
   });
 }

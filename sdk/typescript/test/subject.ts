@@ -478,6 +478,13 @@ class Worker {
           const cause = step.value && new ApplicationError("boom", { code: "declined", details: { reason: step.value } });
           throw new PermanentError(cause ? "charge: boom" : "boom", { cause });
         });
+      case "export":
+        return run
+          .call("export", () => records.read(this.#client, name, { offset: 0 }).next().then(String), { maxAttempts: 1 })
+          .catch((failure: Failure) => {
+            const gone = failure.details<{ erased?: boolean; offset: number }>("keelson:truncated");
+            return gone?.erased ? `erased below ${gone.offset}` : "not erased";
+          });
       case "stray":
         return run.commit(
           name,

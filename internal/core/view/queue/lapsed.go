@@ -1,8 +1,7 @@
 package queue
 
 import (
-	"time"
-
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 )
 
@@ -15,7 +14,7 @@ const (
 	LapsedLeases = loneJobs + 1
 
 	// LapseRetention is how long a mark stays.
-	LapseRetention = 30 * 24 * time.Hour
+	LapseRetention = api.LapseRetention
 )
 
 func (j *job) lapseKey(tx *state.Tx, secret uint64) state.Key {

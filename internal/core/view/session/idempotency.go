@@ -30,7 +30,7 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		return record.Reply
 	}
 	reply := run()
-	if reply != nil {
+	if reply != nil && !asksForARepeat(tx, reply) {
 		record.Fingerprint, record.Reply, record.AgingMs = fingerprint, reply, tx.Aging()
 		if tx.HasFormat(12) {
 			record.Outline, record.Sealed = outline(cmd), isSealed(tx, cmd)
@@ -39,6 +39,15 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		tx.Reschedule(state.Chores, key, 0, tx.Aged(tx.Settings().IdempotencyRetentionMs))
 	}
 	return reply
+}
+
+// asksForARepeat tells of a refusal that is no answer to the request, and so leaves its key unused.
+func asksForARepeat(tx *state.Tx, reply []byte) bool {
+	if api.CodeOf(reply) != api.Code_CODE_TOO_LARGE || !tx.HasFormat(14) {
+		return false
+	}
+	var decoded api.Reply
+	return decoded.UnmarshalVT(reply) == nil && decoded.Error.IsForHeldJobs()
 }
 
 // MismatchAdvice ends the error for a request that differs from its key's first, which has applied. It may be a true repeat that is

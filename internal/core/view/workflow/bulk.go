@@ -97,11 +97,7 @@ func (b *bulk) agenda() state.Table {
 // StartBulk begins a bulk action, unless it is a repeat. It is for the first partition, but for a deletion that has begun there.
 func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
 	if request.BegunAtMs != 0 {
-		order := &pb.BulkOrder{Bulk: proto.CloneOf(request), CreatedAtMs: request.BegunAtMs}
-		if order.Bulk.BegunAtMs = 0; !tx.MayHaveForgottenBulk(order.CreatedAtMs) {
-			takeBulkOrder(tx, order)
-		}
-		return nil
+		return takeBegunDeletion(tx, request)
 	}
 	known := loadBulk(tx, request.Id).Order.GetBulk()
 	if known == nil {
@@ -398,6 +394,9 @@ func ListBulks(tx *state.Tx, slots state.Slots, q *api.ListBulks) *api.ListBulks
 func (b *bulk) info(slots state.Slots) *api.BulkInfo {
 	info := &api.BulkInfo{Bulk: b.Order.Bulk, Status: api.BulkInfo_STATUS_RUNNING, CreatedAtMs: b.Order.CreatedAtMs}
 	info.NamedRuns = uint32(len(info.Bulk.Uids))
+	if slots.From == 0 && info.Bulk.Action == api.Bulk_ACTION_DELETE && b.tx.HasFormat(14) {
+		info.Digest = digestOf(b.Order)
+	}
 	if info.Bulk.Payload, info.Bulk.PayloadDigest, info.Bulk.Uids = nil, nil, nil; slots.From != 0 {
 		info.Bulk = &api.Bulk{Id: info.Bulk.Id}
 	}

@@ -145,7 +145,8 @@ func TestADeletionNeedsNoMessageBetweenPartitions(t *testing.T) {
 	c.control(id, terminate)
 	bulk := deletion("d", &api.ListRuns{Workflow: flow})
 	c.do(bulk)
-	bulk.BegunAtMs = c.ask(&api.ListBulks{Id: "d"}).GetListBulks().Bulks[0].CreatedAtMs
+	first := c.ask(&api.ListBulks{Id: "d"}).GetListBulks().Bulks[0]
+	bulk.BegunAtMs, bulk.BegunDigest = first.CreatedAtMs, first.Digest
 	c.ok(c.try(&api.Command{Slot: c.partitions[third].config.Slot, Effects: effects(bulk)}))
 	for range 4 {
 		c.advance(10)
@@ -154,6 +155,21 @@ func TestADeletionNeedsNoMessageBetweenPartitions(t *testing.T) {
 	c.wantGone(id, "")
 	c.turns(8)
 	want(t, "once the order has come too", c.bulk("d"), "completed 1+0")
+}
+
+func TestAPartitionTakesNoOtherFilterThanTheFirstHas(t *testing.T) {
+	t.Parallel()
+	c, id := newCluster(t), in(third, "b")
+	c.do(startOf(id))
+	c.control(id, terminate)
+	c.do(deletion("d", &api.ListRuns{Workflow: "another"}))
+	first, other := c.ask(&api.ListBulks{Id: "d"}).GetListBulks().Bulks[0], deletion("d", &api.ListRuns{Workflow: flow})
+	other.BegunAtMs = first.CreatedAtMs
+	c.ok(c.try(&api.Command{Slot: c.partitions[third].config.Slot, Effects: effects(other)}))
+	other.BegunDigest = first.Digest
+	c.refused(c.try(&api.Command{Slot: c.partitions[third].config.Slot, Effects: effects(other)}), api.Code_CODE_ALREADY_EXISTS)
+	c.turns(8)
+	want(t, "the deletion", c.bulk("d"), "completed 0+0")
 }
 
 func TestADeletionCountsARunThatIsBeingReplaced(t *testing.T) {

@@ -15,7 +15,7 @@ from typing import Any
 from . import _failures
 from ._branch import Branch, between_steps
 from ._connection import MAX_COMMAND_BYTES, stopwatch
-from ._services import GRACE_SECONDS, NotBegun, is_async, settle
+from ._services import NotBegun, is_async, settle
 from ._values import Values
 from ._wire import Message, word
 from ._worker_link import Clearance
@@ -120,6 +120,7 @@ class Attempt:
     def abort(self, *, timed_out: bool) -> None:
         if not self._aborted:
             self._aborted, self._timed_out = True, timed_out
+            self._clearance.abort(timed_out=timed_out)
             if self._started:  # A task that is canceled before that runs none of its code, and so would send no result.
                 self._task.cancel()
 
@@ -187,11 +188,7 @@ class Attempt:
         return self._code.function(self._clearance.key, *self._code.args)
 
     async def _call_on_thread(self) -> Any:
-        def grace() -> float:
-            """A call that is only late may still succeed, and write down what it has done outside."""
-            return GRACE_SECONDS if self._timed_out else 0
-
-        value, was_in_time = await self._link.service.on_thread(lambda: (self._call(), self._clearance.holds()), grace)
+        value, was_in_time = await self._link.service.on_thread(lambda: (self._call(), self._clearance.holds()), self._clearance.cancel)
         # A lambda has only made a coroutine, whose code begins here. A function that has taken longer is under way already.
         if inspect.iscoroutine(value):
             if was_in_time and not self._clearance.holds():

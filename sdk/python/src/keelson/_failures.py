@@ -38,7 +38,7 @@ def _own_causes(error: BaseException) -> dict[str, bytes]:
     if isinstance(error, Failure):
         return dict(error._causes)
     if isinstance(error, KeelsonError):
-        details = {"outcomeUnknown": error.outcome_unknown, "offset": error.offset, "epoch": error.epoch}
+        details = {"outcomeUnknown": error.outcome_unknown, "offset": error.offset, "epoch": error.epoch, "erased": error.erased}
         return {f"keelson:{error.code}": json.dumps({name: value for name, value in details.items() if value}).encode()}
     if isinstance(error, ApplicationError) and error.code:
         is_typed = dataclasses.is_dataclass(error.details) or hasattr(error.details, "__pydantic_validator__")

@@ -44,7 +44,8 @@ class Credentials:
         try:
             data = Path(self.ca).read_bytes()
             text = data.decode("utf-16" if data[:2] in (b"\xff\xfe", b"\xfe\xff") else "utf-8")
-            context.load_verify_locations(cadata=text.encode("ascii", "ignore").decode())
+            # A file that was joined with another may have lacked its last newline.
+            context.load_verify_locations(cadata=text.encode("ascii", "ignore").decode().replace("-----BEGIN", "\n-----BEGIN"))
         except (OSError, ValueError) as error:
             raise invalid(f"read the CA file {self.ca}: {error}") from error
         return context

@@ -12,7 +12,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, InvalidStateError, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, TypeVar, cast
@@ -30,18 +30,26 @@ _SLICE_SECONDS = 0.02
 _NO_THREAD_SECONDS = 0.5
 
 
-class _Cancel(Future[float]):
-    """Is done once the code on a thread is to stop. Its result is for how long the code's requests may still go on."""
+class Cancel(Future[float]):
+    """Is done once the code on a thread is to stop. Its result is for how long the code's requests may still go on.
+
+    The consumers' thread fires it, since other code may be blocking the client's loop. It first posts the same news to that loop,
+    which so knows why the code has ended.
+    """
 
     was_raised = False
     _noticed_at = 0.0
+
+    def fire(self, grace: float = 0) -> None:
+        with suppress(InvalidStateError):  # The first reason counts.
+            self.set_result(grace)
 
     def grace_left(self) -> float:
         self._noticed_at = self._noticed_at or time.monotonic()
         return max(self._noticed_at + self.result() - time.monotonic(), 0)
 
 
-_cut_short: contextvars.ContextVar[_Cancel] = contextvars.ContextVar("keelson_cut_short")
+_cut_short: contextvars.ContextVar[Cancel] = contextvars.ContextVar("keelson_cut_short")
 
 
 def check_canceled() -> None:
@@ -54,12 +62,20 @@ def check_canceled() -> None:
 def wait_on_thread(request: Coroutine[Any, Any, T], loop: asyncio.AbstractEventLoop) -> T:
     """As in a task, a cancel is raised once, and requests that clean up after it go through."""
     if not (cancel := _cut_short.get(None)) or cancel.was_raised:
-        cancel = _Cancel()
+        cancel = Cancel()
     if cancel.done() and not cancel.grace_left():
         request.close()
     else:
-        running: Future[Any] = asyncio.run_coroutine_threadsafe(request, loop)
         over: Future[Any] = Future()  # `wait` can overlook a future that is canceled.
+
+        async def unless_given_up() -> T:
+            """A loop that was blocked would otherwise send the request before it hears of the cancel."""
+            if over.done():
+                request.close()
+                raise asyncio.CancelledError
+            return await request
+
+        running: Future[Any] = asyncio.run_coroutine_threadsafe(unless_given_up(), loop)
         running.add_done_callback(lambda _: over.set_result(None))
         wait([over, cancel], return_when=FIRST_COMPLETED)
         if cancel.done():
@@ -141,9 +157,9 @@ class Service:
         future = self.hurried if hurry else self.stopping
         self._to_consumer.post(lambda: None if future.done() else future.set_result(None))
 
-    async def on_thread(self, code: Callable[[], T], grace: Callable[[], float] = lambda: 0) -> T:
+    async def on_thread(self, code: Callable[[], T], cancel: Cancel) -> T:
         """A cancel only shows in `check_canceled`, and the code is still waited for."""
-        _cut_short.set(cancel := _Cancel())
+        _cut_short.set(cancel)
         running, context = Future[T](), contextvars.copy_context()
 
         def run() -> None:
@@ -161,23 +177,22 @@ class Service:
             if running.cancel():
                 raise NotBegun from None
             if (task := asyncio.current_task()) and task.cancelling():
-                cancel.set_result(grace())
+                cancel.fire()
         ended = asyncio.Event()
         running.add_done_callback(lambda _: self._to_user.post(ended.set))
         while not ended.is_set():
             try:
                 await ended.wait()
             except asyncio.CancelledError:
-                if not cancel.done():
-                    cancel.set_result(grace())
+                cancel.fire()
         if (error := running.exception()) is not None:  # result() overlooks an exception that is falsy.
             raise error
         return running.result()
 
-    async def _invoke(self, prepare: Callable[[], object], has_lease: Callable[[], bool]) -> None:
-        result = self._handle(prepare()) if self._is_async else await self.on_thread(lambda: self._handle(prepare()))
+    async def _invoke(self, prepare: Callable[[], object], has_lease: Callable[[], bool], cancel: Cancel) -> None:
+        result = self._handle(prepare()) if self._is_async else await self.on_thread(lambda: self._handle(prepare()), cancel)
         if not self._is_async and inspect.iscoroutine(result):  # A lambda has only made it, and its code begins here.
-            if _cut_short.get().done():
+            if cancel.done():
                 result.close()
                 raise asyncio.CancelledError
             if not has_lease():
@@ -192,12 +207,13 @@ class Handling:
     def __init__(self, service: Service, prepare: Callable[[], object], has_lease: Callable[[], bool]) -> None:
         self.outcome: asyncio.Future[BaseException | None] = service._to_consumer.loop.create_future()
         self.is_cut_short = self.was_canceled = False
-        self._service = service
+        self._service, self._cancel = service, Cancel()
         service._to_user.post(partial(self._begin, prepare, has_lease))
 
     def _begin(self, prepare: Callable[[], object], has_lease: Callable[[], bool]) -> None:
         service = self._service
-        self._task = service._to_user.loop.create_task(service._invoke(prepare, has_lease), context=service._context.copy())
+        invoking = service._invoke(prepare, has_lease, self._cancel)
+        self._task = service._to_user.loop.create_task(invoking, context=service._context.copy())
         self._task.add_done_callback(self._end)
 
     def _end(self, task: asyncio.Task[None]) -> None:
@@ -209,6 +225,7 @@ class Handling:
         if not self.is_cut_short and not self.outcome.done():
             self.is_cut_short = True
             self._service._to_user.post(lambda: self._task.cancel())
+            self._cancel.fire()
 
 
 class Services:

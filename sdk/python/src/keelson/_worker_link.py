@@ -12,7 +12,7 @@ from typing import Any, Protocol
 from ._brake import brake, interrupt
 from ._connection import Backoff, Connection
 from ._link import Link
-from ._services import GRACE_SECONDS, Service
+from ._services import GRACE_SECONDS, Cancel, Service
 from ._wire import Message, Request, lease_clock, word
 from .errors import KeelsonError
 
@@ -41,6 +41,11 @@ class Clearance:
         self._link, self._until = link, attempt.begin_by_us / 1e6
         self._taken = threading.Lock()
         self.revoked = False
+        self.cancel = Cancel()
+
+    def abort(self, *, timed_out: bool) -> None:
+        """A call that is only late may still succeed, and write down what it has done outside."""
+        self.cancel.fire(GRACE_SECONDS if timed_out else 0)
 
     def take(self) -> bool:
         """Reports true to one caller, on whichever thread, and that one must send the attempt's result."""
@@ -155,7 +160,7 @@ class WorkerLink:
     def _receive(self, tag: int, message: Message) -> None:
         if not (kind := message.WhichOneof("kind")):
             return
-        content = getattr(message, kind)
+        content, clearance = getattr(message, kind), self._clearances.get(tag)
         if kind in _OVERSTAY_PINGS:
             self._given_up.setdefault(tag, _OVERSTAY_PINGS["abort" if tag in self._clearances else "evict"])
         if kind == "attempt":
@@ -170,6 +175,8 @@ class WorkerLink:
         elif kind == "stopped":
             self._stopped.set_result(content)
         self.service._to_user.post(partial(self._pass_on, tag, kind, content))
+        if clearance and kind in ("abort", "evict"):
+            clearance.abort(timed_out=kind == "abort" and content)
 
     def _pass_on(self, tag: int, kind: str, content: Any) -> None:
         """It is called on the client's loop."""
@@ -204,6 +211,8 @@ class WorkerLink:
             self._note_life()
             returned = partial(service._to_consumer.post, partial(outlived.add, self._suspects))
             service._to_user.post(partial(self._listener.lose_link, lambda: service.is_stopping or returned()))
+            for clearance in self._clearances.values():
+                clearance.abort(timed_out=False)
         if self._stopped.done() and (refusal := self._stopped.result()).code:
             raise KeelsonError(word(refusal, "code", "CODE_"), refusal.message)
 

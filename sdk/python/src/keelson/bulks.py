@@ -1,9 +1,9 @@
 """Doing one thing to many runs."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from dataclasses import dataclass
 from datetime import datetime
-from typing import TYPE_CHECKING, Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
 
 from ._connection import Backoff
 from ._wire import Message, Request, build, named, time_of, word
@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from .workflows import Signal
 
 T = TypeVar("T")
+Beginning: TypeAlias = Coroutine[Any, Any, "BulkInfo"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,40 +51,41 @@ class Bulks:
         response = await self._client._for_write().call(build(Request, command={"effects": [effect]}), write=True)
         return _info(response.reply.list_bulks.bulks[0])
 
-    async def _start(self, action: str, bulk_id: str, which: RunFilter, **more: Any) -> BulkInfo:
+    def _start(self, action: str, bulk_id: str, which: RunFilter, **more: Any) -> Beginning:
+        """It reads the filter at once. A coroutine would do that only when it is run, and the caller may have changed it by then."""
         if empty := [name for name, value in which.items() if value in (None, "", {})]:
             raise invalid(f"the condition {empty[0]!r} is {dict(which)[empty[0]]!r}: give it a value, or leave it out")
-        return await self._apply(bulk={"id": bulk_id, "action": f"ACTION_{action}", "filter": filter_of(which), **more})
+        return self._apply(bulk={"id": bulk_id, "action": f"ACTION_{action}", "filter": filter_of(which), **more})
 
-    async def cancel(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> BulkInfo:
+    def cancel(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> Beginning:
         """Begins to do `Runs.cancel` to each run."""
-        return await self._start("CANCEL", bulk_id, which, reason=reason, rate=rate)
+        return self._start("CANCEL", bulk_id, which, reason=reason, rate=rate)
 
-    async def terminate(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> BulkInfo:
+    def terminate(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> Beginning:
         """Begins to do `Runs.terminate` to each run."""
-        return await self._start("TERMINATE", bulk_id, which, reason=reason, rate=rate)
+        return self._start("TERMINATE", bulk_id, which, reason=reason, rate=rate)
 
-    async def pause(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> BulkInfo:
+    def pause(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> Beginning:
         """Begins to do `Runs.pause` to each run."""
-        return await self._start("PAUSE", bulk_id, which, reason=reason, rate=rate)
+        return self._start("PAUSE", bulk_id, which, reason=reason, rate=rate)
 
-    async def resume(self, bulk_id: str, which: RunFilter, *, rate: int | None = None) -> BulkInfo:
+    def resume(self, bulk_id: str, which: RunFilter, *, rate: int | None = None) -> Beginning:
         """Begins to do `Runs.resume` to each run."""
-        return await self._start("RESUME", bulk_id, which, rate=rate)
+        return self._start("RESUME", bulk_id, which, rate=rate)
 
-    async def delete(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> BulkInfo:
+    def delete(self, bulk_id: str, which: RunFilter, *, reason: str = "", rate: int | None = None) -> Beginning:
         """Begins to delete each run that has ended, replaced ones too, and frees its id. See docs/guides/deleting.md.
 
         It counts as `refused` a run that is live, that a parent or a fork still needs, or that owes a compensation, unless the
         filter asks for those.
         """
-        return await self._start("DELETE", bulk_id, which, reason=reason, rate=rate)
+        return self._start("DELETE", bulk_id, which, reason=reason, rate=rate)
 
-    async def signal(self, bulk_id: str, which: RunFilter, signal: "Signal[T]", payload: T, *, rate: int | None = None) -> BulkInfo:
+    def signal(self, bulk_id: str, which: RunFilter, signal: "Signal[T]", payload: T, *, rate: int | None = None) -> Beginning:
         """Begins to send each run a signal, whose payload may have up to 16 KiB."""
         sealer, plain = self._client._sealer, signal._values.encode(payload)
         digest = None if sealer.codec is None else sealer.digest(bulk_id, plain)
-        return await self._start("SIGNAL", bulk_id, which, signal=signal.name, payload=sealer.seal(plain), payload_digest=digest, rate=rate)
+        return self._start("SIGNAL", bulk_id, which, signal=signal.name, payload=sealer.seal(plain), payload_digest=digest, rate=rate)
 
     async def describe(self, bulk_id: str) -> BulkInfo:
         """Fails as "not_found" if there is no such action."""

@@ -173,7 +173,7 @@ class Streams(Generic[T]):
         return StreamInfo(s.first_offset, s.end, s.epoch, s.provenance, s.bytes, timedelta(milliseconds=s.max_age_ms), s.max_bytes)
 
     async def retain(self, client: Client, stream: str, *, max_age: Duration | None = None, max_bytes: int | None = None) -> None:
-        """Sets how much of a stream is kept. A bound of 0 is none, and one that is left out stays. With neither, all is kept."""
+        """Sets how much of a stream is kept. A bound of 0 is none, and one that is left out stays. At least one must be given."""
         age_ms = None if max_age is None else millis("max_age", max_age, zero=True)
         change = {"stream": self._name(stream), "max_age_ms": age_ms, "max_bytes": max_bytes}
         await client._for_write().call(build(Request, retain=change), write=True)

@@ -1,5 +1,5 @@
 // Followers that have come to the same place in one stream share a read. Whichever answer that gets has the records from that place on,
-// so it is right for one who joins while the read is under way.
+// so it is right for one who joins while the read is under way, once that has had an answer of its own.
 
 import { Bell, type Abort } from "../async.js";
 import type { Reply } from "../gen/api/command_pb.js";

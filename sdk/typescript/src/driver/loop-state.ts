@@ -1,6 +1,6 @@
 // What the event loop and the thread of renewer.ts tell each other.
 
-import type { EffectInit } from "./driver.js";
+import type { EffectInit, QueryInit } from "./driver.js";
 
 /** The places in their shared memory. Times are the event loop's `performance.now`. */
 export const enum Loop {
@@ -29,9 +29,12 @@ export interface Destination {
   layout: Uint8Array;
 }
 
-/** The command that renews a lease. With a `slotEnd`, it goes to each partition from `slot` to below that. */
+/**
+ * The command that renews a lease. With a `slotEnd`, it goes to each partition from `slot` to below that. A call's question whether
+ * it may go on travels in the same way.
+ */
 export interface Renewal {
-  effect: EffectInit;
+  effect: EffectInit | Extract<QueryInit["kind"], { case: "awaitStep" }>;
   slot?: number;
   slotEnd?: number;
 }
@@ -53,4 +56,8 @@ export interface Grant {
   sentMs: number;
   answeredMs: number;
   leadMs: number;
+  news?: News;
 }
+
+/** The answer to a call's question, if its run has been canceled or taken from the worker. */
+export type News = "canceled" | "lost";

@@ -8,9 +8,9 @@ import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
 import { readCaFile } from "./ca-file.js";
 import { Connection } from "./connection.js";
-import { Driver } from "./driver.js";
+import { Driver, partOf } from "./driver.js";
 import type { Credentials } from "./link.js";
-import { Loop, processClock, type Destination, type Grant, type Order, type Update } from "./loop-state.js";
+import { Loop, processClock, type Destination, type Grant, type News, type Order, type Update } from "./loop-state.js";
 import type { ThreadData } from "./renewer.js";
 import { openStandIn, STAND_IN } from "./stand-in.js";
 
@@ -103,22 +103,26 @@ async function renewAt(destination: Destination, due: Lease[], sentMs: number, s
   if (!connection) return;
   const driver = new Driver(connection, namespace);
   const renew = async (lease: Lease) => {
+    let news: News | undefined;
     try {
-      await within(sentMs + lease.order.leaseMs - clock(), undefined, (limit) => send(driver, lease.order, limit));
+      news = await within(sentMs + lease.order.leaseMs - clock(), undefined, (limit) => send(driver, lease.order, limit));
     } catch (error) {
-      return void (lease.refused ||= codeOf(error) === Code.LEASE_LOST); // The holder's own renewals find that too.
+      lease.refused ||= codeOf(error) === Code.LEASE_LOST;
+      if (!lease.refused || lease.order.effect.case !== "awaitStep") return; // The holder's own renewals find that too.
+      news = "lost";
     }
     lease.grantedMs = Math.max(lease.grantedMs, sentMs);
-    if (!standIn) port.postMessage({ id: lease.id, sentMs, answeredMs: clock(), leadMs } satisfies Grant);
+    if (!standIn) port.postMessage({ id: lease.id, sentMs, answeredMs: clock(), leadMs, news } satisfies Grant);
   };
   await Promise.allSettled(due.map(renew));
   connection.close();
 }
 
-async function send(driver: Driver, { effect, slot, slotEnd = 0 }: Order, signal: AbortSignal): Promise<void> {
+async function send(driver: Driver, { effect, slot, slotEnd = 0 }: Order, signal: AbortSignal): Promise<News | undefined> {
+  if (effect.case === "awaitStep") return partOf(await driver.ask({ kind: effect }, signal), "step").cancelRequested ? "canceled" : undefined;
   for (;;) {
     const result = await driver.applyOne(effect, { slot }, signal);
-    if (result.case !== "renew" || (slot = result.value.slotEnd) >= slotEnd) return;
+    if (result.case !== "renew" || (slot = result.value.slotEnd) >= slotEnd) return undefined;
   }
 }
 

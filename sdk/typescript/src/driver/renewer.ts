@@ -20,13 +20,15 @@ import { toBinary } from "../protobuf.js";
 import { YoungMap } from "../young.js";
 import { beginPiece, endPieces } from "./blocks.js";
 import type { Driver } from "./driver.js";
-import { Loop, processClock, type Grant, type Renewal, type Update } from "./loop-state.js";
+import { Loop, processClock, type Grant, type News, type Renewal, type Update } from "./loop-state.js";
 import { RENEWER_SOURCE } from "./renewer-source.js";
 
 /** The user's code that has no time-out, which is a handler or a payload codec, is taken to hang once it has blocked for so long. */
 const MAX_BLOCK_MS = 300_000;
 /** Whoever sets a short lease wants a hang found soon. So a handler may block for only so many of its leases. */
 const MAX_BLOCK_LEASES = 10;
+/** After a shorter turn, news can wait for the next one. */
+const LONG_TURN_MS = 500;
 
 export interface ThreadData {
   port: MessagePort;
@@ -42,7 +44,9 @@ export interface Holder {
   leaseMs: number;
   renewal(): Renewal;
   /** Is given times on the lease clock: no copy was sent before the first, and the answer had come by the second. */
-  granted(sent: number, answered: number): void;
+  granted(sent: number, answered: number, news?: News): void;
+  /** Is called at the end of a long turn, when timers may be overdue, and before the code that has only awaited an immediate. */
+  afterLongTurn?(): void;
 }
 
 const loop = new Float64Array(new SharedArrayBuffer(Float64Array.BYTES_PER_ELEMENT * Loop.LENGTH));
@@ -148,7 +152,17 @@ function beginTurn(): void {
   if (loop[Loop.TURN_BEGAN_MS] !== 0) return;
   const [leaseNow, now] = [leaseClock(), performance.now()];
   [loop[Loop.CLOCK_LEAD_MS], loop[Loop.TURN_BEGAN_MS]] = [leaseNow - now, now];
-  setImmediate(() => ((loop[Loop.TURN_BEGAN_MS] = 0), endPieces(), publish()));
+  setImmediate(endTurn);
+}
+
+function endTurn(): void {
+  if (performance.now() - loop[Loop.TURN_BEGAN_MS]! >= LONG_TURN_MS) {
+    collect();
+    for (const { holder } of [...kept.values()]) holder.afterLongTurn?.();
+  }
+  loop[Loop.TURN_BEGAN_MS] = 0;
+  endPieces();
+  publish();
 }
 
 function publish(): void {
@@ -207,7 +221,7 @@ function hear(grant: Grant | undefined): void {
   const lease = grant && kept.get(grant.id);
   // After a recovery, the grant may be that of nodes which were given up.
   if (!lease || lease.holder.driver.connection.layout.recovered !== lease.recovered) return;
-  lease.holder.granted(grant.sentMs + grant.leadMs, grant.answeredMs - performance.now() + leaseClock());
+  lease.holder.granted(grant.sentMs + grant.leadMs, grant.answeredMs - performance.now() + leaseClock(), grant.news);
 }
 
 /** Takes in the grants that have come, without a turn of the event loop. */

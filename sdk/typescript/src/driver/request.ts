@@ -119,8 +119,8 @@ export class Request implements Sendable {
     const refusal = (this.#refusal = reply.error);
     this.driver.learn(answer, reply);
     if (!refusal) return reply;
-    // A refusal that does not come from the log knows nothing of earlier copies.
-    refusal.outcomeUnknown ||= this.doubt && answer.index === 0n;
+    // A refusal that does not come from the log knows nothing of earlier copies. But a token's right never changes.
+    refusal.outcomeUnknown ||= this.doubt && answer.index === 0n && refusal.code !== Code.DENIED;
     // A leader can hear of a raise later than its client.
     const mayPass = isRetryable(refusal.code) || (refusal.needsFormat > 0 && this.driver.hasFormat(refusal.needsFormat));
     // A query has to be made anew for another partition.

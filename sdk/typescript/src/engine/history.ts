@@ -1,5 +1,6 @@
 import { StepKind as Kind, type OpenStep, type Place } from "../gen/api/runs_pb.js";
 import type { Activation, Event } from "../gen/api/workers_pb.js";
+import { wordOf } from "../words.js";
 
 /** What sort of step something is. A take is a worker's claim of a run, and is in no history. */
 export type StepKind = "take" | "commit" | "call" | "wait" | "value" | "child" | "join" | "win" | "set_aside";
@@ -7,7 +8,7 @@ export type StepKind = "take" | "commit" | "call" | "wait" | "value" | "child" |
 const KIND_NAMES: StepKind[] = [];
 
 export function kindName(kind: Kind): StepKind {
-  return (KIND_NAMES[kind] ??= kind ? (Kind[kind].toLowerCase() as StepKind) : "take");
+  return (KIND_NAMES[kind] ??= kind ? (wordOf(Kind, kind) as StepKind) : "take");
 }
 
 /** A place as people see it, such as "2" or "4.1/0". */

@@ -10,6 +10,8 @@ import type { Track } from "./history.js";
 
 /** By how much the leases are extended, and for how long that needs no other extension. */
 const [EXTENSION_MS, TRUST_MS] = [30_000, 10_000];
+/** For so long a queue surely tells that a lease has run out. Of its 30 days, one is left for long calls and wrong clocks. */
+const LAPSES_KNOWN_MS = 29 * 86_400_000;
 const WITHOUT_PAYLOAD = ["extend", "add", "delete"];
 const WITHOUT_EFFECTS = [StepKind.WAIT, StepKind.VALUE, StepKind.JOIN, StepKind.WIN];
 
@@ -25,11 +27,12 @@ interface HeldJob {
   readonly mayBeAcked?: boolean;
   /** The lease is known to have ended without an ack or a release. */
   readonly ranOut?: boolean;
-  /**
-   * The code was told of the loss of this job, or of one popped with it, or has popped it again.
-   * It then fails no call, and is extended until the next pop.
-   */
+  /** The time of the pop, or of the latest call since, before which the lease had not run out. */
+  readonly seenMs: number;
+  /** The code was told of the loss of this job, or has popped it again. It then fails no call. */
   readonly reported?: boolean;
+  /** Set for such a job and those that were popped with it. They are held until the next pop. */
+  readonly givenUp?: boolean;
   /** Set in an arm for a job that may still fail a call of the forking branch. No pop drops it, since the arm may lose a race. */
   readonly inherited?: boolean;
   /** Set in the arms of a parallel step that came after the pop. */
@@ -96,7 +99,7 @@ export class PoppedJobs {
   }
 
   /** Takes account of a step's event. */
-  note({ kind, failure, effects }: Event): void {
+  note({ kind, failure, effects, timeMs }: Event): void {
     let mayHaveAcked = kind === StepKind.CALL;
     let popped: Job[] | undefined;
     for (const { kind, name, jobs } of effects) {
@@ -104,9 +107,10 @@ export class PoppedJobs {
       else if (kind === "ack" || kind === "release") this.#held = this.#held.filter(({ job }) => job.lease !== name);
       else mayHaveAcked ||= !WITHOUT_PAYLOAD.includes(kind);
     }
-    if (this.areHeld && mayHaveAcked) this.#held = this.#held.map((held) => (held.mayBeAcked ? held : { ...held, mayBeAcked: true }));
+    if (this.areHeld && mayHaveAcked)
+      this.#held = this.#held.map((held) => ({ ...held, mayBeAcked: true, seenMs: kind === StepKind.CALL ? Number(timeMs) : held.seenMs }));
     if (failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost") this.#noteReport(failure.message);
-    if (popped) this.#take(popped.map((job, _, all) => ({ job, first: all[0]! })));
+    if (popped) this.#take(popped.map((job, _, all) => ({ job, first: all[0]!, seenMs: Number(timeMs) })));
   }
 
   /** The protocol fixes how a step's failure names jobs. Quoting may have changed the route in a lease. */
@@ -114,7 +118,7 @@ export class PoppedJobs {
     const isNamed = ({ job, reported }: HeldJob): boolean =>
       !reported && (message.includes(`the lease "${job.lease.split("@")[0]}@`) || message.includes(`the job ${job.id},`));
     const named = new Set(this.#held.filter(isNamed).map(({ first }) => first));
-    this.#held = this.#held.map((held) => (named.has(held.first) ? { ...held, reported: true } : held));
+    this.#held = this.#held.map((held) => (named.has(held.first) ? { ...held, reported: held.reported || isNamed(held), givenUp: true } : held));
   }
 
   /**
@@ -129,7 +133,8 @@ export class PoppedJobs {
         const same = theirs.get(held.job);
         if (!same) return [];
         const reported = held.reported || (same.reported && !lostRace);
-        return { ...held, mayBeAcked: held.mayBeAcked || same.mayBeAcked, ranOut: held.ranOut || same.ranOut, reported };
+        const [givenUp, seenMs] = [held.givenUp || (same.givenUp && !lostRace), Math.max(held.seenMs, same.seenMs)];
+        return { ...held, mayBeAcked: held.mayBeAcked || same.mayBeAcked, ranOut: held.ranOut || same.ranOut, reported, givenUp, seenMs };
       });
     }
     this.#take(arms.flatMap(({ popped, lostRace }) => (lostRace ? [] : popped.#held.filter(({ job }) => !before.has(job)))));
@@ -139,19 +144,20 @@ export class PoppedJobs {
   #take(jobs: readonly HeldJob[]): void {
     if (jobs.length === 0) return;
     const isOutdated = (old: Job): boolean => jobs.some(({ job }) => job.fencingToken > old.fencingToken && job.id === old.id);
-    const kept = this.#held.filter(({ reported, inherited }) => !reported || inherited);
-    this.#held = [...kept, ...jobs].map((held) => (isOutdated(held.job) ? { ...held, reported: true } : held));
+    const kept = this.#held.filter(({ givenUp, inherited }) => !givenUp || inherited);
+    this.#held = [...kept, ...jobs].map((held) => (isOutdated(held.job) ? { ...held, reported: true, givenUp: true } : held));
     this.#extendedMs = -Infinity;
   }
 
   /** Extends the leases if that is due, and gives the jobs whose leases are lost, unless the code has been told so. */
-  async confirm(driver: Driver): Promise<Job[]> {
+  async confirm(driver: Driver, nowMs: number): Promise<Job[]> {
     let ended: HeldJob[] = [];
     if (this.mustExtend) {
       const jobs = this.#live;
       this.#extendedMs = leaseClock();
       const states = new Map((await extendAll(driver, jobs)).map((state, i) => [jobs[i], state]));
-      ended = this.#held.filter(({ job, mayBeAcked, shared }) => states.get(job) === "ended" && !mayBeAcked && !shared?.inUse);
+      const mayBeOwn = ({ mayBeAcked, shared, seenMs }: HeldJob) => (mayBeAcked || shared?.inUse) && nowMs - seenMs <= LAPSES_KNOWN_MS;
+      ended = this.#held.filter((held) => states.get(held.job) === "ended" && !mayBeOwn(held));
       this.#held = this.#held
         .filter(({ job }) => states.get(job) !== "ended")
         .map((held) => (states.get(held.job) === "run out" ? { ...held, ranOut: true } : held));

@@ -1,0 +1,55 @@
+// A call's signal fires whatever code does to the event loop, and reaches every request that is given the call's context.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { counters, workflow, type CallContext, type Client } from "keelson";
+import { eventually, serve } from "./fixture.js";
+
+/** Gives what a cancelable call returns, which begins by giving its own run an order. */
+async function afterOrder<T>(
+  t: Parameters<typeof serve>[0],
+  order: "cancel" | "terminate",
+  code: (context: CallContext, client: Client) => Promise<T>,
+): Promise<T> {
+  const outcomes: T[] = [];
+  const call = async (context: CallContext) => {
+    await client.runs[order]("r");
+    outcomes.push(await code(context, client));
+  };
+  const render = workflow("render", (run) => run.call("pages", call, { cancelable: true }));
+  const client = await serve(t, [render]);
+  await render.start(client, "r", undefined);
+  await eventually(() => outcomes.length > 0);
+  return outcomes[0]!;
+}
+
+for (const order of ["cancel", "terminate"] as const) {
+  test(`a call that computes in long pieces hears of a ${order}`, async (t) => {
+    const heard = await afterOrder(t, order, async ({ signal }) => {
+      for (let page = 0; page < 8 && !signal.aborted; page++) {
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2500);
+        await setImmediate();
+      }
+      return signal.aborted;
+    });
+    assert.ok(heard);
+  });
+}
+
+test("a request obeys the signal of a call's context, and of a copy of that", async (t) => {
+  const holds = counters("holds/");
+  const hourly = workflow("hourly");
+  const outcomes = await afterOrder(t, "cancel", async (context, client) => {
+    if (!context.signal.aborted) await once(context.signal, "abort");
+    return Promise.allSettled([
+      holds.add(client, "a", 1, context),
+      holds.put(client, "b", 1, context),
+      holds.delete(client, "c", { ...context }),
+      hourly.schedule(client, "d", "0 * * * *", undefined, context),
+    ]);
+  });
+  const codes = outcomes.map((outcome) => outcome.status === "rejected" && (outcome.reason as { code: string }).code);
+  assert.deepEqual(codes, Array(4).fill("unavailable"));
+});
