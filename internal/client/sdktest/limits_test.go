@@ -166,7 +166,7 @@ func TestEachBoundOfARetentionIsSetAndRemovedByItself(t *testing.T) {
 		{{MaxAge: keelson.AnyAge}, {MaxBytes: 50}},
 		{{MaxAge: time.Minute}, {MaxAge: time.Minute, MaxBytes: 50}},
 		{{MaxBytes: keelson.AnySize}, {MaxAge: time.Minute}},
-		{{}, {}},
+		{{MaxAge: keelson.AnyAge, MaxBytes: keelson.AnySize}, {}},
 	} {
 		f.ok(readings.Retain(f.ctx, f.client, "a", change[0]))
 		info, err := readings.Describe(f.ctx, f.client, "a")

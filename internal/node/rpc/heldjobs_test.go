@@ -14,7 +14,7 @@ import (
 func TestATransactionThatPopsGetsPastABacklogUnderANewLimit(t *testing.T) { popPastABacklog(t) }
 
 func TestAKeyedTransactionThatPopsGetsPastABacklogUnderANewLimit(t *testing.T) {
-	popPastABacklog(t, rpc.IdempotencyKeyHeader, "once")
+	popPastABacklog(t, rpc.IdempotencyHeader, "once")
 }
 
 func popPastABacklog(t *testing.T, headers ...string) {
