@@ -759,6 +759,20 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [FE6](FE6-a-circle-through-a-compensation.md) | A circle through a compensation was not found. |
 | [KN11](KN11-a-start-that-was-sent-again-charged-twice.md) | A start that was sent again after a restore charged twice. |
 | [KO10](KO10-a-refund-that-may-be-paid-was-failed.md) | A refund that may have been paid was marked as failed. |
+| [SD21](SD21-a-deletion-read-its-filter-twice.md) | A TypeScript deletion read its filter twice, and deleted runs that it never named. |
+| [SD14](SD14-a-thread-heard-nothing-while-the-loop-was-blocked.md) | A Python call on a thread was not told to stop while the event loop was blocked. |
+| [SD18](SD18-a-call-in-pieces-never-heard-of-a-cancel.md) | A TypeScript call that computed in long pieces never heard of a cancel or a terminate. |
+| [SD20](SD20-a-copy-of-a-context-lost-its-signal.md) | A copy of a TypeScript call's context lost its signal. |
+| [SD17](SD17-an-old-sdk-cannot-list-a-deletion.md) | The TypeScript SDK of format 12 cannot list bulk actions after a deletion (open). |
+| [WU3](WU3-a-follower-got-erased-records.md) | A follower that began after an erasure got the erased records. |
+| [SE4](SE4-a-bulk-action-was-called-not-applied.md) | A bulk action that had run was called not applied. |
+| [RE6](RE6-a-denied-write-was-called-unknown.md) | A denied write was said to have an unknown outcome. |
+| [US25](US25-a-recorded-error-forgot-an-erasure.md) | A recorded error forgot an erasure. |
+| [US26](US26-the-checkpoint-recipe-blocked-scheduled-runs.md) | The recipe for checkpoints blocked every scheduled run. |
+| [KO13](KO13-an-absent-field-removed-bounds.md) | A retention without a bound removed both, and a closed output moved a group. |
+| [KO9](KO9-a-call-for-another-consumers-job.md) | A call was made for a job that another consumer had. |
+| [KO11](KO11-a-token-passed-in-another-namespace.md) | An attempt's token could pass in another namespace. |
+| [TC1](TC1-a-keyed-pop-never-passed-a-new-limit.md) | A keyed transaction that popped never got past a new limit. |
 | [KO12](KO12-a-schedule-kept-an-old-law.md) | A schedule kept its zone's old law on upgraded nodes. |
 | [KO36](KO36-a-completed-child-counted-as-terminated.md) | A completed child counted as terminated. |
 | [KO5](KO5-a-terminate-just-after-a-failure.md) | A terminate just after a failure lists no refund (open). |

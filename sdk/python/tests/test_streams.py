@@ -17,7 +17,7 @@ async def trim(client, stream):
 
     await events.retain(client, stream, max_age=0.001)
     await eventually(is_empty, True)
-    await events.retain(client, stream)
+    await events.retain(client, stream, max_age=0, max_bytes=0)
 
 
 async def test_a_handlers_error_ends_the_member_before_its_record(client):

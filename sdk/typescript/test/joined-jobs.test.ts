@@ -32,7 +32,11 @@ async function play(popped: PoppedJobs, steps: string): Promise<{ popped: Popped
     if (kind === "call") popped.note(create(EventSchema, { kind: StepKind.CALL }));
     else if (kind === "told")
       popped.note(create(EventSchema, { failure: refused({ code: Code.LEASE_LOST, message: `the lease "${name}@r" is not live` }) }));
-    else if (kind === "lapse") await popped.confirm(driverThat((lease) => lease === name && "it has run out"), 0);
+    else if (kind === "lapse")
+      await popped.confirm(
+        driverThat((lease) => lease === name && "it has run out"),
+        0,
+      );
     else if (kind !== "lose")
       popped.note(create(EventSchema, { effects: name.split("+").map((name) => ({ kind, name, jobs: [jobOf(name)] })) }));
   }
@@ -81,7 +85,14 @@ for (const [before, parallels, ifRunOut, ifAcked] of cases) {
     for (const arms of parallels.split(";"))
       popped.join(await Promise.all(arms.split("|").map((steps) => play(new PoppedJobs(popped), steps))));
     const failing = async (why: string) =>
-      (await new PoppedJobs(popped).confirm(driverThat(() => why), 0)).map(({ lease }) => lease).join(" ");
+      (
+        await new PoppedJobs(popped).confirm(
+          driverThat(() => why),
+          0,
+        )
+      )
+        .map(({ lease }) => lease)
+        .join(" ");
     assert.deepEqual([await failing("it has run out"), await failing("it has ended")], [ifRunOut, ifAcked]);
   });
 }

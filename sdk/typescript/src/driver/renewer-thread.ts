@@ -119,7 +119,8 @@ async function renewAt(destination: Destination, due: Lease[], sentMs: number, s
 }
 
 async function send(driver: Driver, { effect, slot, slotEnd = 0 }: Order, signal: AbortSignal): Promise<News | undefined> {
-  if (effect.case === "awaitStep") return partOf(await driver.ask({ kind: effect }, signal), "step").cancelRequested ? "canceled" : undefined;
+  if (effect.case === "awaitStep")
+    return partOf(await driver.ask({ kind: effect }, signal), "step").cancelRequested ? "canceled" : undefined;
   for (;;) {
     const result = await driver.applyOne(effect, { slot }, signal);
     if (result.case !== "renew" || (slot = result.value.slotEnd) >= slotEnd) return undefined;

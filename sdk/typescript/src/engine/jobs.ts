@@ -118,7 +118,9 @@ export class PoppedJobs {
     const isNamed = ({ job, reported }: HeldJob): boolean =>
       !reported && (message.includes(`the lease "${job.lease.split("@")[0]}@`) || message.includes(`the job ${job.id},`));
     const named = new Set(this.#held.filter(isNamed).map(({ first }) => first));
-    this.#held = this.#held.map((held) => (named.has(held.first) ? { ...held, reported: held.reported || isNamed(held), givenUp: true } : held));
+    this.#held = this.#held.map((held) =>
+      named.has(held.first) ? { ...held, reported: held.reported || isNamed(held), givenUp: true } : held,
+    );
   }
 
   /**
