@@ -32,7 +32,7 @@ class Heeder:
         """The loop is blocked from before the command until the code has stopped."""
         await asyncio.to_thread(self.begun.wait)
         if command:
-            subprocess.run([os.environ.get("KEELSON_PROGRAM") or "keelson", *command], check=True, capture_output=True)  # noqa: ASYNC221, S603
+            subprocess.run([os.environ.get("KEELSON_PROGRAM") or "keelson", *command], check=True, capture_output=True)  # noqa: ASYNC221
         by()
         try:
             return self.stopped.wait(25)
@@ -79,7 +79,7 @@ async def test_a_request_that_was_given_up_is_not_sent_once_the_loop_is_free(cli
         await asyncio.to_thread(code.begun.wait)
         blocked.set()
         time.sleep(0.1)  # noqa: ASYNC251
-        subprocess.run([os.environ.get("KEELSON_PROGRAM") or "keelson", "workflow", "pause", "r"], check=True, capture_output=True)  # noqa: ASYNC221, S603
+        subprocess.run([os.environ.get("KEELSON_PROGRAM") or "keelson", "workflow", "pause", "r"], check=True, capture_output=True)  # noqa: ASYNC221
         assert code.stopped.wait(25)
         await asyncio.sleep(0.05)
         assert await numbers.add(client, "charged", 0) == 0
