@@ -773,6 +773,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KO9](KO9-a-call-for-another-consumers-job.md) | A call was made for a job that another consumer had. |
 | [KO11](KO11-a-token-passed-in-another-namespace.md) | An attempt's token could pass in another namespace. |
 | [TC1](TC1-a-keyed-pop-never-passed-a-new-limit.md) | A keyed transaction that popped never got past a new limit. |
+| [TC2](TC2-a-keyed-python-swap-never-succeeded.md) | A keyed Python swap of what Go had written never succeeded. |
 | [KO12](KO12-a-schedule-kept-an-old-law.md) | A schedule kept its zone's old law on upgraded nodes. |
 | [KO36](KO36-a-completed-child-counted-as-terminated.md) | A completed child counted as terminated. |
 | [KO5](KO5-a-terminate-just-after-a-failure.md) | A terminate just after a failure lists no refund (open). |

@@ -6,5 +6,6 @@ A test of the SDKs from outside blocked for 2.5 s between awaits. The call charg
 
 **Fix.** That thread asks for each call while the loop is held up, and the watch counts all time. Counting all time alone was rejected: no call could then block for ten seconds.
 The thread is told of a call before its code begins, since the first piece may be the long one. That costs one message between threads for each call.
+On two cores, 20,000 empty calls took 116, 116 and 121 µs of the worker's CPU each before, and 128, 148 and 117 after, in turns.
 
 **Test.** "a call that computes in long pieces hears of a cancel", and of a terminate.

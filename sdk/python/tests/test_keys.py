@@ -111,3 +111,19 @@ async def test_a_keyed_write_of_nothing_repeats_gos(client):
     assert await keelson.Queue("q", None).push(client, None, idempotency_key="push") == job
     offset = await keelson.Streams("", bytes).append_all(client, "s", [b"{}"] * 2, idempotency_key="append")
     assert await keelson.Streams("", None).append_all(client, "s", iter([None] * 2), idempotency_key="append") == offset
+
+
+async def test_a_keyed_swap_of_what_go_has_written_applies_once_and_a_conflict_stays_one(client):
+    raw, loads = keelson.Keys("", bytes), keelson.Keys("", dict)
+    old, new = {"shipper": "Smith & Sons"}, {"shipper": "Jones & Co"}
+    await raw.put(client, "k", rb'{"shipper":"Smith \u0026 Sons"}')
+    version = await loads.put(client, "k", new, if_value=old, idempotency_key="first")
+    assert await loads.put(client, "k", new, if_value=old, idempotency_key="first") == version
+    with refused("conflict"):
+        await loads.put(client, "k", new, if_value=old, idempotency_key="second")
+    await raw.put(client, "k", rb'{"shipper":"Smith \u0026 Sons"}')
+    with refused("conflict"):
+        await loads.put(client, "k", new, if_value=old, idempotency_key="second")
+    await raw.put(client, "k", b'{ "shipper": "Smith & Sons" }')
+    with refused("invalid", "another spelling"):
+        await loads.put(client, "k", new, if_value=old, idempotency_key="third")

@@ -173,13 +173,15 @@ class Client(Scope):
 
     async def _write(self, write: Write) -> Any:
         connection, own = self._for_write(), write.into(Effect())  # The caller's values may change at any await.
+        first = own if write.idempotency_key is None else await self._spelled_as_stored(write, own)
         try:
-            return await self._send(connection, write, own)
+            return await self._send(connection, write, first)
         except KeelsonError as error:
             if uid := await self._run_with_input(write, own, error):
                 return Started(uid, False)
             if error.outcome_unknown or not (again := await self._respelled(write, own, error.code)):
                 raise
+            again = own if first is not own else again  # The key's first request may have had either spelling.
         return await self._send(connection, write, again)
 
     async def _run_with_input(self, write: Write, own: Message, refusal: KeelsonError) -> str | None:
@@ -199,17 +201,30 @@ class Client(Scope):
         """The cluster compares bytes. This gives the effect with those of another SDK, if the refusal may be due to only that."""
         if refusal not in ("conflict", "idempotency_mismatch", "already_exists"):
             return None
-        if refusal == "conflict" and (not own.put.HasField("if_value") or write.plain or self._sealer.codec is not None):
+        if refusal != "conflict":
+            return None if (other := _as_go(write, own)) == own else other
+        if write.idempotency_key is not None or (stored := await self._other_spelling(write, own)) is None:
             return None
-        if refusal == "conflict" and write.idempotency_key is None:  # Under a key, a repeat could not find these bytes again.
-            stored = (await self._connection.ask(get={"key": own.put.key})).key
-            if not stored.version or stored.value == own.put.if_value or not write.is_respelling(stored.value, own.put.if_value):
-                return None
-            own.put.if_value = stored.value
-            if write.check_old:
-                own.put.value = write.check_old(stored.value, own.put.value)
+        own.put.if_value = stored
+        if write.check_old:
+            own.put.value = write.check_old(stored, own.put.value)
+        return own
+
+    async def _other_spelling(self, write: Write, own: Message) -> bytes | None:
+        """Gives the bytes of the key that a swap is for, if those are the value that it expects in another spelling."""
+        if not own.put.HasField("if_value") or write.plain or self._sealer.codec is not None:
+            return None
+        stored = (await self._connection.ask(get={"key": own.put.key})).key
+        is_other = stored.version and stored.value != own.put.if_value and write.is_respelling(stored.value, own.put.if_value)
+        return stored.value if is_other else None
+
+    async def _spelled_as_stored(self, write: Write, own: Message) -> Message:
+        """A conflict is recorded under an idempotency key, so such a swap has one try. A repeat must be able to find its bytes again."""
+        if (stored := await self._other_spelling(write, own)) is None:
             return own
-        return None if (other := _as_go(write, own)) == own else other
+        if (other := _as_go(write, own)).put.if_value != stored:
+            raise invalid(f'the key "{own.put.key}" has that value in another spelling: use if_version or transact_once')
+        return other
 
     async def _send(self, connection: Connection, write: Write, own: Message) -> Any:
         request = Request()
