@@ -28,7 +28,7 @@ test("each bound of a retention is set and removed by itself", async (t) => {
     [{ maxAgeMs: 9000 }, 9000, 0],
     [{ maxBytes: 50 }, 9000, 50],
     [{ maxAgeMs: 0 }, 0, 50],
-    [{}, 0, 0],
+    [{ maxBytes: 0 }, 0, 0],
   ] as const) {
     await prices.retain(client, "lamps", change);
     const { maxAgeMs, maxBytes } = await prices.describe(client, "lamps");
