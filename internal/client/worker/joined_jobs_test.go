@@ -21,7 +21,7 @@ func (b *Branch) play(steps string) {
 		case "lose":
 			b.lostRace = true
 		case "lapse":
-			p.noteExtension(p.live(), slices.DeleteFunc(p.live(), func(j *api.Job) bool { return j.Lease != job }))
+			p.noteExtension(p.live(), slices.DeleteFunc(p.live(), func(j *api.Job) bool { return j.Lease != job }), 0)
 		default:
 			event := new(api.Event)
 			for job := range strings.SplitSeq(job, "+") {
@@ -44,7 +44,8 @@ func TestAPoppedJobIsHeldUntilItIsAckedOrReleased(t *testing.T) {
 		{"pop:a told:a", "", "", ""},
 		{"pop:a told:a pop:b", "", "b", "b"},
 		{"pop:a pop:b told:b pop:c", "", "a c", "a c"},
-		{"pop:a+b pop:c told:b", "", "c", "c"},
+		{"pop:a+b pop:c told:b", "", "a c", "a c"},
+		{"pop:a+b told:b pop:c", "", "c", "c"},
 		{"pop:own", "pop:a told:a|", "own", "own"},
 		{"pop:own", "told:own|", "", ""},
 		{"pop:own", "told:own lose|", "own", "own"},
@@ -81,7 +82,7 @@ func TestAPoppedJobIsHeldUntilItIsAckedOrReleased(t *testing.T) {
 		}
 		failing := func(ranOut []*api.Job) string {
 			p, leases := forker.popped, []string{}
-			for _, job := range append(p.noteExtension(nil, ranOut), p.jobs...) {
+			for _, job := range append(p.noteExtension(nil, ranOut, 0), p.jobs...) {
 				if forker.mustDoWithout(job) {
 					leases = append(leases, job.Lease)
 				}
