@@ -97,11 +97,7 @@ func (b *bulk) agenda() state.Table {
 // StartBulk begins a bulk action, unless it is a repeat. It is for the first partition, but for a deletion that has begun there.
 func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
 	if request.BegunAtMs != 0 {
-		order := &pb.BulkOrder{Bulk: proto.CloneOf(request), CreatedAtMs: request.BegunAtMs}
-		if order.Bulk.BegunAtMs = 0; mayHaveBegun(tx, order.CreatedAtMs) && !tx.MayHaveForgottenBulk(order.CreatedAtMs) {
-			takeBulkOrder(tx, order)
-		}
-		return nil
+		return takeBegunDeletion(tx, request)
 	}
 	known := loadBulk(tx, request.Id).Order.GetBulk()
 	if known == nil {
@@ -116,12 +112,6 @@ func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
 		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the id %q is taken by another bulk action: use a new one", request.Id)
 	}
 	return nil
-}
-
-// mayHaveBegun judges a client's word for the time at which a deletion began. The share's expiry will raise a mark that all namespaces
-// have in common to that time, which must have passed by then. A deletion that is not believed still comes with the partitions' order.
-func mayHaveBegun(tx *state.Tx, atMs int64) bool {
-	return !tx.HasFormat(14) || tx.Config().Slot != 0 && atMs <= tx.Now+bulkGraceMs
 }
 
 // StopBulk does nothing where the action has yet to come. The first partition's order will stop it there.
@@ -404,6 +394,9 @@ func ListBulks(tx *state.Tx, slots state.Slots, q *api.ListBulks) *api.ListBulks
 func (b *bulk) info(slots state.Slots) *api.BulkInfo {
 	info := &api.BulkInfo{Bulk: b.Order.Bulk, Status: api.BulkInfo_STATUS_RUNNING, CreatedAtMs: b.Order.CreatedAtMs}
 	info.NamedRuns = uint32(len(info.Bulk.Uids))
+	if slots.From == 0 && info.Bulk.Action == api.Bulk_ACTION_DELETE && b.tx.HasFormat(14) {
+		info.Digest = digestOf(b.Order)
+	}
 	if info.Bulk.Payload, info.Bulk.PayloadDigest, info.Bulk.Uids = nil, nil, nil; slots.From != 0 {
 		info.Bulk = &api.Bulk{Id: info.Bulk.Id}
 	}
