@@ -789,7 +789,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TA1](TA1-a-marks-time-was-too-late.md) | An archive's instant lacked writes from before its time. |
 | [TA2](TA2-a-refused-frame-led-to-a-commit-without-its-reads.md) | Python's steps lost updates on a node of format 9. |
 | [TC3 to TC6](TC3-TC4-TC5-TC6-open-finds-in-clients.md) | Four open bugs of the clients. |
-| [a-late-heartbeat-and-a-left-behind-folder](a-late-heartbeat-and-a-left-behind-folder.md) | A heartbeat from before a move let an old folder answer stale reads |
 | [RW1](RW1-a-deposed-leader-accepts-a-left-behind-folder.md) | A leader that woke from a freeze let a left-behind folder answer stale reads. |
 | [RW4](RW4-a-refusal-trusts-one-machines-witness.md) | `cluster refuse` undid a write that a node had acknowledged on another machine. |
 | [KO4](KO4-nobody-checks-a-busy-leader.md) | A busy leader's wrong rows spread to all copies unnoticed. |
@@ -801,3 +800,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TB3](TB3-a-vouch-for-all-skipped-a-group.md) | A vouch for all skipped a group, and reported success. |
 | [TB7](TB7-a-repeated-restore-denied-its-cluster.md) | A repeated restore said that no cluster was founded. |
 | [SE6](SE6-a-clients-time-held-up-all-deletions.md) | A client's time held up the deletions of all namespaces. |
+| [TD1](TD1-a-keyed-push-without-a-run-id-charged-twice.md) | A keyed push without a run id still charged twice. |
+| [TD10](TD10-a-refund-waited-below-a-completed-grandchild.md) | A refund still waited below a completed grandchild. |
+| [TD2](TD2-transactions-and-signals-started-runs-under-new-keys.md) | `TransactOnce` and keyed signals started runs under new keys. |
+| [TD3](TD3-a-stand-in-returned-signals-out-of-order.md) | A stand-in returned signals out of order. |
+| [TD5](TD5-a-run-under-a-stand-ins-id-refunded-early.md) | A run under a stand-in's id refunded before that one's charge. |
+| [TD6](TD6-a-losers-debt-from-before-the-raise.md) | A loser's debt from before the raise was not listed. |
+| [TD7](TD7-a-changed-retention-gave-new-keys.md) | A changed retention gave a start that was sent again new keys. |
