@@ -19,6 +19,8 @@ type comparison struct {
 	mayVary bool
 	losses  []Loss
 	cuts    []cutTime
+	// wholes has each whole number to which the type adds a point, by its name and that spelling. Go could not read it into an integer.
+	wholes map[[2]string][]byte
 }
 
 type cutTime struct{ stored, again *node }
@@ -34,7 +36,11 @@ func (c *comparison) compare(t reflect.Type, path string, stored, again *node) {
 		c.compareElements(t, path, stored, again)
 	case c.mayVary && t != nil && varies(t, stored.raw):
 		c.losses = append(c.losses, Loss{Path: path, how: varying, part: stored})
-	case isSame, stored.isRespelledAs(again):
+	case isSame:
+	case stored.isRespelledAs(again):
+		if stored.isWhole() && !again.isWhole() && c.wholes != nil {
+			c.wholes[[2]string{again.name, string(again.raw)}] = stored.raw
+		}
 	case stored.isCutTo(again):
 		c.cuts = append(c.cuts, cutTime{stored, again})
 	default:
@@ -89,7 +95,7 @@ func (c *comparison) compareElements(t reflect.Type, path string, stored, again 
 		return
 	}
 	paired := func(these, those []*node) comparison {
-		trial := comparison{dropping: c.dropping, mayVary: c.mayVary}
+		trial := comparison{dropping: c.dropping, mayVary: c.mayVary, wholes: c.wholes}
 		for i := range these {
 			trial.compare(inner, at, these[i], those[i])
 		}

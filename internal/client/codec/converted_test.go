@@ -335,7 +335,8 @@ func FuzzTreeOf(f *testing.F) {
 		if one != nil && other != nil {
 			var c comparison
 			c.compare(nil, valueRoot, one, other)
-			if kept, _ := c.withUncutTimes(valueRoot, other, other); treeOf(kept) == nil {
+			c.markCutTimes(valueRoot, other, other)
+			if kept := c.asStored(other); treeOf(kept) == nil {
 				t.Errorf("%s has become %s", b, kept)
 			}
 		}

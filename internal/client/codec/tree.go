@@ -142,14 +142,15 @@ func decimalOf(text string) string {
 	return number[1] + digits + "e" + strconv.Itoa(exponent-len(number[3])+len(all)-len(digits))
 }
 
-// isRespelledAs is false of a whole number that gains a point or an exponent, which Go cannot read into an integer.
+// isRespelledAs is false of a whole number that gains an exponent, as one does that is too long for its float.
 func (n *node) isRespelledAs(again *node) bool {
-	isWhole := func(n *node) bool { return n.kind() == '0' && !bytes.ContainsAny(n.raw, ".eE") }
 	if hasParts(n.raw) || hasParts(again.raw) {
 		return isNull(n.raw) && again.isEmpty()
 	}
-	return n.worth() == again.worth() && (!isWhole(n) || isWhole(again))
+	return n.worth() == again.worth() && (!n.isWhole() || !bytes.ContainsAny(again.raw, "eE"))
 }
+
+func (n *node) isWhole() bool { return n.kind() == '0' && !bytes.ContainsAny(n.raw, ".eE") }
 
 // isCutTo tells whether again is the same time, without its last digits or with another offset.
 func (n *node) isCutTo(again *node) bool {

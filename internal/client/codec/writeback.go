@@ -134,7 +134,7 @@ func reread[T any](root string, stored []byte, dropping FieldSet) rereading {
 	}
 	switch before, after := treeOf(stored), treeOf(again); {
 	case before != nil && after != nil:
-		r.tree = after
+		r.tree, r.wholes = after, map[[2]string][]byte{}
 		r.compare(t, root, before, after)
 	case varies(t, stored):
 		return whole(varying, nil)
@@ -151,31 +151,63 @@ func writeOver[T any](r *rereading, written []byte) ([]byte, *Loss) {
 	if len(r.losses) > 0 {
 		return nil, &r.losses[0]
 	}
-	if len(r.cuts) == 0 {
+	if len(r.cuts)+len(r.wholes) == 0 {
 		return written, nil
 	}
 	now := treeOf(written)
 	if now == nil { // A next input may be of another type.
 		return written, nil
 	}
-	kept, loss := r.withUncutTimes(r.root, r.tree, now)
-	if loss != nil || bytes.Equal(kept, written) {
-		return kept, loss
+	if len(r.cuts) > 0 {
+		if loss := r.markCutTimes(r.root, r.tree, now); loss != nil {
+			return nil, loss
+		}
 	}
-	// What is put back must be read as what the code has written. A text that only looks like a time is not.
-	_, again, _ := readAndWrite[T](kept)
-	check := comparison{dropping: r.dropping}
-	if back := treeOf(again); back != nil {
-		if check.compare(reflect.TypeFor[T](), r.root, now, back); len(check.losses) == 0 {
+	// A time is put back only where the type reads it as what the code has written. A text that looks like one stays as it is.
+	var check comparison
+	for range 2 {
+		kept := r.asStored(now)
+		if bytes.Equal(kept, written) || len(r.cuts) == 0 {
+			return kept, nil
+		}
+		_, again, _ := readAndWrite[T](kept)
+		back := treeOf(again)
+		if check = (comparison{dropping: r.dropping}); back == nil {
+			break
+		}
+		check.compare(reflect.TypeFor[T](), r.root, now, back)
+		if !check.unmarkMisread() && len(check.losses) == 0 {
 			return kept, nil
 		}
 	}
 	first := r.cuts[0]
-	loss = &Loss{Path: r.root, how: changed, part: first.stored, again: first.again.raw}
+	loss := &Loss{Path: r.root, how: changed, part: first.stored, again: first.again.raw}
 	if len(check.losses) > 0 {
 		loss.Path = check.losses[0].Path
 	}
 	return nil, loss
+}
+
+// asStored spells a part with the stored forms of its marked times and of its whole numbers.
+func (c *comparison) asStored(n *node) []byte {
+	if n.uncut != nil {
+		return n.uncut
+	}
+	if len(n.parts) == 0 && c.wholes[[2]string{n.name, string(n.raw)}] != nil {
+		return c.wholes[[2]string{n.name, string(n.raw)}]
+	}
+	return n.rebuilt(c.asStored)
+}
+
+// unmarkMisread takes the stored form from each time that has not come back as it was written, and tells whether there was one.
+func (c *comparison) unmarkMisread() (found bool) {
+	for _, cut := range c.cuts {
+		found, cut.stored.uncut = found || cut.stored.uncut != nil, nil
+	}
+	for _, l := range c.losses {
+		found, l.part.uncut = found || l.part.uncut != nil, nil
+	}
+	return found
 }
 
 // readAndWrite gives a pointer to the value too. It lets a null or a missing field pass that [Decode] refuses, so that a write can

@@ -47,6 +47,8 @@ export function pathTo(path: string, whole: Tree, name: string): string {
 
 const TIME = /^(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)(?:\.(\d+))?(Z|[-+]\d\d:\d\d)$/;
 const DATE = /^\d{4}-\d\d-\d\d$/;
+const NO_SECONDS = /T\d\d:\d\d(?=[-+Z])/;
+const NO_COLON = /([-+]\d\d)(\d\d)$/;
 const DECIMAL = /^-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d{1,9})?$/;
 
 /** @internal */
@@ -65,7 +67,8 @@ export function worthOf(leaf: Tree): string {
 /** @internal Whether `again` is the same time, without its last digits or with another offset. A Date takes a day for its midnight. */
 export function isCut(stored: Tree, again: Tree): boolean {
   if (typeof stored !== "string" || typeof again !== "string") return false;
-  const [whole, cut] = [TIME.exec(DATE.test(stored) ? `${stored}T00:00:00Z` : stored), TIME.exec(again)];
+  const full = DATE.test(stored) ? `${stored}T00:00:00Z` : stored.replace(NO_SECONDS, "$&:00").replace(NO_COLON, "$1:$2");
+  const [whole, cut] = [TIME.exec(full), TIME.exec(again)];
   if (!whole || !cut || !(whole[2] ?? "").startsWith(withoutLastZeros(cut[2]))) return false;
   return Date.parse(whole[1]! + whole[3]) === Date.parse(cut[1]! + cut[3]);
 }

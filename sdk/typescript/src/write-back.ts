@@ -2,7 +2,7 @@
 
 import { inspect } from "node:util";
 import { bytes, encode, json, text, writesAsItIs, type Codec } from "./codec.js";
-import { Comparison, excerpt, Origins, type Loss } from "./converted.js";
+import { Comparison, excerpt, Origins, withTimes, type Loss } from "./converted.js";
 import { invalid, messageOf } from "./errors.js";
 import { jsonOf, treeOf, type Tree } from "./tree.js";
 
@@ -28,16 +28,23 @@ export function writtenOver<T>(
   found.losses = found.losses.filter(guards);
   const now = found.losses.length === 0 && found.cuts.length > 0 ? treeOf(written) : undefined;
   if (now === undefined) return found.losses[0] ?? written;
-  const kept = jsonOf(new Origins(found, again, whole).putBack(now));
-  if (found.losses.length > 0 || kept === jsonOf(now)) return found.losses[0] ?? written;
-  // What is put back must be read as what the code has written. A string that only looks like a time is not.
-  const [data, check] = [Buffer.from(kept), new Comparison(found.drops)];
-  try {
-    check.compare(now, treeOf(writtenBack(codec, data)) ?? null);
-  } catch {
-    return found.cuts[0]!;
+  let kept = new Origins(found, again, whole).putBack(now);
+  if (found.losses.length > 0) return found.losses[0]!;
+  // A time is put back only where the codec reads it as what the code has written. A string that looks like one stays as it is.
+  for (let tries = 0; tries < 2; tries++) {
+    const [spelled, check] = [jsonOf(kept), new Comparison(found.drops)];
+    if (spelled === jsonOf(now)) return written;
+    const data = Buffer.from(spelled);
+    try {
+      check.compare(now, treeOf(writtenBack(codec, data)) ?? null);
+    } catch {
+      break;
+    }
+    const misread = new Set([...check.losses, ...check.cuts].map(({ path, part }) => `${path}:${jsonOf(part)}`));
+    if (misread.size > 0) kept = withTimes(now, kept, (time, stored, path) => (misread.has(`${path}:"${time}"`) ? time : stored));
+    if (check.losses.length === 0 && (misread.size === 0 || jsonOf(kept) === spelled)) return data;
   }
-  return check.losses.length > 0 ? found.cuts[0]! : data;
+  return found.cuts[0]!;
 }
 
 /** @internal Finds a part of a stored value that the codec would leave out. */
