@@ -1,12 +1,15 @@
 package keelson
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"iter"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/codec"
@@ -193,8 +196,14 @@ func (k Keys[T]) swapValue(key string, old, value T) write {
 func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
 	put.Key = k.prefix + key
 	if put.TtlMs, w.err = k.ttlMs(); w.err == nil {
-		put.Value, w.err = encodeForKey(value)
-		put.Value = codec.WithoutDropped[T](put.Value, k.dropping)
+		var given []byte
+		given, w.err = encode(value)
+		data, _ := settled[T](given, w.err)
+		if put.Value = codec.WithoutDropped[T](data, k.dropping); !bytes.Equal(data, given) {
+			untidy := proto.CloneOf(put)
+			untidy.Value = codec.WithoutDropped[T](given, k.dropping)
+			w.respelled = &api.Effect{Kind: &api.Effect_Put{Put: untidy}}
+		}
 	}
 	w.effect, w.plain, w.ofNothing = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain, isNothing[T]()
 	return w

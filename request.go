@@ -58,7 +58,7 @@ type write struct {
 	plain bool
 	// digested, if set, stands for the effect in a request's digest.
 	digested *api.Effect
-	// respelled, if set, is the effect as another SDK or release sends it. It is tried if the idempotency key refuses this one.
+	// respelled, if set, is the effect as another SDK or release sends it. It is tried if an idempotency key or a run's id refuses this one.
 	respelled *api.Effect
 	// ofNothing says that its payloads are each a struct{}, for which the other SDKs send no bytes.
 	ofNothing bool
@@ -103,7 +103,7 @@ func (c *Client) write(ctx context.Context, w write, options ...WriteOptions) (*
 		return nil, err
 	}
 	reply, err := c.do(ctx, cmd)
-	if w.respelled != nil && errors.Is(err, ErrIdempotencyMismatch) && errors.Is(err, ErrNotApplied) {
+	if w.respelled != nil && (errors.Is(err, ErrIdempotencyMismatch) || errors.Is(err, ErrAlreadyExists)) && errors.Is(err, ErrNotApplied) {
 		return c.write(ctx, write{effect: w.respelled}, opts)
 	}
 	if err != nil {

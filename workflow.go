@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/codec"
 	"keelson.dev/keelson/internal/client/worker"
@@ -234,12 +236,18 @@ func (wf Workflow[In, Out]) start(id string, input In, options []StartOptions) w
 	if opts.IdempotencyKey != "" {
 		return write{err: invalidf("only a start that is a request of its own can have an idempotency key")}
 	}
-	data, err := encodeInput(input)
+	given, err := encodeForRun(input)
+	data, err := settled[In](given, err)
 	start := &api.Start{
 		RunId: id, Workflow: wf.name, Input: data, DelayMs: api.Millis(opts.Delay), FairnessKey: opts.FairnessKey,
 		IfRunning: api.IdPolicy(opts.IfRunning), IfEnded: api.IdPolicy(opts.IfEnded), Tags: api.TagsOf(opts.Tags),
 	}
-	return write{effect: &api.Effect{Kind: &api.Effect_Start{Start: start}}, err: err}
+	w := write{effect: &api.Effect{Kind: &api.Effect_Start{Start: start}}, err: err}
+	if !bytes.Equal(data, given) {
+		w.respelled = proto.CloneOf(w.effect)
+		w.respelled.GetStart().Input = given
+	}
+	return w
 }
 
 // NewRun is a start that a signal carries along. See [SignalOptions.Start].

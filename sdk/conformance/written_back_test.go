@@ -27,6 +27,8 @@ type tripCase struct {
 	// converted is the field for which a write must be refused. With crowded, the type reads all times as one.
 	converted string
 	crowded   bool
+	// mayBeUnclear is set if such times share a list, or one of them moves.
+	mayBeUnclear bool
 }
 
 func drawTrip(seed uint64) tripCase {
@@ -56,10 +58,11 @@ func drawTrip(seed uint64) tripCase {
 	}
 	for range 1 + dice.IntN(3) {
 		// To replace a time with one that is read as the same leaves no trace, so crowded trips are not delayed.
-		if edit := oneOf("count", "copy", "reverse", "unknown", "advance", "mark", "delay"); edit != "delay" || !c.crowded {
+		if edit := oneOf("count", "copy", "reverse", "unknown", "advance", "mark", "delay", "stamp"); edit != "delay" && edit != "stamp" || !c.crowded {
 			c.edits = append(c.edits, edit)
 		}
 	}
+	c.mayBeUnclear = c.crowded && (len(legs) > 2 || slices.Contains(c.edits, "copy") || slices.Contains(c.edits, "advance"))
 	stored, _ := json.MarshalIndent(trip, "", oneOf("", " "))
 	c.stored = string(stored)
 	return c
@@ -73,19 +76,22 @@ type (
 		Limit       int
 	}
 	plainLeg struct {
-		N          int
-		Mode, Note string
-		At         exactTime
-		Rate       exactNumber
+		N    int
+		Mode string
+		Note exactTime
+		At   exactTime
+		Rate exactNumber
 	}
 	exactTime   string
 	exactNumber string
 )
 
 func (e *exactTime) UnmarshalText(text []byte) error {
-	at, err := time.Parse(time.RFC3339, string(text))
-	*e = exactTime(at.Format(time.RFC3339Nano))
-	return err
+	*e = exactTime(text)
+	if at, err := time.Parse(time.RFC3339, string(text)); err == nil {
+		*e = exactTime(at.Format(time.RFC3339Nano))
+	}
+	return nil
 }
 
 func (e *exactNumber) UnmarshalJSON(data []byte) error {
@@ -108,6 +114,10 @@ func plainlyEdited(t *testing.T, stored []byte, edits ...string) (trip plainTrip
 			slices.Reverse(trip.Ahead)
 		case edit == "unknown":
 			trip.Current.Mode = edit
+		case edit == "stamp":
+			at, err := time.Parse(time.RFC3339, string(trip.Current.At))
+			check(t, err)
+			trip.Current.Note = exactTime(at.UTC().Truncate(time.Millisecond).Format(time.RFC3339Nano))
 		case len(trip.Ahead) == 0:
 		case edit == "advance":
 			trip.Done, trip.Current, trip.Ahead = append(trip.Done, trip.Current), trip.Ahead[0], trip.Ahead[1:]
@@ -147,7 +157,7 @@ func TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused(t *testing.T) {
 				refusals[sdk] = append(refusals[sdk], seed)
 				names := func(field string) bool { return strings.Contains(why["message"].(string), field+`"`) }
 				isRight = string(got) == trip.stored && why["code"] == "invalid" &&
-					(trip.converted != "" && names(trip.converted) || trip.crowded && names(".at"))
+					(trip.converted != "" && names(trip.converted) || trip.mayBeUnclear && names(".at"))
 			}
 			if !isRight {
 				t.Fatalf("%s, seed %d: %v by %s of %s gave %s, with the error %v", sdk, seed, trip.edits, way, trip.stored, got, refusal)
@@ -169,9 +179,9 @@ func TestAHigherVersionConvertsWhatALowerHasMadeAndNotWhatACallerHasGiven(t *tes
 	for i, sdk := range names {
 		subjects[i] = startSubject(t, sdk)
 	}
-	const trip = `{"done":[],"current":{"n":0,"mode":%q,"at":"2027-01-10T09:00:00Z","rate":1,"note":""},"ahead":[],"limit":1}`
+	const trip = `{"done":[],"current":{"n":0,"mode":%q,"at":"2027-01-10T09:00:00Z","rate":1,"note":%q},"ahead":[],"limit":1}`
 	for i := range subjects { // Each SDK takes over from another.
-		for _, story := range []struct{ given, edits string }{{"road", "count barge"}, {"ferry", "count"}} {
+		for _, story := range []struct{ mode, note, edits string }{{"road", "", "count barge"}, {"ferry", "", "count"}, {"road", "ferry", "relabel"}} {
 			place := newPlace(c)
 			older, newer, observer := client{subjects[i], t, place}, client{subjects[(i+1)%len(subjects)], t, place}, observerOf(t, c, place)
 			play := func(user client, options, until, mode string) {
@@ -184,19 +194,40 @@ func TestAHigherVersionConvertsWhatALowerHasMadeAndNotWhatACallerHasGiven(t *tes
 					t.Errorf("after %s, and %s, the mode is %q, want %q", names[i], options, got, mode)
 				}
 			}
-			_, err := raw.Start(t.Context(), observer, "r", fmt.Appendf(nil, trip, story.given))
+			_, err := raw.Start(t.Context(), observer, "r", fmt.Appendf(nil, trip, story.mode, story.note))
 			check(t, err)
 			older.begin(`signal {"run": "r", "value": "go"}`).value()
-			kept, dropping := "barge", "[]"
-			if story.given == "ferry" {
+			kept, dropping, isGiven := "barge", "[]", story.mode == "ferry" || story.note == "ferry"
+			if isGiven {
 				kept, dropping = "ferry", `["current.mode"]`
 			}
 			play(older, fmt.Sprintf(`"value": %q`, story.edits), `{"generation": 1, "is": "", "open": ["*"]}`, kept)
 			older.begin(`signal {"run": "r", "value": "go"}`).value()
-			if story.given == "ferry" {
+			if isGiven {
 				play(newer, `"edition": 1, "value": "count"`, `{"generation": 1, "is": "mismatch", "message": "~ferry"}`, kept)
 			}
 			play(newer, `"edition": 1, "value": "count", "values": `+dropping, `{"generation": 2, "is": "", "open": ["*"]}`, "unknown")
 		}
+	}
+}
+
+type trimmedName string
+
+func (n *trimmedName) UnmarshalText(text []byte) error {
+	*n = trimmedName(strings.TrimSpace(string(text)))
+	return nil
+}
+
+func TestATrimmedWriteRepeatsOneThatWasSentUntrimmed(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	ctx, user, once := t.Context(), observerOf(t, c, newPlace(c)), keelson.WriteOptions{IdempotencyKey: "once"}
+	check(t, keelson.NewKeys[[]string]("").Put(ctx, user, "k", []string{" Ada "}, once))
+	check(t, keelson.NewKeys[[]trimmedName]("").Put(ctx, user, "k", []trimmedName{" Ada "}, once))
+	first, err := keelson.NewWorkflow[[]string, int]("order").Start(ctx, user, "r", []string{" Ada "})
+	check(t, err)
+	again, err := keelson.NewWorkflow[[]trimmedName, int]("order").Start(ctx, user, "r", []trimmedName{" Ada "})
+	if check(t, err); again.UID != first.UID {
+		t.Errorf("the repeat has started %v beside %v", again, first)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -185,6 +186,42 @@ func TestATypeCanWriteBackWhatItHasStored(t *testing.T) {
 	}
 }
 
+// numbered gives the next number in place of a 0.
+type numbered int
+
+var lastNumber atomic.Int64
+
+func (n *numbered) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*int)(n))
+	if *n == 0 {
+		*n = numbered(lastNumber.Add(1))
+	}
+	return err
+}
+
+func TestAFirstWriteIsOnlyTidied(t *testing.T) {
+	type order struct {
+		Name  trimmed
+		State fallback
+		N     numbered
+	}
+	for _, written := range []string{`{"Name":" Ada","State":"frozen","N":1}`, `{"Name":"Ada","State":"paid","N":0}`} {
+		if got := Settled[order]([]byte(written)); string(got) != written {
+			t.Errorf("%s is stored as %s", written, got)
+		}
+	}
+}
+
+// withCents writes a point in each number.
+type withCents float64
+
+func (c withCents) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, "%.2f", float64(c)), nil }
+
+func TestAWholeNumberStaysWhole(t *testing.T) {
+	type bill struct{ Net, Tax withCents }
+	expectKept(t, `{"Net":120,"Tax":0}`, func(b *bill) { b.Tax = 1.5 }, `{"Net":120,"Tax":1.50}`)
+}
+
 // inSeconds cuts a time.
 type inSeconds struct{ at time.Time }
 
@@ -318,8 +355,11 @@ func TestAHigherVersionConvertsOnlyWhatNoCallerHasGiven(t *testing.T) {
 	if !hasMaker || pathOfLoss(loss) != "input.Given" || named != nil {
 		t.Errorf("it loses %v, and with Dropping %v", loss, named)
 	}
-	if passedOn := given.PassedOn(second, []byte(`{"Given":"paid","Made":"barge"}`)); passedOn != nil {
-		t.Errorf("nothing of the caller's is left, and it passes on %x", passedOn)
+	for passedOn, want := range map[string]string{"": "input.Given", string(given.PassedOn(second, []byte(`{"Given":"paid","Made":"barge"}`))): ""} {
+		given, hasMaker := ReadGiven([]byte(passedOn))
+		if _, loss := NextInput[contract](second, second, FieldSet{}, given); !hasMaker || pathOfLoss(loss) != want {
+			t.Errorf("after %x it loses %v, want %q", passedOn, loss, want)
+		}
 	}
 }
 

@@ -21,15 +21,17 @@ type Given struct {
 var AllGiven = Given{all: true}
 
 const (
+	noneGiven     = "\x00"
 	givenMark     = "\x00\x00\x00\x00"
 	maxGivenBytes = 4096
 )
 
-// ReadGiven reads passed_on. hasMaker is false for that of an earlier SDK, whose input counts as a first one.
+// ReadGiven reads passed_on. An SDK that sends none does not say what is left of the caller's, so all may be. hasMaker is false for an
+// earlier form, whose input counts as a first one.
 func ReadGiven(passedOn []byte) (given Given, hasMaker bool) {
 	names, isMarked := bytes.CutPrefix(passedOn, []byte(givenMark))
-	if len(passedOn) == 0 {
-		return Given{}, true
+	if len(passedOn) == 0 || string(passedOn) == noneGiven {
+		return Given{all: len(passedOn) == 0}, true
 	}
 	if !isMarked || len(names) == 0 || len(names)%4 != 0 {
 		return AllGiven, isMarked
@@ -55,8 +57,11 @@ func checksumOf(name string) uint32 {
 
 // PassedOn gives the passed_on of a next input.
 func (g Given) PassedOn(present, next []byte) []byte {
-	if present = withoutMark(present); !g.all && len(g.names) == 0 || holdsNothing(present) || len(next) == 0 {
+	if holdsNothing(next) {
 		return nil
+	}
+	if present = withoutMark(present); !g.all && len(g.names) == 0 || holdsNothing(present) {
+		return []byte(noneGiven)
 	}
 	before, after := treeOf(present), treeOf(next)
 	if before == nil || after == nil { // Nothing says which parts have stayed.
@@ -66,21 +71,29 @@ func (g Given) PassedOn(present, next []byte) []byte {
 		name  uint32
 		worth string
 	}
-	given, stayed := map[namedLeaf]bool{}, map[uint32]bool{}
-	before.anyLeaf(func(leaf *node) bool {
-		if g.has(leaf) {
-			given[namedLeaf{checksumOf(leaf.name), leaf.worth()}] = true
-		}
-		return false
-	})
+	now, stayed, moved := map[namedLeaf]bool{}, map[uint32]bool{}, map[string]bool{}
 	after.anyLeaf(func(leaf *node) bool {
-		if name := checksumOf(leaf.name); !stayed[name] && given[namedLeaf{name, leaf.worth()}] {
-			stayed[name] = true
+		now[namedLeaf{checksumOf(leaf.name), leaf.worth()}] = true
+		return false
+	})
+	before.anyLeaf(func(leaf *node) bool {
+		if !g.has(leaf) {
+			return false
+		}
+		if given := (namedLeaf{checksumOf(leaf.name), leaf.worth()}); now[given] {
+			stayed[given.name] = true
+		} else if !leaf.isZero() {
+			moved[given.worth] = true
 		}
 		return false
 	})
+	for leaf := range now {
+		if moved[leaf.worth] {
+			stayed[leaf.name] = true
+		}
+	}
 	if len(stayed) == 0 {
-		return nil
+		return []byte(noneGiven)
 	}
 	passedOn := []byte(givenMark)
 	if len(givenMark)+4*len(stayed) <= maxGivenBytes {

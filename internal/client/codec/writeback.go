@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // Code that reads a value and writes it back would erase what its type skips or converts. That is refused. The only fields that are
@@ -83,21 +84,43 @@ func ReadsAs[T any](stored, own []byte) bool {
 	return err == nil && bytes.Equal(again, own)
 }
 
-// Settled gives what a T makes of its own JSON, as by trimming a text, so that it can write back what it has stored.
-// It changes nothing if that would lose a field or round a number, or if the next read would give yet another value.
+// Settled gives what a T makes of its own JSON, so that it can write back what it has stored, if the T only tidies that. It changes
+// nothing if another read would give another value.
 func Settled[T any](written []byte) []byte {
 	parts := &planOf(reflect.TypeFor[T]()).parts
 	if !parts.converts || parts.interfaces && hasFineNumber(written) {
 		return written
 	}
 	r := reread[T](valueRoot, written, FieldSet{})
-	if len(r.losses) == 0 || r.tree == nil || slices.ContainsFunc(r.losses, func(l Loss) bool { return l.how == skipped || l.how == varying }) {
+	if len(r.losses) == 0 || r.tree == nil || slices.ContainsFunc(r.losses, func(l Loss) bool { return !l.isTidying() }) {
 		return written
 	}
 	if _, err := Decode[T](r.tree.raw); err != nil || len(reread[T](valueRoot, r.tree.raw, FieldSet{}).losses) > 0 {
 		return written
 	}
+	if _, again, _ := readAndWrite[T](written); !bytes.Equal(again, r.tree.raw) { // A repeat must have the same bytes.
+		return written
+	}
 	return r.tree.raw
+}
+
+// isTidying tells whether the type fills in or leaves out an empty part, or changes only a text's case or the space around it.
+func (l Loss) isTidying() bool {
+	isAlike := func(one, other string) bool {
+		return strings.EqualFold(strings.TrimSpace(one), strings.TrimSpace(other))
+	}
+	var text, again string
+	isText := l.part.kind() == '"' && unmarshalJSON(l.part.raw, &text) == nil
+	switch l.how {
+	case renamed:
+		return isAlike(l.part.name, string(l.again))
+	case omitted:
+		return !l.part.hasData() || isText && isAlike(text, "")
+	case changed, resized:
+		return l.part.isZero() || isText && unmarshalJSON(l.again, &again) == nil && isAlike(text, again)
+	default:
+		return false
+	}
 }
 
 // A rereading is what comes of reading a stored value and writing it unchanged.

@@ -65,6 +65,11 @@ func (t trip[Mode]) edited(edits []string) trip[Mode] {
 			slices.Reverse(t.Ahead)
 		case edit == "unknown", edit == "barge":
 			t.Current.Mode = Mode(edit)
+		case edit == "stamp":
+			text, _ := t.Current.At.MarshalText()
+			t.Current.Note = trimmed(text)
+		case edit == "relabel":
+			t.Current.Mode, t.Current.Note = Mode(t.Current.Note), ""
 		case len(t.Ahead) == 0:
 		case edit == "advance":
 			t.Done, t.Current, t.Ahead = append(t.Done, t.Current), t.Ahead[0], t.Ahead[1:]

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 from asyncio import CancelledError
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Annotated
 
 import keelson
@@ -16,7 +16,7 @@ def trip_type(keeps_modes):
     class Leg(BaseModel):
         n: int
         mode: Annotated[str, AfterValidator(lambda mode: mode if keeps_modes or mode == "road" else "unknown")]
-        at: datetime
+        at: Annotated[datetime, AfterValidator(lambda at: at.astimezone(UTC).replace(microsecond=at.microsecond // 1000 * 1000))]
         rate: float
         note: Annotated[str, AfterValidator(str.strip)]
 
@@ -43,6 +43,10 @@ def edited(trip, edits):
                 trip.ahead.reverse()
             case "unknown" | "barge":
                 trip.current.mode = edit
+            case "stamp":
+                trip.current.note = trip.current.model_dump(mode="json")["at"]
+            case "relabel":
+                trip.current.mode, trip.current.note = trip.current.note, ""
             case "advance" if trip.ahead:
                 trip.done.append(trip.current)
                 trip.current = trip.ahead.pop(0)

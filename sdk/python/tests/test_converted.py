@@ -233,3 +233,18 @@ def test_a_default_does_not_replace_a_stored_null():
     stored, written = {"n": 1, "tags": None, "blob": None, "note": None}, {"n": 2, "tags": [], "blob": "", "note": ""}
     assert rewritten(Plan, stored, bump) == rewritten(list[Plan], [stored], list.clear) == "note"
     assert rewritten(Plan, stored, bump, ["note"]) == rewritten(Plan, {"n": 1}, bump) == written
+
+
+@pytest.mark.parametrize(
+    ("hint", "part"),
+    [
+        (datetime, "2027-01-10T09:00Z"),
+        (datetime, "2027-01-10T09:00:00+0100"),
+        (datetime, "2027-01-10T09:00:00.5"),
+        (set[Decimal], ["10.0", "9", "0.0000001", "0.5"]),
+        (set[datetime], [f"2027-01-10T09:00:00.{digits}Z" for digits in ("5", "51", "511", "52")]),
+    ],
+)
+def test_what_is_only_respelled_is_written_back(hint, part):
+    model = model_of(hint)
+    assert model.model_validate(rewritten(model, {"part": part}, lambda _: None)) == model(part=part)

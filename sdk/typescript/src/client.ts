@@ -25,6 +25,7 @@ import { create } from "./protobuf.js";
 import { Runs } from "./runs.js";
 import { answerOf, consistencyOf, type Committed, type ReadOptions, type RequestOptions, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";
+import { asGiven } from "./write-back.js";
 import { unrun } from "./ending.js";
 
 /** The length of every traceparent in version 00, the only one that there is. */
@@ -253,7 +254,7 @@ export class Client {
       return this.transact((tx) => tx.write(copy), { signal });
     }
     const start = sealer.codec && effect.kind.case === "start" ? { ...effect.kind.value } : undefined;
-    const respelled = idempotencyKey ? withGosNothing(effect) : undefined;
+    const respelled = asGiven(effect) ?? (idempotencyKey ? withGosNothing(effect) : undefined);
     const requestDigest = plain ? undefined : sealer.requestDigest(idempotencyKey, effect);
     const effects = [plain ? effect : sealer.sealEffect(effect)];
     try {
@@ -263,7 +264,12 @@ export class Client {
       if (uid) return { uid, created: false };
       const current =
         error instanceof KeelsonError && error.code === "conflict" && !error.outcomeUnknown ? error.refusal.current : undefined;
-      if (respelled && error instanceof KeelsonError && error.code === "idempotency_mismatch" && !error.outcomeUnknown)
+      if (
+        respelled &&
+        error instanceof KeelsonError &&
+        ["idempotency_mismatch", "already_exists"].includes(error.code) &&
+        !error.outcomeUnknown
+      )
         return this.write(() => respelled, { idempotencyKey, signal, plain });
       if (!expected || !current?.version || !isExpected(expected, current.value)) throw error;
       // The key has the expected value in another spelling.

@@ -7,6 +7,8 @@ import { NO_BYTES } from "./wire.js";
 import { holdsNothing } from "./write-back.js";
 
 const MAX_NAMES = 1023;
+const NONE_GIVEN = Buffer.alloc(1);
+const ZEROS = new Set([null, false, 0, ""].map(worthOf));
 
 /** The CRC-32 of a name with its ASCII letters in lower case. Node has one of its own only from version 20.15 on. */
 function checksumOf(name: string): number {
@@ -28,9 +30,11 @@ export class Origin {
   constructor({ inputVersion, passedOn }: { inputVersion?: number; passedOn: Uint8Array }) {
     const list = Buffer.from(passedOn);
     const [mark = 0, ...names] = Array.from({ length: list.length >> 2 }, (_, at) => list.readUInt32BE(4 * at));
-    if (inputVersion === undefined || mark !== 0 || list.length % 4 !== 0) return;
+    const isNone = list.equals(NONE_GIVEN);
+    if (inputVersion === undefined || mark !== 0 || (list.length % 4 !== 0 && !isNone)) return;
     this.maker = inputVersion;
-    if (list.length !== 4) this.#given = new Set(names);
+    // An SDK that sends nothing does not say what is left of the caller's, so all may be.
+    if (isNone || names.length > 0) this.#given = new Set(names);
   }
 
   #has(name: string): boolean {
@@ -41,21 +45,23 @@ export class Origin {
     return this.maker === undefined || this.maker >= version || leavesOf(part, name).some(([name]) => this.#has(name));
   }
 
-  get hasGiven(): boolean {
-    return this.#given?.size !== 0;
-  }
-
   passedOn(present: Uint8Array, next: Uint8Array): Uint8Array {
-    if (!this.hasGiven || holdsNothing(present) || next.length === 0) return NO_BYTES;
+    if (holdsNothing(next)) return NO_BYTES;
+    if (this.#given?.size === 0 || holdsNothing(present)) return NONE_GIVEN;
     const [before, after] = [treeOf(present), treeOf(next)];
     if (before === undefined || after === undefined) return Buffer.alloc(4); // Nothing says which parts have stayed.
     const sums = new Map<string, number>();
     const sumOf = (name: string) => sums.get(name) ?? sums.set(name, checksumOf(name)).get(name)!;
-    const given = new Set<string>();
-    for (const [name, leaf] of leavesOf(before)) if (this.#given?.has(sumOf(name)) ?? true) given.add(`${sumOf(name)}=${worthOf(leaf)}`);
-    const stayed = new Set<number>();
-    for (const [name, leaf] of leavesOf(after)) if (given.has(`${sumOf(name)}=${worthOf(leaf)}`)) stayed.add(sumOf(name));
-    if (stayed.size === 0) return NO_BYTES;
+    const leaves = leavesOf(after).map(([name, leaf]) => [sumOf(name), worthOf(leaf)] as const);
+    const [now, stayed, moved] = [new Set(leaves.map(String)), new Set<number>(), new Set<string>()];
+    for (const [name, leaf] of leavesOf(before)) {
+      const [sum, worth] = [sumOf(name), worthOf(leaf)];
+      if (this.#given?.has(sum) === false) continue;
+      if (now.has(String([sum, worth]))) stayed.add(sum);
+      else if (!ZEROS.has(worth)) moved.add(worth);
+    }
+    for (const [sum, worth] of leaves) if (moved.has(worth)) stayed.add(sum);
+    if (stayed.size === 0) return NONE_GIVEN;
     const names = stayed.size > MAX_NAMES ? [] : [...stayed].sort((a, b) => a - b);
     const list = Buffer.alloc(4 + 4 * names.length);
     names.forEach((name, at) => list.writeUInt32BE(name, 4 + 4 * at));

@@ -17,7 +17,7 @@ import { Run, type ChildOptions } from "./run.js";
 import type { RunOptions, ScheduleOptions } from "./runs.js";
 import { write, type Answer, type Scope, type WriteOptions } from "./scope.js";
 import { tagsOf, type Tags } from "./search.js";
-import { checkDropping, describe, droppedPart, encodeSettled, keepsAll, writtenOver } from "./write-back.js";
+import { checkDropping, describe, droppedPart, encodeSettled, writtenOver } from "./write-back.js";
 
 /**
  * A workflow's code. `Run` says what it may do.
@@ -279,7 +279,6 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
       return main.run.mismatch(`version ${maker} has made its input, of which this code would drop "${unread.path}": ${describe(unread)}`);
     // A caller may send more than a run reads, which loses nothing as long as the input stays.
     const replacing = (sealed: Uint8Array) => {
-      if (keepsAll(this.input) && !origin.hasGiven) return { input: sealed };
       const written = sealer.open(sealed);
       const next = writtenOver(this.input, data, written, this.#dropping, (loss) => origin.guards(loss, this.version));
       if ("fate" in next) return `continuing as new would erase "${next.path}" of its input: ${describe(next)}`;

@@ -1,9 +1,11 @@
 // Code that reads a value and stores it again would erase what its schema strips or converts. That is refused.
 
-import { inspect } from "node:util";
+import { inspect, isDeepStrictEqual } from "node:util";
 import { bytes, encode, json, text, writesAsItIs, type Codec } from "./codec.js";
-import { Comparison, excerpt, Origins, withTimes, type Loss } from "./converted.js";
+import { Comparison, excerpt, isEmpty, Origins, withTimes, type Loss } from "./converted.js";
+import type { EffectInit } from "./driver/driver.js";
 import { invalid, messageOf } from "./errors.js";
+import type { Effect } from "./gen/api/command_pb.js";
 import { jsonOf, treeOf, type Tree } from "./tree.js";
 
 /** @internal Whether a codec is known to write back all that it reads. */
@@ -53,20 +55,37 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping?: rea
 }
 
 /**
- * @internal Encodes a value that may be written back. It gives what the codec makes of its own JSON, as by trimming a string, so that it
- * can write back what it has stored. It does not if the next read would give yet another value.
+ * @internal Encodes a value that may be written back. It gives what the codec makes of its own JSON, so that it can write back what it
+ * has stored, if the codec only tidies that. It does not if the next read would give yet another value.
  */
 export function encodeSettled<T>(codec: Codec<T>, value: T): Uint8Array {
   const written = encode(codec, value);
   if (!writesAsItIs(codec) && written[0] !== 0x7b && written[0] !== 0x5b) return written; // It is no object or array in JSON.
   const { found, again } = reread(codec, written);
-  if (found.losses.length === 0 || again === undefined) return written;
+  if (found.losses.length === 0 || again === undefined || !found.losses.every(isTidying)) return written;
   try {
     const settled = encode(codec, codec.decode(written));
-    return reread(codec, settled).found.losses.length === 0 ? settled : written;
+    if (reread(codec, settled).found.losses.length > 0 || !isDeepStrictEqual(treeOf(settled), again)) return written;
+    untidy.set(settled, written);
+    return settled;
   } catch {
     return written;
   }
+}
+
+/** Whether the codec fills in or leaves out an empty part, or changes only a string's case or the space around it. */
+function isTidying({ part, again = "" }: Loss): boolean {
+  if (typeof part !== "string" || part === "") return !part || isEmpty(part);
+  return typeof again === "string" && part.trim().toLowerCase() === again.trim().toLowerCase();
+}
+
+const untidy = new WeakMap<Uint8Array, Uint8Array>();
+
+/** @internal Gives a put or a start with its value as it was before `encodeSettled`, which is how another SDK or release sends it. */
+export function asGiven({ kind }: Effect): EffectInit | undefined {
+  const given = kind.case === "put" ? untidy.get(kind.value.value) : kind.case === "start" ? untidy.get(kind.value.input) : undefined;
+  if (given && kind.case === "put") return { case: "put", value: { ...kind.value, value: given } };
+  return given && kind.case === "start" ? { case: "start", value: { ...kind.value, input: given } } : undefined;
 }
 
 /** With JSON that had to be compared, it also gives what the codec writes, without and with the digits that it cuts. */

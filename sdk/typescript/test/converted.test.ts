@@ -178,3 +178,28 @@ test("a schema may sort by a field that can be null, and may not leave out a lis
   const tasks = [null, 3].map((due) => ({ n: 1, due }));
   assert.deepEqual(await edited(t, byDue, tasks, (list) => list[0].n++), [{ n: 2, due: 3 }, tasks[0]]);
 });
+
+test("a first put stores no fallback, and strips nothing", async (t) => {
+  const client = await open(t);
+  for (const given of [{ state: "frozen" }, { state: "paid", extra: 1 }]) {
+    await keys("k/", checked(row)).put(client, "a", { at: new Date(0), n: 1, ...given });
+    assert.deepEqual(await keys("k/").get(client, "a"), { at: "1970-01-01T00:00:00.000Z", n: 1, ...given });
+  }
+});
+
+test("a trimmed write repeats one that was sent untrimmed", async (t) => {
+  const [client, given, once] = [await open(t), { name: " Ada " }, { idempotencyKey: "once" }];
+  const input = checked(({ name }: any) => ({ name: name.trim() as string }));
+  const version = await keys<object>("k/").put(client, "a", given, once);
+  assert.equal(await keys("k/", input).put(client, "a", given, once), version);
+  const { uid } = await workflow<object>("order").start(client, "r", given);
+  assert.equal((await workflow("order", async () => {}, { input }).start(client, "r", given)).uid, uid);
+});
+
+test("a day or a short time keeps its form, and lends it to no other field", async (t) => {
+  const bill = ({ due, remindAt }: any) => ({ due: new Date(due), remindAt: new Date(remindAt) });
+  for (const due of ["2027-02-01", "2027-02-01T00:00Z", "2027-02-01T01:00:00+0100"]) {
+    const stored = await edited(t, bill, { due, remindAt: LATER }, (value) => (value.remindAt = new Date(Date.UTC(2027, 1, 1))));
+    assert.deepEqual(stored, { due, remindAt: "2027-02-01T00:00:00.000Z" });
+  }
+});

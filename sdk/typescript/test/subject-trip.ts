@@ -27,6 +27,8 @@ function edited(old: Trip, edits: string): Trip {
     if (edit === "copy") trip.done.push({ ...trip.current });
     if (edit === "reverse") trip.ahead.reverse();
     if (edit === "unknown" || edit === "barge") trip.current.mode = edit;
+    if (edit === "stamp") trip.current.note = trip.current.at.toISOString();
+    if (edit === "relabel") [trip.current.mode, trip.current.note] = [trip.current.note, ""];
     if (edit === "advance" && next) [trip.done, trip.current] = [[...trip.done, trip.current], trip.ahead.shift()!];
     if (edit === "mark" && next) next.n += 1000;
     if (edit === "delay" && next) trip.current.at = next.at;

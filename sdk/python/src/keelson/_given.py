@@ -10,7 +10,9 @@ from ._converted import Loss, leaves, worth
 from ._json import from_json
 from ._wire import Message
 
+_NONE_GIVEN = bytes(1)
 _MARK = bytes(4)
+_ZEROS = frozenset(map(worth, (None, False, 0, "")))
 _MAX_BYTES = 4096
 
 
@@ -26,10 +28,11 @@ class Origin(NamedTuple):
 
     @classmethod
     def of(cls, begin: Message) -> "Origin":
-        if not begin.HasField("input_version") or begin.passed_on[:4] not in (b"", _MARK):
+        if not begin.HasField("input_version") or begin.passed_on[:4] not in (b"", _NONE_GIVEN, _MARK):
             return cls(None, None)
         names = frozenset(begin.passed_on[at : at + 4] for at in range(4, len(begin.passed_on), 4))
-        return cls(begin.input_version, None if begin.passed_on == _MARK else names)
+        # An SDK that sends nothing does not say what is left of the caller's, so all may be.
+        return cls(begin.input_version, None if begin.passed_on in (b"", _MARK) else names)
 
     def _has(self, name: str) -> bool:
         return self.given is None or _checksum(name) in self.given
@@ -38,13 +41,17 @@ class Origin(NamedTuple):
         return self.maker is None or self.maker >= version or any(self._has(name) for name, _ in leaves(loss.part, loss.name))
 
     def passed_on(self, present: bytes, following: bytes) -> bytes:
-        if self.given == frozenset() or present in (b"", b"{}") or not following:
+        if following in (b"", b"{}"):
             return b""
+        if self.given == frozenset() or present in (b"", b"{}"):
+            return _NONE_GIVEN
         try:
             before, after = from_json(present.decode("utf-8-sig")), from_json(following.decode())
             given = {(_checksum(name), worth(leaf)) for name, leaf in leaves(before) if self._has(name)}
-            stayed = sorted({name for name, _ in given & {(_checksum(name), worth(leaf)) for name, leaf in leaves(after)}})
+            now = {(_checksum(name), worth(leaf)) for name, leaf in leaves(after)}
+            moved = {value for _, value in given - now} - _ZEROS
+            stayed = sorted({name for name, value in now if (name, value) in given or value in moved})
         except (ValueError, RecursionError):  # Nothing says which parts have stayed.
             return _MARK
         names = b"".join(stayed)
-        return names and (_MARK + names if len(_MARK + names) <= _MAX_BYTES else _MARK)
+        return _NONE_GIVEN if not names else _MARK + names if len(_MARK + names) <= _MAX_BYTES else _MARK
