@@ -231,3 +231,19 @@ func TestATrimmedWriteRepeatsOneThatWasSentUntrimmed(t *testing.T) {
 		t.Errorf("the repeat has started %v beside %v", again, first)
 	}
 }
+
+type withCents float64
+
+func (c withCents) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, "%.2f", float64(c)), nil }
+
+func TestAKeyedSwapMayRespellAWholeNumber(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	user := observerOf(t, c, newPlace(c))
+	version, err := keelson.NewKeys[[]int]("").Swap(t.Context(), user, "k", 0, []int{120})
+	check(t, err)
+	for range 2 {
+		_, err := keelson.NewKeys[[]withCents]("").Swap(t.Context(), user, "k", version, []withCents{120, 1.5}, keelson.WriteOptions{IdempotencyKey: "once"})
+		check(t, err)
+	}
+}

@@ -84,6 +84,13 @@ func ReadsAs[T any](stored, own []byte) bool {
 	return err == nil && bytes.Equal(again, own)
 }
 
+// IsRespelling tells whether written has all that kept has, which [WrittenOver] has made of it.
+func IsRespelling(kept, written []byte) bool {
+	var c comparison
+	c.compare(nil, valueRoot, treeOf(kept), treeOf(written))
+	return len(c.losses)+len(c.cuts) == 0
+}
+
 // Settled gives what a T makes of its own JSON, so that it can write back what it has stored, if the T only tidies that. It changes
 // nothing if another read would give another value.
 func Settled[T any](written []byte) []byte {

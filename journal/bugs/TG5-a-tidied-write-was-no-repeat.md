@@ -1,0 +1,9 @@
+# TG5: a tidied write was no repeat of itself
+
+Found by an independent test of the rule for writing back. A start and a keyed put were refused after the SDK's upgrade, or if the type filled in the present time.
+
+**Cause.** A first write sent one reading of the value, and not the caller's bytes.
+
+**Fix.** A value is tidied only if two readings agree. A repeat that is refused tries the caller's bytes.
+
+**Test.** `TestAFirstWriteIsOnlyTidied`, `TestATrimmedWriteRepeatsOneThatWasSentUntrimmed` and `converted.test.ts`.
