@@ -412,6 +412,12 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [PT8-PT17-a-stop-counted-as-a-failure](PT8-PT17-a-stop-counted-as-a-failure.md) | A Python program's stop failed its steps and jobs |
 | [RC2-a-stale-read-after-a-count](RC2-a-stale-read-after-a-count.md) | A stale read missed the writes of a run that had been counted as completed |
 | [RC6-a-write-sleeps-after-an-outage](RC6-a-write-sleeps-after-an-outage.md) | After an outage, a Go write slept until its deadline |
+| [TG1](TG1-a-time-was-put-into-a-text.md) | A stored time replaced a text that the code had written. |
+| [TG2](TG2-a-callers-value-lost-its-guard.md) | A higher version still converted a caller's value. |
+| [TG3](TG3-a-round-amount-was-refused.md) | Go was refused its own round amount. |
+| [TG4](TG4-two-times-in-a-millisecond.md) | Two times in a millisecond refused an edit of neither. |
+| [TG5](TG5-a-tidied-write-was-no-repeat.md) | A tidied write was no repeat of itself. |
+| [TG6](TG6-a-first-put-stored-a-fallback.md) | A first put stored an enum's fallback. |
 | [TS10-check-passes-a-failing-branch](TS10-check-passes-a-failing-branch.md) | `checkHistory` passed code that failed after a branch's last step |
 | [TS12-misuse-found-at-sending](TS12-misuse-found-at-sending.md) | A mistake that was found as a step was sent failed its run for good |
 | [TS13-private-fields](TS13-private-fields.md) | An object was stored without its private fields |
