@@ -12,7 +12,7 @@ import (
 )
 
 // keepHolding tells all nodes how far the archive has come, so that they keep the rest of their logs through an outage of the store
-// or of this process. It says so again and again, since a node forgets at a restart. If a call fails, the worst is a gap.
+// or of this process. If a call fails, the worst is a gap.
 func (s *Shipper) keepHolding(ctx context.Context) error {
 	for {
 		var last *marks.Mark

@@ -8,11 +8,12 @@ import (
 const (
 	// UnshippedLife is for how long log is kept for an archive whose shipper is not heard of.
 	UnshippedLife = 24 * time.Hour
-	// maxArchives bounds those for which it is kept.
-	maxArchives = 16
+	// MaxArchives bounds those for which it is kept.
+	MaxArchives = 16
 )
 
-// unshipped has how far each archive has come. It is only in memory, since a shipper says so again every few seconds.
+// unshipped has how far each archive has come. A shipper says so again every few seconds.
+// Until it first has, all the log that is there is kept for Config.Archives.
 type unshipped map[uint64]shipped
 
 type shipped struct {
@@ -22,11 +23,15 @@ type shipped struct {
 
 // KeepUnshipped keeps the entries from an index on, as far as the log's share of the disk allows.
 func (r *Replica) KeepUnshipped(archive, index uint64) {
+	r.keepUnshipped(archive, index, UnshippedLife)
+}
+
+func (r *Replica) keepUnshipped(archive, index uint64, life time.Duration) {
 	if r.unshipped == nil {
 		r.unshipped = unshipped{}
 	}
-	if _, known := r.unshipped[archive]; known || len(r.unshipped) < maxArchives {
-		r.unshipped[archive] = shipped{index, r.host.Mono() + UnshippedLife}
+	if _, known := r.unshipped[archive]; known || len(r.unshipped) < MaxArchives {
+		r.unshipped[archive] = shipped{index, r.host.Mono() + life}
 	}
 }
 

@@ -41,6 +41,7 @@ func (s backupService) KeepLogs(ctx context.Context, keep *api.KeepLogs) (*api.E
 	if err != nil {
 		return nil, err
 	}
+	m.Replicas.NoteArchive(keep.Archive)
 	shipped := map[uint32]uint64{}
 	for _, e := range keep.Entries {
 		shipped[e.Partition] = e.Index

@@ -3,6 +3,7 @@
 //	lock           held by the one process that uses the folder
 //	identity       the node's id and its copy of the layout (identity.go)
 //	cluster-ID     empty, and says whose replicas these are
+//	archives       those for which the replicas keep log (archives.go)
 //	probe          written to find out whether the disk works
 //	reserve-N      room for saving the identity on a full disk (reserve.go)
 //	ballast        room for opening the replicas on a full disk (room.go)
