@@ -1,6 +1,9 @@
 package s3
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
 	"encoding/pem"
 	"net"
 	"net/http"
@@ -18,7 +21,7 @@ func TestAWriteEndsOnlyOnceMostOfItHasLeft(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer deaf.Close()
-	transport, _ := newTransport(time.Minute, "")
+	transport, _ := plainTransport(time.Minute, "")
 	conn, err := transport.DialContext(t.Context(), "tcp", deaf.Addr().String())
 	if err != nil {
 		t.Fatal(err)
@@ -119,6 +122,42 @@ func TestACABundleIsReadAsItWasSaved(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = answer.Body.Close()
+}
+
+func TestARenewedCABundleNeedsNoRestart(t *testing.T) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	former, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Public(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	useFile(t, "AWS_CA_BUNDLE", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: former})))
+	transport, err := newTransport(time.Minute, os.Getenv("AWS_CA_BUNDLE"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	get := func() error {
+		answer, err := (&http.Client{Transport: transport}).Get(server.URL)
+		if err != nil {
+			return err
+		}
+		return answer.Body.Close()
+	}
+	if get() == nil {
+		t.Fatal("a certificate of another CA is accepted")
+	}
+	if err := os.WriteFile(os.Getenv("AWS_CA_BUNDLE"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if get() != nil {
+		if err := get(); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func FuzzAnAWSFileIsReadOrRefusedWithoutItsText(f *testing.F) {
