@@ -37,7 +37,17 @@ func (f failing) Create(ctx context.Context, name string, data []byte) error {
 	return f.around(name, func() error { return f.Store.Create(ctx, name, data) })
 }
 
-func (f failing) Found(ctx context.Context) error { return objects.Found(ctx, f.Store) }
+// folderMarker is the file that founding a folder writes, unless it is there.
+const folderMarker = "keelson-store"
+
+func (f failing) Found(ctx context.Context) error {
+	if _, isFounder := f.Store.(objects.Founder); !isFounder {
+		return nil
+	} else if isFounded, err := objects.Exists(ctx, f.Store, folderMarker); isFounded || err != nil {
+		return err
+	}
+	return f.around(folderMarker, func() error { return objects.Found(ctx, f.Store) })
+}
 
 var errFull = errors.New("the store is full")
 
@@ -48,12 +58,14 @@ func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: 64 << 20}, nil
 }
 
+func shortLog(_ int, cfg *node.Config) {
+	cfg.KeepLog, cfg.FS = 1<<20, smallDisk{vfs.Default}
+	cfg.Tune = func(cfg *replica.Config) { cfg.FlushBytes, cfg.Log.SegmentBytes = 512<<10, 256<<10 }
+}
+
 func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
 	t.Parallel()
-	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1, Configure: func(_ int, cfg *node.Config) {
-		cfg.KeepLog, cfg.FS = 1<<20, smallDisk{vfs.Default}
-		cfg.Tune = func(cfg *replica.Config) { cfg.FlushBytes, cfg.Log.SegmentBytes = 512<<10, 256<<10 }
-	}})
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1, Configure: shortLog})
 	var noWrites, noBases atomic.Bool
 	store := failing{objects.Folder(t.TempDir()), func(name string, create func() error) error {
 		if noWrites.Load() || noBases.Load() && strings.HasPrefix(name, "files/") {
@@ -103,6 +115,28 @@ func TestAStoreThatIsDownForTooLongLeavesAGapAndStopsNothing(t *testing.T) {
 	}
 	replayed(t, store, beforeAt).requireChain(before)
 	replayed(t, store, time.Time{}).requireChain(length).requireLedger(records)
+}
+
+func TestANodeThatRestartsWhileTheShipperIsDownKeepsUnshippedLog(t *testing.T) {
+	t.Parallel()
+	const records = 24
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1, Configure: shortLog})
+	store := objects.Folder(t.TempDir())
+	sh := s.ship(store)
+	sh.catchUp()
+	s.Await("the node's note", func() bool {
+		_, err := os.Stat(filepath.Join(s.Dir(0), "archives"))
+		return err == nil
+	})
+	s.check(sh.stop())
+	s.Stop(0)
+	s.Restart(0)
+	s.appendParcels(0, records)
+	sh = s.ship(store)
+	sh.catchUp()
+	sh.require(0, 0)
+	s.check(sh.stop())
+	replayed(t, store, time.Time{}).requireLedger(records)
 }
 
 func TestAShipperThatDiesAtAnyWriteIsFollowedByAnother(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -112,46 +111,4 @@ func TestAnOutageOfTheShipperIsAGapInTheStatusAndForARestore(t *testing.T) {
 	job := bare.replayJob(store, time.Time{})
 	job.Number = 1
 	bare.requireLoss(job, "none of the").requireChain(0)
-}
-
-func TestASpareWaitsWhileAShipperLivesThoughItsMarksAreLate(t *testing.T) {
-	t.Parallel()
-	s, folder := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
-	var isSlow atomic.Bool
-	var beats atomic.Int64
-	var uplink sync.RWMutex
-	c := s.newChain()
-	first := s.ship(failing{folder, func(name string, create func() error) error {
-		if strings.Contains(name, ".beat-") && isSlow.Load() {
-			beats.Add(1)
-		} else if strings.HasPrefix(name, "logs/") {
-			uplink.RLock()
-			defer uplink.RUnlock()
-		}
-		return create()
-	}})
-	first.catchUp()
-	// On a crowded machine the first may look dead at the start. Then it is the one that waits, and a new spare is tried.
-	var spare shipping
-	for spare.Shipper == nil || spare.Shipped().Marks > 0 {
-		spare = s.ship(folder, func(how *backup.Shipping) { how.SpareAfter = 3 * time.Second })
-		spare.await("its wait", func(now backup.Shipped) bool { return now.IsSpare || now.Marks > 0 })
-		if spare.Shipped().Marks > 0 {
-			s.check(spare.stop())
-			first.catchUp()
-		}
-	}
-	uplink.Lock()
-	isSlow.Store(true)
-	first.await("beats for longer than the spare waits", func(backup.Shipped) bool { return beats.Load() > 70 })
-	uplink.Unlock()
-	if first.catchUp(); spare.Shipped().Marks > 0 {
-		t.Fatal("the spare has deposed a shipper that was at work")
-	}
-	s.check(first.stop())
-	length := c.grow(5)
-	spare.catchUp()
-	spare.require(0, 0)
-	s.check(spare.stop())
-	replayed(t, folder, time.Time{}).requireChain(length)
 }

@@ -7,6 +7,8 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -105,6 +107,74 @@ func TestAShipperWaitsForAFolderThatIsAway(t *testing.T) {
 	sh.await("failures", func(now backup.Shipped) bool { return now.StoreFailures > 2 })
 	s.check(os.Rename(dir+".away", dir))
 	length := c.grow(5)
+	sh.catchUp()
+	s.check(sh.stop())
+	replayed(t, store, time.Time{}).requireChain(length)
+}
+
+func TestAShipperThatIsCutOffInAMarkEndsAfterAnAdoption(t *testing.T) {
+	t.Parallel()
+	for name, heirShips := range map[string]bool{"its number is taken": true, "its number is free": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, folder := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+			var cuts, isCut atomic.Bool
+			healed := make(chan struct{})
+			heal := sync.OnceFunc(func() { close(healed) })
+			defer heal()
+			sh := old.ship(failing{folder, func(name string, create func() error) error {
+				if strings.HasPrefix(name, "marks/") && !strings.Contains(name, ".") && cuts.Load() && !isCut.Swap(true) {
+					if <-healed; !heirShips {
+						return errors.New("the link has broken")
+					}
+				}
+				return create()
+			}})
+			sh.catchUp()
+			cuts.Store(true)
+			old.Await("the cut", isCut.Load)
+			heir := replayed(t, folder, time.Time{})
+			if heir.adopt(folder); heirShips {
+				next := heir.ship(folder)
+				next.catchUp()
+				heir.check(next.stop())
+			}
+			newest := old.look(folder).Newest
+			heal()
+			if <-sh.ended; !errors.Is(sh.stop(), catalog.ErrStranger) || old.look(folder).Newest != newest {
+				t.Fatalf("the old cluster's shipper has stored %d marks, and gives %v", old.look(folder).Newest-newest, sh.stop())
+			}
+		})
+	}
+}
+
+// fullWithoutHeads is an archive of three bases as format 13 wrote it. It takes no write until a prune has deleted a file.
+func (s site) fullWithoutHeads() objects.Store {
+	s.Helper()
+	dir := s.TempDir()
+	folder := objects.Folder(dir)
+	sh := s.ship(folder, func(how *backup.Shipping) { how.BaseEvery = how.MarkEvery })
+	sh.await("bases", func(now backup.Shipped) bool { return now.Bases > catalog.MinKeep })
+	s.check(sh.stop(), os.RemoveAll(filepath.Join(dir, "heads")), os.Remove(filepath.Join(dir, folderMarker)))
+	files := len(s.filesIn(folder))
+	var hasRoom atomic.Bool
+	return failing{folder, func(_ string, create func() error) error {
+		if listed, err := folder.List(s.Context(), "files"); err == nil && len(listed) < files {
+			hasRoom.Store(true)
+		}
+		if !hasRoom.Load() {
+			return errFull
+		}
+		return create()
+	}}
+}
+
+func TestAShipperPrunesAFullStoreThatHasNoHead(t *testing.T) {
+	t.Parallel()
+	s := startInMemory(t, oneSmallNode)
+	store := s.fullWithoutHeads()
+	sh := s.ship(store, func(how *backup.Shipping) { how.Keep = time.Millisecond })
+	length := s.newChain().grow(5)
 	sh.catchUp()
 	s.check(sh.stop())
 	replayed(t, store, time.Time{}).requireChain(length)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -190,8 +189,8 @@ func (s *Shipper) prune(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if id := s.currentJob().source.id; survey.Head.Cluster != id {
-		return fmt.Errorf("%s no longer says that it is of cluster %s", s.job.Store, id)
+	if err := s.checkOwner(ctx); err != nil {
+		return err
 	}
 	found, err := survey.BaseOf(ctx, last)
 	if err != nil {

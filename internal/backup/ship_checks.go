@@ -34,15 +34,27 @@ func (s *Shipper) checkHead(ctx context.Context) error {
 		return nil
 	}
 	head, err := catalog.ReadHead(ctx, s.job.Store)
-	switch id := s.currentJob().source.id; {
-	case err != nil:
+	if err != nil {
 		return err
-	case head.Number == 0:
+	} else if head.Number == 0 {
 		return lost
-	case head.Cluster != "" && id != "" && head.Cluster != id:
+	}
+	return s.followHead(head)
+}
+
+// followHead takes up a head, unless it is another cluster's.
+func (s *Shipper) followHead(head catalog.Head) error {
+	err := s.refuseStranger(head)
+	if err == nil {
+		s.head = head
+	}
+	return err
+}
+
+func (s *Shipper) refuseStranger(head catalog.Head) error {
+	if id := s.currentJob().source.id; head.Cluster != "" && id != "" && head.Cluster != id {
 		return fatal{catalog.Stranger(s.job.Store, head.Cluster, id)}
 	}
-	s.head = head
 	return nil
 }
 

@@ -19,14 +19,17 @@ func beatAfter(markEvery time.Duration) time.Duration { return min(markEvery, ma
 func deadAfter(markEvery time.Duration) time.Duration { return 2 * beatAfter(markEvery) }
 
 // keepBeating tells spares that this shipper is at work, though its next mark is late or not due.
-// One that gets no mark from the cluster, and has no base under way, falls silent, since a spare may do better.
+// One that fails to read the logs or to store them falls silent, since a spare may do better.
+// So does one that gets no mark from the cluster, unless it has a base under way.
 func (s *Shipper) keepBeating(ctx context.Context) error {
 	var pulse marks.Pulse
 	for every := beatAfter(s.MarkEvery); ; {
 		var mark int
 		var signAt time.Time
 		var isAtWork bool
-		s.locked(func() { mark, signAt, isAtWork = s.number, s.signAt, s.isMarking || s.isBasing })
+		s.locked(func() {
+			mark, signAt, isAtWork = s.number, s.signAt, (s.isMarking || s.isBasing) && !s.isStuck && s.failedWrites == 0
+		})
 		wait := every - time.Since(signAt)
 		if wait <= 0 {
 			if mark != pulse.Mark {
@@ -44,6 +47,10 @@ func (s *Shipper) keepBeating(ctx context.Context) error {
 
 // beat comes after the last that there is, which an earlier shipper may have left.
 func (s *Shipper) beat(ctx context.Context, after marks.Pulse) (marks.Pulse, error) {
+	head, err := catalog.ReadHead(ctx, s.job.Store)
+	if err := cmp.Or(err, s.refuseStranger(head)); err != nil { // It would keep out the new owner's shipper.
+		return after, err
+	}
 	latest, err := after.Latest(ctx, s.job.Store)
 	if err != nil || latest.Mark != after.Mark {
 		return after, err
