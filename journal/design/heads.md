@@ -26,6 +26,8 @@ A spare cannot ask the cluster whether the shipper lives, since that one may be 
 quarter late stores a beat, named after the last mark and pruned with it. One that is on time stores none.
 At first a spare took over during each restart of SeaweedFS, which answers reads 15 s before it takes writes. It now tries a beat first, and
 waits once more if that is slow.
+Beats at first followed attempts, and [kept out a spare that could do better](../bugs/TF3-a-shipper-that-shipped-nothing-kept-its-spare-out.md).
+They now stop at a failure. Beating only on progress was rejected: the packs of the partitions that can be reached are progress in each attempt.
 
 ## Reading back
 
