@@ -701,6 +701,11 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [fixes-of-runs-in-format-13](fixes-of-runs-in-format-13.md) | Holes in the fixes of the barrier, of popped jobs and of owed refunds |
 | [AR8](AR8-lists-that-lack-objects.md) | Commands believed what a list lacked. |
 | [AR1](AR1-a-store-went-to-another-cluster.md) | A store took another cluster for its own. |
+| [TF3](TF3-a-shipper-that-shipped-nothing-kept-its-spare-out.md) | A shipper that shipped nothing kept its spare out. |
+| [TF5](TF5-a-full-store-without-a-head-was-never-pruned.md) | A full store without a head was never pruned. |
+| [TF6](TF6-a-replaced-clusters-shipper-became-the-spare.md) | The shipper of a replaced cluster became the spare. |
+| [TF10](TF10-a-restarted-node-dropped-unshipped-log.md) | A restarted node dropped unshipped log. |
+| [A renewed CA](a-renewed-ca-needed-a-restart-of-the-shipper.md) | It needed a restart of the shipper. |
 | [PB12](PB12-beneath-a-mount.md) | The shipper wrote beneath a mount that had gone. |
 | [AR6](AR6-fresh-but-not-restorable.md) | An archive looked fresh and could not be restored. |
 | [PB11](PB11-a-restore-went-back-silently.md) | A restore went back further than it said. |
