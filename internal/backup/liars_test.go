@@ -12,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -41,15 +42,31 @@ func (d *dice) roll(sides int) int {
 
 var listedObject = regexp.MustCompile(`(?s)<Contents>.*?</Contents>`)
 
-// liar stands before an S3 server. Most of its lists are wrong, and some of its other answers are lost, or are a gateway's.
+// liar stands before an S3 server. Most of its lists are wrong, and some of its other answers are lost, or are a gateway's, or deny an object.
 type liar struct {
 	*dice
 	server http.Handler
 	// lists has an earlier answer for each query.
 	lists sync.Map
+	// denied has the objects that it has called missing.
+	denied sync.Map
+}
+
+// denies an object once at most, and never the first head. So a command that doubts it need not fail.
+func (l *liar) denies(r *http.Request) bool {
+	if r.Method != http.MethodGet || r.URL.RawQuery != "" || strings.HasSuffix(r.URL.Path, "/heads/0000000001") || l.roll(10) != 0 {
+		return false
+	}
+	_, again := l.denied.LoadOrStore(r.URL.Path, true)
+	return !again
 }
 
 func (l *liar) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if l.denies(r) {
+		w.WriteHeader(http.StatusNotFound)
+		fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
+		return
+	}
 	fault := l.roll(150)
 	switch fault {
 	case 0:
@@ -106,7 +123,7 @@ func (s site) newLyingBucket(d *dice) (honest, lying objects.Store) {
 	honest, err1 := s3.Open(address, s3.Options{Endpoint: target.String()})
 	lying, err2 := s3.Open(address, s3.Options{Endpoint: proxy.URL, Region: "us-east-1"})
 	s.check(err1, err2)
-	return honest, lying
+	return honest, catalog.Witnessed(lying)
 }
 
 // detour sends some calls to another node than the one that they are for.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/backup/catalog"
 	"keelson.dev/keelson/internal/backup/objects"
 	"keelson.dev/keelson/internal/backup/objects/s3"
 )
@@ -65,9 +66,9 @@ func (p *placeFlags) open(s *session, place string) (objects.Store, error) {
 		if err != nil {
 			return nil, api.Errorf(api.Code_CODE_INVALID, "%v", err)
 		}
-		return bucket, nil
+		return catalog.Witnessed(bucket), nil
 	case isAddress && strings.EqualFold(kind, "file") && filepath.IsAbs(rest):
-		return objects.Folder(filepath.Clean(rest)), nil
+		return catalog.Witnessed(objects.Folder(filepath.Clean(rest))), nil
 	}
 	// The rest of the address is not shown, since it may have a password.
 	return nil, api.Errorf(api.Code_CODE_INVALID, "this %s: address is no store: write s3://BUCKET/PREFIX or file:///PATH, or put ./ before a folder's name", kind)

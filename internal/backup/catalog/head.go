@@ -82,14 +82,14 @@ func ReadHead(ctx context.Context, store objects.Store) (Head, error) {
 	return Head{Number: newest}, nil
 }
 
-// IsNewest fails if the head itself has gone. So a true answer also shows that the store has not just been calling everything missing.
+// IsNewest fails if the head itself has gone.
 func (h Head) IsNewest(ctx context.Context, store objects.Store) (bool, error) {
 	if followed, err := objects.Exists(ctx, store, nameOfHead(h.Number+1)); err != nil || followed || h.Number == 0 {
 		return !followed, err
 	}
 	there, err := objects.Exists(ctx, store, nameOfHead(h.Number))
 	if err == nil && !there {
-		err = fmt.Errorf("%s no longer has %s: it has been emptied, or its volume or its server is away", store, nameOfHead(h.Number))
+		err = errGone(store, nameOfHead(h.Number))
 	}
 	return true, err
 }

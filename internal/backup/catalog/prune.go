@@ -99,6 +99,9 @@ func (p Pruning) dropOld(ctx context.Context, store objects.Store, c contents, l
 	if err != nil {
 		return nil, err
 	}
+	if p.KeepFrom == 0 { // Only the archive's own prune knows which of these it has given up.
+		pins = append(pins, c.head.Pins...)
+	}
 	isHeld := func(number int) bool {
 		return p.KeepFrom != 0 && number >= p.KeepFrom || slices.ContainsFunc(pins, func(pin Pin) bool { return pin.Backup == number })
 	}

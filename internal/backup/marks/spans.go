@@ -16,6 +16,18 @@ type Span struct {
 
 // Spans gives the newest first. It passes over marks that are missing or damaged, and tells of them.
 func (s *Survey) Spans(ctx context.Context) (spans []Span, damage []error, err error) {
+	for {
+		spans, damage, err = s.findSpans(ctx)
+		if len(damage) == 0 || !s.IsPruned(ctx, s.Bases[0]) { // A prune gives up the oldest base before any mark.
+			return spans, damage, err
+		}
+		if s, err = Look(ctx, s.store); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+func (s *Survey) findSpans(ctx context.Context) (spans []Span, damage []error, err error) {
 	if len(s.Bases) == 0 {
 		return nil, nil, nil
 	}

@@ -58,10 +58,6 @@ func Look(ctx context.Context, store objects.Store) (_ *Survey, err error) {
 	if err := s.findUnpinned(ctx); err != nil {
 		return nil, err
 	}
-	// What was missing is so only if the store still has its head.
-	if _, err := s.Head.IsNewest(ctx, store); err != nil {
-		return nil, err
-	}
 	return s, nil
 }
 
