@@ -46,10 +46,35 @@ func TestAShipperFindsRotAndTakesABase(t *testing.T) {
 			sh.catchUp()
 			s.check(sh.stop())
 			replayed(t, store, time.Time{}).requireChain(length)
-			if _, damage, err := s.look(store).Spans(t.Context()); err != nil || group == "logs" && len(damage) != 1 {
+			if _, damage, err := s.look(store).Spans(t.Context()); err != nil || len(damage) != 1 {
 				t.Errorf("the spans have %v: %v", damage, err)
 			}
 		})
+	}
+}
+
+func TestNoRestoreOrPruneCountsOnABaseThatWasFoundRotten(t *testing.T) {
+	t.Parallel()
+	s := startInMemory(t, oneSmallNode)
+	length := s.newChain().grow(5)
+	folder := objects.Folder(s.withBases(2))
+	store := rotten{folder, func(name string) bool { return strings.HasPrefix(name, "files/000002-") }}
+	sh := s.ship(failing{store, func(name string, create func() error) error {
+		if strings.HasPrefix(name, "backups/") {
+			return errFull
+		}
+		return create()
+	}})
+	sh.await("the damage", func(now backup.Shipped) bool { return now.Damages > 0 })
+	s.check(sh.stop())
+	replayed(t, store, time.Time{}).requireChain(length)
+
+	sh = s.ship(folder) // Only the note tells this one.
+	sh.catchUp()
+	sh.require(1, 0)
+	s.check(sh.stop(), s.look(store).Prune(t.Context(), time.Now(), func(err error) { t.Error(err) }))
+	if bases := s.look(store).Bases; bases[0].Backup != 1 {
+		t.Errorf("a prune has left the bases %v", bases)
 	}
 }
 
@@ -108,6 +133,11 @@ func TestAnOutageOfTheShipperIsAGapInTheStatusAndForARestore(t *testing.T) {
 	}
 	within, beyond, bare := startInMemory(t, emptyNode), startInMemory(t, emptyNode), startInMemory(t, emptyNode)
 	within.requireLoss(within.replayJob(store, time.Now().Add(-time.Hour/2)), "falls into a gap").requireChain(before)
+	last, err := survey.Read(t.Context(), survey.Newest)
+	s.check(err)
+	early := startInMemory(t, emptyNode)
+	early.requireLoss(early.replayJob(store, last.Time().Add(time.Millisecond)), "falls into a gap").requireChain(before)
+	replayed(t, store, last.Time()).requireChain(before)
 	beyond.requireLoss(beyond.replayJob(store, time.Now().Add(time.Hour)), "after the store's end").requireChain(length)
 	job := bare.replayJob(store, time.Time{})
 	job.Number = 1

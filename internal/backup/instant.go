@@ -1,12 +1,12 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/backup/catalog"
 	"keelson.dev/keelson/internal/backup/marks"
@@ -51,35 +51,67 @@ func (j Job) findInstant(ctx context.Context) (instant, error) {
 	} else if err != nil {
 		return instant{}, err
 	}
-	found, owner := instant{survey: survey, target: target}, survey.Head.Cluster
-	var restored time.Time
-	var cluster string
+	found := instant{survey: survey, target: target}
+	if noMark == nil && backup != nil {
+		if isOutdated, err := j.outdates(ctx, backup, found); err != nil {
+			return instant{}, err
+		} else if !isOutdated {
+			backup = nil
+		}
+	}
 	switch {
-	case backup != nil && (noMark != nil || outdates(backup, target, owner)):
-		found, restored, cluster = instant{backup: backup.Number}, time.UnixMilli(backup.Manifest.TimeMs), backup.Manifest.Layout.ClusterId
+	case backup != nil:
+		return instant{backup: backup.Number}, j.checkLoss(ctx, found, backup.Manifest, backup.Number)
 	case noMark == nil:
-		restored, cluster = target.Mark.Time(), target.Mark.Cluster()
+		return found, j.checkLoss(ctx, found, target.Mark.Manifest, target.Base.Backup)
 	case j.At.IsZero():
 		return instant{}, fmt.Errorf("%s has no whole backup", j.Store)
-	default:
-		return instant{}, noMark
 	}
-	if later := target.Later; later != nil && later.Time().After(restored) && (later.Cluster() == cluster || later.Cluster() == cmp.Or(owner, later.Cluster())) {
-		return found, j.giveUp("the archive has a gap, and no whole base after it: it would restore %s, and give up the %v until its mark of %s",
-			marks.Stamp(restored), later.Time().Sub(restored), marks.Stamp(later.Time()))
-	}
-	if early := j.At.Sub(restored); !j.At.IsZero() && early > marks.LongPause(found.target.Mark) {
-		return found, j.giveUp("%s falls into a gap, or after the store's end: it would restore %s, and give up the %v between them",
-			marks.Stamp(j.At), marks.Stamp(restored), early)
-	}
-	return found, nil
+	return instant{}, noMark
 }
 
 // outdates tells whether a backup is to be preferred. A cluster that has lost the store may have made marks since.
-func outdates(backup *catalog.Backup, target marks.Target, owner string) bool {
-	cluster := target.Mark.Cluster()
-	hasLostStore := cluster != owner && cluster != backup.Manifest.Layout.ClusterId && backup.Number > target.Base.Backup
-	return hasLostStore || backup.Manifest.TimeMs > target.Mark.Manifest.TimeMs
+func (j Job) outdates(ctx context.Context, backup *catalog.Backup, found instant) (bool, error) {
+	mark := found.target.Mark
+	if backup.Manifest.TimeMs > mark.Manifest.TimeMs {
+		return true, nil
+	} else if mark.Cluster() == backup.Manifest.Layout.ClusterId || backup.Number <= found.target.Base.Backup {
+		return false, nil
+	}
+	hasOwned, err := found.survey.Head.HasOwnedSince(ctx, j.Store, mark.Cluster(), backup.Number)
+	return !hasOwned, err
+}
+
+// checkLoss compares what is wanted with what would be restored, which rests on the backup with a number.
+func (j Job) checkLoss(ctx context.Context, found instant, manifest *api.Manifest, backup int) (err error) {
+	restored, head := time.UnixMilli(manifest.TimeMs), found.survey.Head
+	if later := found.target.Later; later != nil && later.Time().After(restored) {
+		counts := head.Cluster == "" || later.Cluster() == manifest.Layout.ClusterId
+		if !counts {
+			if counts, err = head.HasOwnedSince(ctx, j.Store, later.Cluster(), backup); err != nil {
+				return err
+			}
+		}
+		if counts {
+			return j.giveUp("the archive has a gap, and no whole base after it: it would restore %s, and give up the %v until its mark of %s",
+				marks.Stamp(restored), later.Time().Sub(restored), marks.Stamp(later.Time()))
+		}
+	}
+	if !j.At.After(restored) {
+		return nil
+	}
+	mark, early := found.target.Mark, j.At.Sub(restored)
+	isGap := early > marks.LongPause(mark)
+	if !isGap && mark != nil {
+		if isGap, err = found.survey.IsGapAfter(ctx, mark); err != nil {
+			return blameReplay(err)
+		}
+	}
+	if isGap {
+		return j.giveUp("%s falls into a gap, or after the store's end: it would restore %s, and give up the %v between them",
+			marks.Stamp(j.At), marks.Stamp(restored), early)
+	}
+	return nil
 }
 
 // newestBackup gives the last up to At, or nil. Without At, it never takes an older one for a newest that is damaged.

@@ -95,6 +95,25 @@ func TestAnAdoptionEndsTheFormerClustersShipperAndOutranksItsMarks(t *testing.T)
 	replayed(t, store, time.Now()).requireChain(length)
 }
 
+func TestTheMarksOfAClusterThatTookItsStoreBackOutrankADrillsBackup(t *testing.T) {
+	t.Parallel()
+	s := startInMemory(t, oneSmallNode)
+	store := objects.Folder(s.withBases(1))
+	drill := replayed(t, store, time.Time{})
+	drill.adopt(store)
+	drill.takeTo(store)
+	s.adopt(store)
+	length, sh := s.newChain().grow(5), s.ship(store)
+	at := sh.catchUp()
+	sh.require(0, 0)
+	s.check(sh.stop())
+	for _, next := range []site{replayed(t, store, time.Time{}), drill} {
+		next.adopt(store)
+		replayed(t, store, time.Time{}).requireChain(length)
+		replayed(t, store, at).requireChain(length)
+	}
+}
+
 func TestAShipperWaitsForAFolderThatIsAway(t *testing.T) {
 	t.Parallel()
 	s, dir := startInMemory(t, oneSmallNode), filepath.Join(t.TempDir(), "archive")

@@ -96,6 +96,11 @@ func (s *Shipper) takeBase(ctx context.Context) error {
 	j := s.currentJob()
 	s.locked(func() { j.Full, s.isBasing = s.needsFull, true })
 	defer s.locked(func() { s.isBasing = false })
+	survey, err := marks.Look(ctx, j.Store) // An earlier shipper may have found the damage.
+	if err != nil {
+		return err
+	}
+	j.Full = j.Full || len(survey.Bases) > 0 && survey.Bases[len(survey.Bases)-1].Spoiled
 	j.Progress = func(p Progress) {
 		if p.Warning != nil {
 			s.Logger.Warn("the base has met trouble", "error", p.Warning)

@@ -128,8 +128,11 @@ func (r readBack) readBase(ctx context.Context) error {
 	if !catalog.IsUnusable(err) && !errors.Is(err, catalog.ErrNoBackup) {
 		return err
 	}
-	r.dropBase(time.Time{}, true, err)
-	return nil
+	defer r.dropBase(time.Time{}, true, err) // That ends the pass, so the note comes first.
+	if !errors.Is(err, archive.ErrDamaged) {
+		return nil
+	}
+	return r.base.NoteSpoiled(ctx, r.job.Store)
 }
 
 func (r readBack) readMarks(ctx context.Context, last int) error {
@@ -137,7 +140,11 @@ func (r readBack) readMarks(ctx context.Context, last int) error {
 	for number := r.base.Mark.Number; number <= last; number++ {
 		m, err := r.readMark(ctx, number)
 		if catalog.IsUnusable(err) {
-			if !r.dropBase(sound, false, err) || !errors.Is(err, archive.ErrDamaged) {
+			if stale := r.spend(ctx, 0); stale != nil { // A prune may have taken the mark.
+				return stale
+			}
+			defer r.dropBase(sound, false, err)
+			if !errors.Is(err, archive.ErrDamaged) {
 				return nil
 			}
 			return marks.NoteSpoiled(ctx, r.job.Store, number)
@@ -168,13 +175,12 @@ func (r readBack) readMark(ctx context.Context, number int) (*marks.Mark, error)
 }
 
 // dropBase asks for a new base, unless this one has been replaced. Until that is whole, nothing after an instant counts as restorable.
-func (r readBack) dropBase(sound time.Time, isItsOwn bool, damage error) (dropped bool) {
+func (r readBack) dropBase(sound time.Time, isItsOwn bool, damage error) {
 	r.locked(func() {
-		if dropped = r.Shipper.base == r.base; dropped {
+		if r.Shipper.base == r.base {
 			r.Logger.Warn("the archive is damaged, so a new base follows", "error", damage)
 			r.Shipper.base, r.needsFull, r.shipped.Restorable = marks.Base{}, isItsOwn, sound
 			r.shipped.Damages++
 		}
 	})
-	return dropped
 }

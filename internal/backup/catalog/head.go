@@ -69,17 +69,41 @@ func ReadHead(ctx context.Context, store objects.Store) (Head, error) {
 		return Head{}, err
 	}
 	for number := newest; number > 0; number-- {
-		var h Head
-		data, err := objects.ReadAll(ctx, store, nameOfHead(number), maxRecordBytes)
-		if err == nil {
-			err = DecodeRecord(fmt.Sprintf("%s/%s", store, nameOfHead(number)), data, version, &h)
-		}
-		if !errors.Is(err, archive.ErrDamaged) && !errors.Is(err, objects.ErrShort) {
+		if h, err := readHead(ctx, store, number); !errors.Is(err, archive.ErrDamaged) {
 			h.Number = newest
 			return h, err
 		}
 	}
 	return Head{Number: newest}, nil
+}
+
+func readHead(ctx context.Context, store objects.Store, number int) (h Head, _ error) {
+	data, err := objects.ReadAll(ctx, store, nameOfHead(number), maxRecordBytes)
+	if errors.Is(err, objects.ErrShort) {
+		return h, archive.Damaged("%v", err)
+	} else if err != nil {
+		return h, err
+	}
+	err = DecodeRecord(fmt.Sprintf("%s/%s", store, nameOfHead(number)), data, version, &h)
+	return h, err
+}
+
+// HasOwnedSince tells whether a cluster has the store, or has written a head since the backup with a number was begun.
+func (h Head) HasOwnedSince(ctx context.Context, store objects.Store, cluster string, backup int) (bool, error) {
+	if h.Cluster == cluster {
+		return true, nil
+	}
+	for number := h.Number; number > 0; number-- {
+		earlier, err := readHead(ctx, store, number)
+		if err != nil {
+			return false, fmt.Errorf("it is unknown which cluster had the store last, so name a backup with --backup: %w", err)
+		} else if earlier.newestBackup() < backup {
+			break
+		} else if earlier.Cluster == cluster {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // IsNewest fails if the head itself has gone.

@@ -3,7 +3,8 @@
 //	marks/N           an instant: the layout, each partition's last entry and digest, and the packs that lead there from mark N-1
 //	marks/N.beat-K    a sign that the shipper was alive, while the mark after N was late
 //	marks/N.spoiled   a note that the mark or one of its packs could not be read back
-//	logs/N-SHA256     such a pack, of the entries of any partitions
+//	marks/N.rotten    a note that the base at the mark could not
+//	logs/N-SHA256     a pack, of the entries of any partitions
 //
 // A mark is created after its packs, and only if it does not exist, so a history has one writer at a time. A stretch is marks between
 // which no entry is lacking. A base is a backup whose cut is a mark. So a mark can be restored if a whole base precedes it in its stretch.
@@ -176,11 +177,16 @@ func Read(ctx context.Context, store objects.Store, number int) (*Mark, error) {
 	return decode(fmt.Sprintf("%s/%s", store, nameOf(number)), number, data)
 }
 
-const spoiledSuffix = ".spoiled"
+const spoiledSuffix, rottenSuffix = ".spoiled", ".rotten"
 
 // NoteSpoiled has Spans leave out a mark, and those that are replayed through it.
 func NoteSpoiled(ctx context.Context, store objects.Store, number int) error {
 	return objects.Put(ctx, store, nameOf(number)+spoiledSuffix, []byte("\n"))
+}
+
+// NoteSpoiled keeps a base from being counted on.
+func (b Base) NoteSpoiled(ctx context.Context, store objects.Store) error {
+	return objects.Put(ctx, store, nameOf(b.Mark.Number)+rottenSuffix, []byte("\n"))
 }
 
 func readWhole(ctx context.Context, store objects.Store, name string, size int64) ([]byte, error) {

@@ -27,9 +27,26 @@ func (s *Survey) Spans(ctx context.Context) (spans []Span, damage []error, err e
 	}
 }
 
+// IsGapAfter tells whether a later mark begins another span.
+func (s *Survey) IsGapAfter(ctx context.Context, m *Mark) (bool, error) {
+	if m.Number == s.Newest {
+		return false, nil
+	}
+	next, err := s.Read(ctx, m.Number+1)
+	if err != nil {
+		return false, err
+	}
+	return next.Since > m.Number || next.Time().Sub(m.Time()) > LongPause(m), nil
+}
+
 func (s *Survey) findSpans(ctx context.Context) (spans []Span, damage []error, err error) {
 	if len(s.Bases) == 0 {
 		return nil, nil, nil
+	}
+	for _, base := range s.Bases {
+		if base.Spoiled {
+			damage = append(damage, archive.Damaged("a shipper has found backup %d in %s, which is a base, unreadable", base.Backup, s.store))
+		}
 	}
 	oldest := s.Bases[0].Mark.Number
 	missing, err := s.missing(ctx, oldest, s.Newest)
@@ -55,7 +72,7 @@ func (s *Survey) findSpans(ctx context.Context) (spans []Span, damage []error, e
 		}
 		number = max(reach, last.Steady)
 		span, first := Span{Last: last}, 0
-		for _, base := range s.Bases {
+		for _, base := range s.soundBases() {
 			switch n := base.Mark.Number; {
 			case n < reach || n > last.Number:
 			case n <= number || first == 0:

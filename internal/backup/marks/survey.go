@@ -39,6 +39,12 @@ type Survey struct {
 type Base struct {
 	Backup, Side int
 	Mark         *Mark
+	// Spoiled is set if a shipper has found it damaged. Only a restore that has no other, or is told to, still tries it.
+	Spoiled bool
+}
+
+func (s *Survey) soundBases() []Base {
+	return slices.DeleteFunc(slices.Clone(s.Bases), func(b Base) bool { return b.Spoiled })
 }
 
 // Look reads the records and the marks of the bases, and follows the marks to their end.
@@ -57,6 +63,11 @@ func Look(ctx context.Context, store objects.Store) (_ *Survey, err error) {
 	}
 	if err := s.findUnpinned(ctx); err != nil {
 		return nil, err
+	}
+	for i, base := range s.Bases {
+		if s.Bases[i].Spoiled, err = objects.Exists(ctx, store, nameOf(base.Mark.Number)+rottenSuffix); err != nil {
+			return nil, err
+		}
 	}
 	return s, nil
 }
@@ -103,7 +114,7 @@ func (s *Survey) addBase(ctx context.Context, pin catalog.Pinned) error {
 		}
 		return unknown
 	case mark != nil && mark.Manifest.Backup == pin.Whole.Manifest.Backup: // A shipper that has failed may leave a pin whose numbers others take.
-		s.Bases = append(s.Bases, Base{pin.Backup, pin.Whole.Side, mark})
+		s.Bases = append(s.Bases, Base{Backup: pin.Backup, Side: pin.Whole.Side, Mark: mark})
 	}
 	return err
 }
@@ -127,7 +138,7 @@ func (s *Survey) findUnpinned(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if mark != nil && mark.Manifest.Backup == b.Manifest.Backup {
-			s.Bases = slices.Insert(s.Bases, pinned, Base{b.Number, b.Side, mark})
+			s.Bases = slices.Insert(s.Bases, pinned, Base{Backup: b.Number, Side: b.Side, Mark: mark})
 		}
 	}
 	return nil
@@ -173,11 +184,13 @@ func (s *Survey) checkChain(ctx context.Context, base Base, m *Mark) error {
 	return err
 }
 
-// BaseOf gives the latest base from which the marks lead to one. It is the zero Base if there is none.
+// BaseOf gives the latest base from which the marks lead to one. It is the zero Base if there is none, or if that is spoiled.
 func (s *Survey) BaseOf(ctx context.Context, m *Mark) (Base, error) {
 	for _, base := range slices.Backward(s.Bases) {
 		if base.Mark.Number > m.Number || base.Mark.Number < m.Since {
 			continue
+		} else if base.Spoiled {
+			break
 		}
 		for number := range s.spoiled {
 			if base.Mark.Number <= number && number <= m.Number {
@@ -219,6 +232,11 @@ func (s *Survey) Find(ctx context.Context, at time.Time, backup int) (t Target, 
 		bases := slices.DeleteFunc(slices.Clone(s.Bases), func(b Base) bool { return b.Mark.Number > t.Mark.Number || backup != 0 && b.Backup != backup })
 		if len(bases) > 0 && bases[len(bases)-1].Mark.Number >= t.Mark.Since {
 			t.Base = bases[len(bases)-1]
+			for _, base := range slices.Backward(bases) {
+				if t.Base.Spoiled && !base.Spoiled && base.Mark.Number >= t.Mark.Since {
+					t.Base = base
+				}
+			}
 			return t, s.checkChain(ctx, t.Base, t.Mark)
 		}
 		if backup != 0 {
