@@ -127,7 +127,7 @@ func (g *globals) archiveStatus() *cobra.Command {
 
 A span ends where marks are 20 s apart, or three intervals if that is more.
 AGE is that of its last, so the first is what a restore would lose now.
-It fails if nothing can be restored, or a mark is missing, or the shipper has found its log damaged.`
+It fails if nothing can be restored, or a mark is missing, or the shipper has found a base or the log damaged.`
 	place.add(cmd)
 	return cmd
 }

@@ -12,13 +12,29 @@ Ownership was inferred too, and [wrongly](../bugs/AR1-a-store-went-to-another-cl
 
 None but the last was built. A head lists the numbers and pins that exist, and the newest base's mark. Higher numbers are unfinished, so no
 prune has deleted one, and they can be followed until one is missing. Marks are followed likewise, in growing strides. Afterwards the
-head is asked for again: a next one means that a prune may have made a hole, and a missing one that the server calls everything missing.
+head is asked for again: a next one means that a prune may have made a hole.
 
 **Costs.** A head of some hundred bytes for each backup, for ever. A request for each backup at each look at the store, 16 at a time, and
 three more for each mark. Where lists are short, `archive status` asks for each unlisted mark, which is 120,000 in a default week.
 
 **What is left.** The first head of an older store is made from lists and from asking upwards from 1, so a list that is empty just then
 can hide that store's backups from it. Later heads add whatever later lists show. Objects that no list ever shows are never pruned.
+
+## Absences
+
+The first design asked for the head after a look, and believed the look if the head was there. That was wrong: a stopping SeaweedFS
+[denies two or three requests](../bugs/TF1-TF2-TF4-absences-of-a-stopping-server.md), and the restarted one then shows the head.
+
+| option | verdict |
+|---|---|
+| Ask twice | Two denials in a row were seen. |
+| Begin a look again if one of its requests was repeated | A volume that comes back, or a gateway that holds requests, shows no repeat. |
+| Have each command check what it concludes | Three commands had already got that wrong, each in its own way. |
+| **Ask, read an object that is known, and ask again** | One outage cannot cover both questions and spare the object between them. |
+
+Only the last was built, as `catalog.Witnessed`, which the command line puts around each store. An absence or an empty list now costs three
+requests in place of one, and a command that finds no witness fails. It does not help against a store that denies one object twice while it
+serves others, or against an outage from a command's first request on, where the store passes for empty.
 
 ## Signs of life
 

@@ -460,6 +460,18 @@ func TestAStorePassesOnlyByAdoptionAndOnlyToARestoredCluster(t *testing.T) {
 	}
 }
 
+func TestADamagedAdoptionGivesTheStoreToNobody(t *testing.T) {
+	m, heir := withFour(t), &api.Layout{ClusterId: "new", RestoredFrom: 7}
+	check(t, errorOf(Adopt(t.Context(), m, heir)))
+	head, err := ReadHead(t.Context(), m)
+	check(t, err)
+	m.objects[nameOfHead(head.Number)] = held{data: []byte("rot")}
+	if err := take(m, "old"); !errors.Is(err, errNoOwner) {
+		t.Fatalf("a backup of the former owner gives %v", err)
+	}
+	check(t, verify(m, 0), errorOf(Adopt(t.Context(), m, heir)), errorOf(takeAs(m, heir, 8, "old")))
+}
+
 // tampered passes each list through a function.
 type tampered struct {
 	memory

@@ -24,6 +24,7 @@ var (
 
 	// ErrStranger is about a cluster that a store is not for.
 	ErrStranger = errors.New(`give each cluster a prefix of its own, or pass the store to one that was restored with "keelson backup adopt"`)
+	errNoOwner  = errors.New(`has a damaged head, so it is unknown whose it is: run "keelson backup adopt" against its cluster`)
 	errRacing   = errors.New("other commands keep changing the store: try again")
 )
 
@@ -42,6 +43,9 @@ type Head struct {
 	Pins []Pin `json:"pins,omitempty"`
 	// Mark is that of the newest base. No prune deletes it or a later one.
 	Mark int `json:"mark,omitempty"`
+
+	// unread counts the damaged heads that this one stands in for.
+	unread int
 }
 
 func nameOfHead(number int) string { return fmt.Sprintf("%s/%010d", headsGroup, number) }
@@ -70,7 +74,7 @@ func ReadHead(ctx context.Context, store objects.Store) (Head, error) {
 	}
 	for number := newest; number > 0; number-- {
 		if h, err := readHead(ctx, store, number); !errors.Is(err, archive.ErrDamaged) {
-			h.Number = newest
+			h.Number, h.unread = newest, newest-number
 			return h, err
 		}
 	}
@@ -90,7 +94,7 @@ func readHead(ctx context.Context, store objects.Store, number int) (h Head, _ e
 
 // HasOwnedSince tells whether a cluster has the store, or has written a head since the backup with a number was begun.
 func (h Head) HasOwnedSince(ctx context.Context, store objects.Store, cluster string, backup int) (bool, error) {
-	if h.Cluster == cluster {
+	if h.Cluster == cluster && h.unread == 0 {
 		return true, nil
 	}
 	for number := h.Number; number > 0; number-- {
@@ -130,7 +134,7 @@ func Owner(ctx context.Context, store objects.Store) (string, error) {
 // owner goes by the newest backup in a store from before there were heads.
 func (c contents) owner(ctx context.Context, store objects.Store) (string, error) {
 	if c.head.Cluster != "" {
-		return c.head.Cluster, nil
+		return c.head.Cluster, c.checkUnread(ctx, store)
 	}
 	for b, err := range backupsOf(ctx, store, c.entries) {
 		if err == nil {
@@ -140,6 +144,25 @@ func (c contents) owner(ctx context.Context, store objects.Store) (string, error
 		}
 	}
 	return "", nil
+}
+
+// checkUnread fails if a damaged head may have been an adoption. It was none if each has come with the end of a backup.
+func (c contents) checkUnread(ctx context.Context, store objects.Store) error {
+	left := c.head.unread
+	if left == 0 {
+		return nil
+	}
+	for b, err := range backupsOf(ctx, store, c.entries) {
+		if err != nil && !errors.Is(err, archive.ErrDamaged) {
+			return err
+		} else if err == nil && b.Number > c.head.newestBackup() {
+			left--
+		}
+	}
+	if left > 0 {
+		return fmt.Errorf("%s %w", store, errNoOwner)
+	}
+	return nil
 }
 
 // Stranger is the error for a cluster that is not a store's owner.
@@ -169,7 +192,7 @@ func Claim(ctx context.Context, store objects.Store, cluster string) (Head, erro
 // or none at all. Otherwise an empty cluster that was founded by mistake could push out the backups of the real one.
 func Adopt(ctx context.Context, store objects.Store, layout *api.Layout) (former string, err error) {
 	_, err = writeHead(ctx, store, layout.ClusterId, func(c contents) (_ bool, err error) {
-		if former, err = c.owner(ctx, store); err != nil {
+		if former, err = c.owner(ctx, store); err != nil && !errors.Is(err, errNoOwner) {
 			return false, err
 		} else if former == "" {
 			return false, ErrNothing(store)
@@ -186,7 +209,7 @@ func Adopt(ctx context.Context, store objects.Store, layout *api.Layout) (former
 		if isAlien && layout.RestoredFrom == 0 {
 			return false, fmt.Errorf("%s has the backups of cluster %s, and %s was not restored from any: give it a prefix of its own", store, former, layout.ClusterId)
 		}
-		return c.head.Cluster != layout.ClusterId, objects.Found(ctx, store)
+		return c.head.Cluster != layout.ClusterId || c.head.unread > 0, objects.Found(ctx, store)
 	})
 	return former, err
 }
