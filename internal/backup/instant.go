@@ -34,6 +34,9 @@ func (j Job) giveUp(format string, args ...any) error {
 
 // findInstant gives the newest mark or backup up to At.
 func (j Job) findInstant(ctx context.Context) (instant, error) {
+	if err := catalog.FindWitness(ctx, j.Store); err != nil {
+		return instant{}, err
+	}
 	if j.Number != 0 && j.At.IsZero() {
 		return instant{backup: j.Number}, j.checkBareBase(ctx)
 	}

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -46,15 +47,17 @@ func (s stopping) Read(ctx context.Context, name string, offset int64, into []by
 	return s.now().Read(ctx, name, offset, into)
 }
 
-// atEachRead runs a command with an outage of a seeded length from each of its reads on, until it has ended before the outage.
+// atEachRead runs a command with an outage of a seeded length from each of its reads on, and with one from its start up to each.
 func atEachRead(t *testing.T, store objects.Store, command func(objects.Store)) {
 	lengths, empty := newDice(0, 0), objects.Folder(t.TempDir())
 	for from, reached := int64(0), true; reached; from++ {
-		away := stopping{store, empty, new(atomic.Int64), from, 1 << lengths.roll(5)}
-		if command(catalog.Witnessed(away)); t.Failed() {
-			t.Fatalf("the outage was of %d reads after %d", away.length, from)
+		for _, outage := range [][2]int64{{0, from}, {from, 1 << lengths.roll(5)}} {
+			away := stopping{store, empty, new(atomic.Int64), outage[0], outage[1]}
+			if command(catalog.Witnessed(away)); t.Failed() {
+				t.Fatalf("the outage was of %d reads after %d", away.length, away.from)
+			}
+			reached = away.reads.Load() > from
 		}
-		reached = away.reads.Load() > from
 	}
 }
 
@@ -115,6 +118,19 @@ func TestAnOutageAtAnyReadHidesNothingAndDeletesNothing(t *testing.T) {
 		atEachRead(t, store, func(store objects.Store) {
 			if got, err := describe(t.Context(), store); err == nil && got != "" && got != wanted {
 				t.Errorf("the archive is %s, and not %s", got, wanted)
+			}
+		})
+		tooLate := time.Now().Add(time.Hour) // So the restore says what it would take, and founds nothing.
+		restore := func(store objects.Store) error {
+			return errorOf(backup.Job{Store: store, At: tooLate}.Restore(t.Context(), nil, 0))
+		}
+		loss := restore(store)
+		if !errors.As(loss, new(backup.LossError)) {
+			t.Fatal(loss)
+		}
+		atEachRead(t, store, func(store objects.Store) {
+			if err := restore(store); errors.As(err, new(backup.LossError)) && err.Error() != loss.Error() {
+				t.Errorf("the restore says %q, and not %q", err, loss)
 			}
 		})
 		atEachRead(t, undeletable{store, t}, func(store objects.Store) { _, _ = pruning.Run(t.Context(), store) })

@@ -35,6 +35,7 @@ The first design asked for the head after a look, and believed the look if the h
 Only the last was built, as `catalog.Witnessed`, which the command line puts around each store. An absence or an empty list now costs three
 requests in place of one, and a command that finds no witness fails. It does not help against a store that denies one object twice while it
 serves others, or against an outage from a command's first request on, where the store passes for empty.
+The test with an outage at each read showed that such an outage can end within a look. So a look that finds marks and no head is repeated, and a restore first requires something to be there.
 
 ## Signs of life
 

@@ -28,6 +28,15 @@ func Witnessed(store objects.Store) objects.Store {
 	return w
 }
 
+// FindWitness fails for a store that looks empty. It comes first in a command that would go on after such a look, to one that may find more.
+func FindWitness(ctx context.Context, store objects.Store) error {
+	c, err := readContents(ctx, store)
+	if err == nil && c.isNothing() {
+		return fmt.Errorf("%s %w", store, ErrNoBackup)
+	}
+	return err
+}
+
 type witnessed struct {
 	objects.Store
 
@@ -86,14 +95,14 @@ func (w *witnessed) ask(ctx context.Context, request func() error) error {
 	if err := request(); !errors.Is(err, objects.ErrMissing) {
 		return err
 	}
-	if err := w.findWitness(ctx); err != nil {
+	if err := w.confirmPresence(ctx); err != nil {
 		return err
 	}
 	return request()
 }
 
-// findWitness also takes the first head, which a store still has after an older copy of it was put back.
-func (w *witnessed) findWitness(ctx context.Context) error {
+// confirmPresence also takes the first head, which a store still has after an older copy of it was put back.
+func (w *witnessed) confirmPresence(ctx context.Context) error {
 	w.mu.Lock()
 	witness := w.witness
 	w.mu.Unlock()

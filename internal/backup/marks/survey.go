@@ -48,7 +48,15 @@ func (s *Survey) soundBases() []Base {
 }
 
 // Look reads the records and the marks of the bases, and follows the marks to their end.
-func Look(ctx context.Context, store objects.Store) (_ *Survey, err error) {
+func Look(ctx context.Context, store objects.Store) (*Survey, error) {
+	s, err := lookOnce(ctx, store)
+	if err == nil && s.Head.Number == 0 && s.Newest > 0 { // The store may have been away at first, before anything could bear witness.
+		return lookOnce(ctx, store)
+	}
+	return s, err
+}
+
+func lookOnce(ctx context.Context, store objects.Store) (_ *Survey, err error) {
 	s := &Survey{store: store, sizes: map[int]int64{}, spoiled: map[int]bool{}, damagedBases: map[int]error{}}
 	if s.Head, s.pins, err = catalog.ReadPinned(ctx, store); err != nil {
 		return nil, err
