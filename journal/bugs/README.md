@@ -704,6 +704,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [PB12](PB12-beneath-a-mount.md) | The shipper wrote beneath a mount that had gone. |
 | [AR6](AR6-fresh-but-not-restorable.md) | An archive looked fresh and could not be restored. |
 | [PB11](PB11-a-restore-went-back-silently.md) | A restore went back further than it said. |
+| [TF1, TF2, TF4](TF1-TF2-TF4-absences-of-a-stopping-server.md) | Commands believed a stopping server's absences. |
+| [TF7](TF7-a-drills-backup-outranked-newer-marks.md) | A drill's backup outranked newer marks. |
+| [TF8](TF8-a-rotten-base-was-listed.md) | The status listed a base that was found rotten. |
+| [TF9](TF9-an-instant-early-in-a-gap.md) | An instant early in a gap needed no `--accept-loss`. |
 | [OP15](OP15-a-spare-deposed-the-shipper.md) | Shippers deposed each other, or waited in silence. |
 | [AR4](AR4-a-rewrite-kept-erased-data.md) | A rewritten backup kept erased records and deleted names. |
 | [PB14](PB14-settings-for-buckets.md) | AWS's settings were not read as people have them. |
