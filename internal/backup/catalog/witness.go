@@ -32,7 +32,7 @@ func Witnessed(store objects.Store) objects.Store {
 func FindWitness(ctx context.Context, store objects.Store) error {
 	c, err := readContents(ctx, store)
 	if err == nil && c.isNothing() {
-		return fmt.Errorf("%s %w", store, ErrNoBackup)
+		return fmt.Errorf("%s %w, and has no archive with a whole base: check the address", store, ErrNoBackup)
 	}
 	return err
 }
