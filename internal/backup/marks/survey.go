@@ -39,10 +39,24 @@ type Survey struct {
 type Base struct {
 	Backup, Side int
 	Mark         *Mark
+	// Spoiled is set if a shipper has found it damaged. Only a restore that has no other, or is told to, still tries it.
+	Spoiled bool
+}
+
+func (s *Survey) soundBases() []Base {
+	return slices.DeleteFunc(slices.Clone(s.Bases), func(b Base) bool { return b.Spoiled })
 }
 
 // Look reads the records and the marks of the bases, and follows the marks to their end.
-func Look(ctx context.Context, store objects.Store) (_ *Survey, err error) {
+func Look(ctx context.Context, store objects.Store) (*Survey, error) {
+	s, err := lookOnce(ctx, store)
+	if err == nil && s.Head.Number == 0 && s.Newest > 0 { // The store may have been away at first, before anything could bear witness.
+		return lookOnce(ctx, store)
+	}
+	return s, err
+}
+
+func lookOnce(ctx context.Context, store objects.Store) (_ *Survey, err error) {
 	s := &Survey{store: store, sizes: map[int]int64{}, spoiled: map[int]bool{}, damagedBases: map[int]error{}}
 	if s.Head, s.pins, err = catalog.ReadPinned(ctx, store); err != nil {
 		return nil, err
@@ -58,9 +72,10 @@ func Look(ctx context.Context, store objects.Store) (_ *Survey, err error) {
 	if err := s.findUnpinned(ctx); err != nil {
 		return nil, err
 	}
-	// What was missing is so only if the store still has its head.
-	if _, err := s.Head.IsNewest(ctx, store); err != nil {
-		return nil, err
+	for i, base := range s.Bases {
+		if s.Bases[i].Spoiled, err = objects.Exists(ctx, store, nameOf(base.Mark.Number)+rottenSuffix); err != nil {
+			return nil, err
+		}
 	}
 	return s, nil
 }
@@ -107,7 +122,7 @@ func (s *Survey) addBase(ctx context.Context, pin catalog.Pinned) error {
 		}
 		return unknown
 	case mark != nil && mark.Manifest.Backup == pin.Whole.Manifest.Backup: // A shipper that has failed may leave a pin whose numbers others take.
-		s.Bases = append(s.Bases, Base{pin.Backup, pin.Whole.Side, mark})
+		s.Bases = append(s.Bases, Base{Backup: pin.Backup, Side: pin.Whole.Side, Mark: mark})
 	}
 	return err
 }
@@ -131,7 +146,7 @@ func (s *Survey) findUnpinned(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if mark != nil && mark.Manifest.Backup == b.Manifest.Backup {
-			s.Bases = slices.Insert(s.Bases, pinned, Base{b.Number, b.Side, mark})
+			s.Bases = slices.Insert(s.Bases, pinned, Base{Backup: b.Number, Side: b.Side, Mark: mark})
 		}
 	}
 	return nil
@@ -177,11 +192,13 @@ func (s *Survey) checkChain(ctx context.Context, base Base, m *Mark) error {
 	return err
 }
 
-// BaseOf gives the latest base from which the marks lead to one. It is the zero Base if there is none.
+// BaseOf gives the latest base from which the marks lead to one. It is the zero Base if there is none, or if that is spoiled.
 func (s *Survey) BaseOf(ctx context.Context, m *Mark) (Base, error) {
 	for _, base := range slices.Backward(s.Bases) {
 		if base.Mark.Number > m.Number || base.Mark.Number < m.Since {
 			continue
+		} else if base.Spoiled {
+			break
 		}
 		for number := range s.spoiled {
 			if base.Mark.Number <= number && number <= m.Number {
@@ -223,6 +240,11 @@ func (s *Survey) Find(ctx context.Context, at time.Time, backup int) (t Target, 
 		bases := slices.DeleteFunc(slices.Clone(s.Bases), func(b Base) bool { return b.Mark.Number > t.Mark.Number || backup != 0 && b.Backup != backup })
 		if len(bases) > 0 && bases[len(bases)-1].Mark.Number >= t.Mark.Since {
 			t.Base = bases[len(bases)-1]
+			for _, base := range slices.Backward(bases) {
+				if t.Base.Spoiled && !base.Spoiled && base.Mark.Number >= t.Mark.Since {
+					t.Base = base
+				}
+			}
 			return t, s.checkChain(ctx, t.Base, t.Mark)
 		}
 		if backup != 0 {
