@@ -2,21 +2,33 @@ package placement
 
 import "slices"
 
-// Any other move ends with a new copy, which is checked as it is sent. One to fewer replicas makes none, so it must not
+// A group gives up no replica, not even a lost one, while it is in doubt that those which stay are sound.
+//
+// Most moves end with a new copy, which is checked as it is sent. One to fewer replicas makes none, so it must not
 // count on a copy that may have rotted since it was last read, nor go on once the group would be left with too few.
+// No checksum tells which side of a tie of digests is right, so there every move waits.
 
 // Replica names one of a partition's.
 type Replica struct{ Partition, Node uint32 }
 
-// lower has g give up some replicas, once the others have been read whole. One that is not well is not counted on.
+// isTied is true while g's replicas disagree on their state.
+func (g *group) isTied() bool {
+	return slices.ContainsFunc(g.members, func(n *node) bool { return n.replica(g.Id).Disagrees() })
+}
+
+// lower has g give up some replicas, once the others that are well have been read whole, if they are as many as g should have.
 func (r *round) lower(g *group, dropped []*node) {
-	before := len(r.Unread)
+	before, well := len(r.Unread), 0
 	for _, n := range g.members {
-		if stays := (Replica{g.Id, n.Id}); !slices.Contains(dropped, n) && g.well(n) && !r.read[stays] {
+		if slices.Contains(dropped, n) || !g.well(n) {
+			continue
+		}
+		well++
+		if stays := (Replica{g.Id, n.Id}); !r.read[stays] {
 			r.Unread = append(r.Unread, stays)
 		}
 	}
-	if len(r.Unread) == before {
+	if len(r.Unread) == before && well >= int(r.layout.Replicas) {
 		r.move(g, "it has too many replicas", dropped, nil)
 	}
 }

@@ -73,3 +73,44 @@ func TestALoweringThatIsTakenBackKeepsTheReplicasThatWereLeaving(t *testing.T) {
 		t.Fatalf("it had nodes %v, and is now %v", had, next)
 	}
 }
+
+func TestALoweringKeepsALostReplicaWhileTooFewOthersAreSound(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ from, to, rotten uint32 }{{3, 1, 2}, {5, 3, 2}} {
+		w := newWorld(t, 1, int(c.from), inZones(int(c.from), 0)...)
+		w.rotten, w.down[c.from] = map[placement.Replica]bool{}, true
+		for id := range c.rotten {
+			w.rotten[placement.Replica{Partition: 1, Node: id + 1}] = true
+		}
+		w.must(placement.SetReplicas(w.layout, c.to))
+		if w.settle(patient); !w.node(c.from).Lost || len(w.layout.Partition(1).Nodes) != int(c.from) {
+			t.Fatalf("%v: %q", c, w.notes)
+		}
+		clear(w.rotten)
+		w.settle(patient)
+		w.requireDone()
+	}
+}
+
+func TestNoReplicaGoesWhileTheyDisagree(t *testing.T) {
+	t.Parallel()
+	for name, cause := range map[string]func(w *world, node uint32){
+		"a drain":    func(w *world, node uint32) { w.must(w.setDuty(node, api.Duty_DUTY_DRAIN)) },
+		"a loss":     func(w *world, node uint32) { w.down[node] = true },
+		"a lowering": func(w *world, node uint32) { w.down[node] = true; w.must(placement.SetReplicas(w.layout, 1)) },
+		"new zones":  func(w *world, _ uint32) { w.join("b", "c") },
+	} {
+		w := newWorld(t, 1, 3, "a", "a", "a", "a")
+		w.tied = map[uint32]bool{1: true}
+		had := slices.Clone(w.layout.Partition(1).Nodes)
+		cause(w, had[2])
+		if w.settle(patient); !slices.Equal(w.layout.Partition(1).Nodes, had) {
+			t.Fatalf("%s: %q", name, w.notes)
+		}
+		clear(w.tied)
+		w.settle(patient)
+		if w.requireDone(); slices.Equal(w.layout.Partition(1).Nodes, had) {
+			t.Fatalf("%s calls for no move", name)
+		}
+	}
+}

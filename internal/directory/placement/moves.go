@@ -91,8 +91,9 @@ func (r *round) repair() {
 
 // broken is a node whose replica is of no use, and either is not wanted or has stalled. Replacing it cannot
 // weaken the group, so that need not wait for the others to be well, nor for a move or split that it holds up.
+// In a tie there is none, since any replica may be the only right one.
 func (g *group) broken(replicas uint32) *node {
-	if g.leader == nil || g.Splitting || g.report.SlotEnd != g.SlotEnd {
+	if g.leader == nil || g.Splitting || g.report.SlotEnd != g.SlotEnd || g.isTied() {
 		return nil
 	}
 	for _, n := range g.members {

@@ -380,6 +380,8 @@ func TestOperationsSayWhatTheyWaitFor(t *testing.T) {
 	expect("replicas 1 | 0 of 3 groups done | a scrub of the replicas of partition 1 that are to stay")
 	w.settle(patient)
 	expect()
+	w.must(placement.SetReplicas(w.layout, 3))
+	expect("replicas 3 | 0 of 3 groups done | its turn")
 }
 
 func BenchmarkDecideForAThousandNodes(b *testing.B) {

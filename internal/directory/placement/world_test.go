@@ -37,6 +37,8 @@ type world struct {
 	full map[uint32]bool
 	// asked has the replicas that the planner has called unread. Each passes its scrub after a while, unless it is rotten.
 	asked, rotten map[placement.Replica]bool
+	// tied partitions have voters that disagree on their state.
+	tied map[uint32]bool
 	// spare is the room that some nodes have with no replica.
 	spare map[uint32]int64
 	// uselessMs is, by node and partition, for how long in all a status has shown no voter or a layout that is too old.
@@ -277,6 +279,9 @@ func (w *world) replica(partition uint32, g *group, node uint32) *api.ReplicaSta
 	if g.leader == node {
 		r.Role = "leader"
 	}
+	if w.tied[partition] && r.TakesPart() {
+		r.Problem = "at index 7, the state differs from that of nodes [3]"
+	}
 	if this := (placement.Replica{Partition: partition, Node: node}); w.rotten[this] && w.asked[this] {
 		r.Damage, r.Problem = "rot", "rot"
 	}
@@ -332,12 +337,25 @@ func (w *world) check(next *api.Layout) {
 			require(p.Placed == old.Placed, "%v says that its nodes changed", p)
 		case isCalledOff(old, p):
 			require(p.Placed == next.Version, "%v does not say that its nodes changed", p)
+			for _, id := range p.Nodes[len(old.Nodes):] {
+				require(!nodes[id].Lost && (nodes[id].Duty == api.Duty_DUTY_HOST || w.saysItVotes(id, p.Id)), "%v goes back to an unwanted node", p)
+			}
+			isShort := len(old.Nodes) < int(next.Replicas) || len(old.Nodes) == int(next.Replicas) &&
+				slices.ContainsFunc(old.Nodes, func(id uint32) bool { return w.isOutOfOrder(id, p.Id) || nodes[id].Lost })
+			require(isShort, "%v takes nodes back, though enough would stay", p)
+			require(!p.Splitting && (p.OtherHalf == 0 || old.Resizing), "%v moves while it is split", p)
 		default:
 			w.moves++
+			sound := 0
 			for _, id := range p.Nodes {
 				read := w.planner.Read[placement.Replica{Partition: p.Id, Node: id}]
 				require(len(p.Nodes) >= len(old.Nodes) || read || !w.saysItVotes(id, p.Id), "%v counts on node %d, which has not been read", p, id)
+				if read && w.saysItVotes(id, p.Id) {
+					sound++
+				}
 			}
+			require(len(p.Nodes) >= len(old.Nodes) || sound >= int(next.Replicas), "%v gives up a replica, though only %d that stay are sound", p, sound)
+			require(!w.tied[p.Id], "%v moves while its replicas disagree", p)
 			for _, id := range old.Leaving {
 				isKept := slices.Contains(p.Nodes, id) || len(p.Nodes) >= int(next.Replicas) || len(old.Leaving) <= len(old.Arriving)
 				require(isKept || nodes[id].Lost || !w.saysItVotes(id, p.Id), "%v has too few replicas, and gives up that of node %d", p, id)

@@ -378,7 +378,7 @@ var bugs = []bug{
 		{"internal/core/replica/fetch_room.go", "return !group.holds(f, name, files)", "return !group.holds(f, name, files) && false"},
 	}},
 	{"lowering-reads-nothing", []edit{
-		{"internal/directory/placement/lower.go", "if len(r.Unread) == before {", "if len(r.Unread) >= before {"},
+		{"internal/directory/placement/lower.go", "if len(r.Unread) == before &&", "if len(r.Unread) >= before &&"},
 	}},
 	{"lowering-is-never-called-off", []edit{
 		{"internal/directory/placement/lower.go", "if len(back) == 0 ||", "if len(back) >= 0 ||"},
