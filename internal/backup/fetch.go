@@ -81,7 +81,7 @@ func (f *fetch) run(ctx context.Context) (err error) {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case replica.IsDamage(err):
-			err = fmt.Errorf("%s: its files are damaged, so empty its folder and let it rebuild: %w", f.source, err)
+			err = fmt.Errorf("%s: its files are damaged: keep its folder, and see `keelson cluster status`: %w", f.source, err)
 			f.ruleOut(f.source, err)
 		case !isNodeError(err) || transfers == maxTransfers:
 			return fmt.Errorf("partition %d: %w", f.copy.Partition, err)
