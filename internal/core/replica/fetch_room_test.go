@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,24 @@ func TestADamagedFolderMakesWayForASnapshotOnlyIfThatThenFits(t *testing.T) {
 	g.cramp(3, "damaged-")
 	g.start(3)
 	g.settle()
+}
+
+func TestAFolderWithoutALogMakesWayIfItsStateIsFromAfterAVouch(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.vouchWithoutNode1(func() { g.write(1) })
+	g.start(1)
+	g.settle()
+	g.write(1500)
+	g.settle()
+	g.Run(3 * time.Minute) // for a flush
+	g.kill(2)
+	g.flipLogManifest(2)
+	g.cramp(2, "damaged-")
+	g.start(2)
+	g.settle()
+	if kept := slices.Concat(g.files(2, "damaged-"), g.files(2, "diverged-")); len(kept) > 0 {
+		t.Fatalf("it keeps %v", kept)
+	}
 }
 
 func TestADamagedFolderThatAVouchGaveUpMakesNoWay(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
@@ -26,11 +27,14 @@ type Served struct {
 // holds is true if no override separates the group from a member's folder, and both have their era from the same vouch.
 func (s Served) holds(f folder, name string, files *store.FileCache) bool {
 	terms, index := raftlog.KnownTerms(f.fs, f.path(name, logName))
-	end := position{terms[len(terms)-1], index}
+	end, peek := position{terms[len(terms)-1], index}, sync.OnceValue(func() *replicapb.State { return f.peekState(name, files) })
+	if end == (position{}) && peek() != nil { // The log says nothing, but the state may still say which history it is from.
+		end = positionOf(peek().Applied)
+	}
 	if covered := s.covers(end); !covered || s.EraStart == 0 {
 		return covered
 	}
-	state := f.peekState(name, files)
+	state := peek()
 	if state == nil {
 		return end.term >= s.EraStart
 	} else if eraOf(state.Applied.GetTerm()) == eraOf(end.term) {
@@ -61,7 +65,7 @@ func (s Served) covers(end position) bool {
 	return s.Term != 0 && eraOf(end.term) == eraOf(s.Term) && end.index/LeapSize == s.Index/LeapSize
 }
 
-// keepUnlessCovered judges one member's folder. One whose log cannot be read is covered only by a group that was never overridden.
+// keepUnlessCovered judges one member's folder. One of which nothing can be read is covered only by a group that was never overridden.
 func (cfg *Config) keepUnlessCovered(name string, group Served) (kept bool, _ error) {
 	f := folder{cfg.FS, cfg.Dir}
 	if group.holds(f, name, cfg.Store.FileCache) {
