@@ -8,7 +8,7 @@ func (r *Replica) recompute(cause error) (mended bool) {
 	if !store.IsDamage(cause) || r.stateDir == "" || !r.RecomputeCheck()() {
 		return false
 	}
-	if err := store.Recompute(r.cfg.FS, r.stateDir, r.cfg.Store.FileCache); err != nil {
+	if err := store.Recompute(r.cfg.FS, r.stateDir, r.cfg.Store); err != nil {
 		r.logger.Error("the saved catalog and filters cannot be recomputed", "error", err)
 		return false
 	}

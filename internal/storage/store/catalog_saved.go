@@ -94,8 +94,11 @@ func (d *disk) saveCatalog(b *pebble.Batch, changes *catalogChanges, mayFold boo
 		s.nextFold++
 	}
 	s.credit = min(s.credit, maxFoldsPerCommit*price())
-	head := append(append([]byte{id.table}, id.secret[:]...), s.nextFold)
-	return b.Set(catalogKey, binary.BigEndian.AppendUint64(head, s.lastRow), nil)
+	return b.Set(catalogKey, catalogHead(id, s), nil)
+}
+
+func catalogHead(id *shelfID, s *savedCatalog) []byte {
+	return binary.BigEndian.AppendUint64(append(append([]byte{id.table}, id.secret[:]...), s.nextFold), s.lastRow)
 }
 
 // fold replaces a shard's durable rows with one image. The changes in the batch itself come after that.

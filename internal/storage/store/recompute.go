@@ -1,12 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,7 +24,7 @@ var ownSpan = pebble.KeyRange{Start: tableStart(ownTable), End: segmentKeys}
 // recomputeBytes bounds the memory for the catalog's entries. A larger catalog takes several passes over the locators.
 const recomputeBytes = 32 << 20
 
-// CanRecompute tells whether a store's own rows are damaged, while all can be read that Recompute needs. It writes nothing.
+// CanRecompute tells whether a store's own rows or their files are damaged, while all can be read that Recompute needs. It writes nothing.
 func CanRecompute(fs vfs.FS, dir string, files *FileCache) bool {
 	d, err := openToRead(files.counting(fs), dir, files)
 	if err != nil {
@@ -32,12 +32,69 @@ func CanRecompute(fs vfs.FS, dir string, files *FileCache) bool {
 	}
 	defer d.db.Close()
 	nothing := func(_, _ []byte) error { return nil }
-	return IsDamage(d.eachRow(ownSpan.Start, ownSpan.End, nothing)) && d.ownRows(recomputeBytes, nothing) == nil
+	if !IsDamage(d.eachRow(ownSpan.Start, ownSpan.End, nothing)) {
+		// A file also keeps values that have been replaced. But if it has other tables' rows, the damage may be in one of those.
+		suspects := d.filesWithOwnRows()
+		isDamaged := func(name string) bool { return IsDamage(VerifyAlone(d.fs, d.fs.PathJoin(dir, name))) }
+		if !slices.ContainsFunc(slices.Sorted(maps.Keys(suspects)), isDamaged) {
+			return false
+		}
+		if first, err := d.firstTableIn(suspects); err != nil || first != ownTable && d.eachRow(tableStart(first), ownSpan.Start, nothing) != nil {
+			return false
+		}
+	}
+	id, err := d.findShelf(true)
+	return err == nil && d.ownRows(id, recomputeBytes, nothing) == nil
+}
+
+// findShelf gives nil for a store that has none. If the catalog's head is damaged, the locators name the table, and any secret will do.
+func (d *disk) findShelf(repeatable bool) (*shelfID, error) {
+	damage := d.openCatalog()
+	if !IsDamage(damage) {
+		return d.catalog.id.Load(), damage
+	}
+	if _, err := d.readStamp(0); err != nil {
+		return nil, err
+	}
+	errShelved := errors.New("a row is on the shelf")
+	for table, of := range d.segments.shapes {
+		if of != singleRows { // Any other's values may only look like locators.
+			continue
+		}
+		err := d.eachRow(tableStart(table), tableStart(table+1), func(key, value []byte) error {
+			segment, err := shelvedIn(key, value)
+			if segment != 0 {
+				return errShelved
+			}
+			return err
+		})
+		if errors.Is(err, errShelved) {
+			return newShelfID(byte(table), repeatable), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, damage
+}
+
+// shelfIn opens the store for itself, since one that has met damage writes no more.
+func shelfIn(fs vfs.FS, dir string, of Options) (*shelfID, error) {
+	d, err := openToRead(of.FileCache.counting(fs), dir, of.FileCache)
+	if err != nil {
+		return nil, err
+	}
+	defer d.db.Close()
+	return d.findShelf(of.Repeatable)
 }
 
 // Recompute saves the catalog of a closed store anew, and drops its saved filters, which are then built again. It changes no other row.
-func Recompute(fs vfs.FS, dir string, files *FileCache) (err error) {
+func Recompute(fs vfs.FS, dir string, of Options) (err error) {
+	files := of.FileCache
 	if _, err := checkBeforeOpening(fs, dir, files); err != nil {
+		return err
+	}
+	id, err := shelfIn(fs, dir, of)
+	if err != nil {
 		return err
 	}
 	g := newGuard(slog.New(slog.DiscardHandler))
@@ -56,7 +113,7 @@ func Recompute(fs vfs.FS, dir string, files *FileCache) (err error) {
 	d.scheduler.need = d.compactionBytes
 	d.scheduler.seekTurn()
 	suspects := d.filesWithOwnRows()
-	if err := d.replaceOwnRows(segmentOptions(opts)); err != nil {
+	if err := d.replaceOwnRows(id, segmentOptions(opts)); err != nil {
 		return err
 	}
 	err = d.leaveFiles(suspects)
@@ -68,14 +125,14 @@ func (d *disk) filesWithOwnRows() map[string]bool {
 	return d.liveFiles(pebble.WithKeyRangeFilter(ownSpan.Start, ownSpan.End))
 }
 
-func (d *disk) replaceOwnRows(opts sstable.WriterOptions) error {
+func (d *disk) replaceOwnRows(id *shelfID, opts sstable.WriterOptions) error {
 	path := d.fs.PathJoin(d.dir, draftPrefix+"own"+tableSuffix)
 	file, err := d.fs.Create(path, compactionWrites)
 	if err != nil {
 		return err
 	}
 	out := sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts)
-	if err := errors.Join(d.ownRows(recomputeBytes, out.Set), out.Close()); err != nil {
+	if err := errors.Join(d.ownRows(id, recomputeBytes, out.Set), out.Close()); err != nil {
 		return err
 	}
 	_, err = d.db.IngestAndExcise(context.Background(), []string{path}, nil, nil, ownSpan)
@@ -83,17 +140,19 @@ func (d *disk) replaceOwnRows(opts sstable.WriterOptions) error {
 }
 
 // ownRows shows them in order. Those that nothing repeats are read singly, which stops at the newest file that has them.
-func (d *disk) ownRows(mostBytes int, visit func(key, value []byte) error) error {
-	if err := d.openCatalog(); err != nil {
-		return err
+func (d *disk) ownRows(id *shelfID, mostBytes int, visit func(key, value []byte) error) error {
+	if id != nil {
+		if err := visit(catalogKey, catalogHead(id, &savedCatalog{})); err != nil { // No rows of changes are left to count.
+			return err
+		}
+		if err := d.catalogImages(id, mostBytes, visit); err != nil {
+			return err
+		}
 	}
-	for _, key := range [][]byte{catalogKey, purgesKey, atRandomKey, stampKey} {
+	for _, key := range [][]byte{purgesKey, atRandomKey, stampKey} {
 		value, found, err := d.getRow(key)
 		if err == nil && found {
 			err = visit(key, value)
-		}
-		if err == nil && found && bytes.Equal(key, catalogKey) {
-			err = d.catalogImages(mostBytes, visit)
 		}
 		if err != nil {
 			return err
@@ -103,8 +162,7 @@ func (d *disk) ownRows(mostBytes int, visit func(key, value []byte) error) error
 }
 
 // catalogImages makes each shard's from the locators. A pass leaves its last shards to the next when it has too many entries.
-func (d *disk) catalogImages(mostBytes int, visit func(key, value []byte) error) error {
-	id := d.catalog.id.Load()
+func (d *disk) catalogImages(id *shelfID, mostBytes int, visit func(key, value []byte) error) error {
 	for from := 0; from < catalogShards; {
 		var images catalogChanges
 		end, size := catalogShards, 0
@@ -135,8 +193,8 @@ func (d *disk) catalogImages(mostBytes int, visit func(key, value []byte) error)
 	return nil
 }
 
-// leaveFiles rewrites the other tables' rows that still lie in some files. Only a small store mixes them with its own.
-func (d *disk) leaveFiles(names map[string]bool) error {
+// firstTableIn is ownTable if some files have the rows of no other.
+func (d *disk) firstTableIn(names map[string]bool) (int, error) {
 	levels, err := d.db.SSTables(pebble.WithKeyRangeFilter(tableStart(0), ownSpan.Start))
 	first := ownTable
 	for _, table := range slices.Concat(levels...) {
@@ -144,6 +202,12 @@ func (d *disk) leaveFiles(names map[string]bool) error {
 			first = min(first, int(table.Smallest.UserKey[0]))
 		}
 	}
+	return first, err
+}
+
+// leaveFiles rewrites the other tables' rows that still lie in some files. Only a small store mixes them with its own.
+func (d *disk) leaveFiles(names map[string]bool) error {
+	first, err := d.firstTableIn(names)
 	if err != nil || first == ownTable {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -64,7 +65,7 @@ func TestRotInTheSavedCatalogOrFiltersIsRecomputed(t *testing.T) {
 		}
 		mended, left := map[bool]int{}, 0
 		eachRot(t, intact, func(fs *vfs.MemFS, path string) {
-			if !CanRecompute(fs, dir, nil) || Recompute(fs, dir, nil) != nil {
+			if !CanRecompute(fs, dir, nil) || Recompute(fs, dir, Options{}) != nil {
 				if left++; !IsDamage(Verify(fs, dir)) {
 					t.Errorf("rot in %s is neither mended nor found", path)
 				}
@@ -76,6 +77,71 @@ func TestRotInTheSavedCatalogOrFiltersIsRecomputed(t *testing.T) {
 		})
 		if mended[false] < 6 || mended[true] == 0 || left == 0 {
 			t.Errorf("it has mended %d tables and %d blob files, and left %d", mended[false], mended[true], left)
+		}
+	}
+}
+
+func TestRotInTheHeadOfTheCatalogIsRecomputed(t *testing.T) {
+	t.Parallel()
+	intact, want := withOwnRows(t, 0)
+	heads := 0
+	eachRot(t, intact, func(fs *vfs.MemFS, path string) {
+		d, err := openToRead(fs, dir, nil)
+		succeed(t, err)
+		_, stampErr := d.readStamp(0)
+		isHead := IsDamage(d.openCatalog()) && stampErr == nil
+		if _ = d.db.Close(); !isHead {
+			return
+		}
+		if heads++; !CanRecompute(fs, dir, nil) {
+			t.Fatalf("rot in %s is left", path)
+		}
+		succeed(t, Recompute(fs, dir, Options{}))
+		succeed(t, Verify(fs, dir))
+		succeed(t, readAll(fs, want))
+	})
+	if heads == 0 {
+		t.Error("no rot has met the head")
+	}
+}
+
+// Only a check of whole files meets such rot.
+func TestRotInOwnRowsThatHaveBeenReplacedIsRecomputed(t *testing.T) {
+	t.Parallel()
+	for _, smallBytes := range []int{0, 1 << 30} {
+		intact, _ := withOwnRows(t, smallBytes)
+		s, err := Open(intact, dir, Options{Repeatable: true, MinSegmentBytes: 1, SmallBytes: smallBytes})
+		succeed(t, err)
+		for _, pieces := range []string{"ab", "a"} { // Piece b keeps the first blob file alive.
+			for _, piece := range []byte(pieces) {
+				succeed(t, s.disk.db.Set([]byte{ownTable, 'd', piece}, noise(int(piece), 16_000), pebble.NoSync))
+			}
+			succeed(t, s.disk.flushMemtables())
+		}
+		want, outdated := state{contents(s), s.Digest()}, 0
+		succeed(t, s.Close())
+		eachRot(t, intact, func(fs *vfs.MemFS, path string) {
+			if !strings.HasSuffix(path, blobSuffix) {
+				return
+			}
+			d, err := openToRead(fs, dir, nil)
+			succeed(t, err)
+			err = d.eachRow(tableStart(0), ownSpan.End, func(_, _ []byte) error { return nil })
+			_ = d.db.Close() // It may repeat the damage.
+			switch can := CanRecompute(fs, dir, nil); {
+			case err == nil && !can:
+				t.Fatalf("rot in %s is left", path)
+			case can: // A replica stops for this, so it must not be in vain.
+				succeed(t, Recompute(fs, dir, Options{}))
+				succeed(t, Verify(fs, dir))
+				succeed(t, readAll(fs, want))
+			}
+			if err == nil {
+				outdated++
+			}
+		})
+		if outdated == 0 {
+			t.Error("no rot has met a value that was replaced")
 		}
 	}
 }
@@ -96,7 +162,7 @@ func TestAPowerCutWhileRecomputingLosesNoRow(t *testing.T) {
 			crashes = append(crashes, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(crashes) % 2), RNG: random}))
 		}
 		return nil
-	})), dir, nil))
+	})), dir, Options{Repeatable: true}))
 	for _, crashed := range append(crashes, fs.CrashClone(vfs.CrashCloneCfg{})) {
 		s := open(t, crashed, dir)
 		if s.Digest() != want.digest {
@@ -113,8 +179,10 @@ func TestACatalogIsRecomputedInPassesIfItIsLarge(t *testing.T) {
 	d, err := openToRead(fs, dir, nil)
 	succeed(t, err)
 	defer d.db.Close()
+	id, err := d.findShelf(true)
+	succeed(t, err)
 	rowsWithin := func(bytes int) (all []string) {
-		succeed(t, d.ownRows(bytes, func(key, value []byte) error {
+		succeed(t, d.ownRows(id, bytes, func(key, value []byte) error {
 			all = append(all, string(key)+string(value))
 			return nil
 		}))
