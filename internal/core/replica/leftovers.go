@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
@@ -27,14 +26,14 @@ type Served struct {
 // holds is true if no override separates the group from a member's folder, and both have their era from the same vouch.
 func (s Served) holds(f folder, name string, files *store.FileCache) bool {
 	terms, index := raftlog.KnownTerms(f.fs, f.path(name, logName))
-	end, peek := position{terms[len(terms)-1], index}, sync.OnceValue(func() *replicapb.State { return f.peekState(name, files) })
-	if end == (position{}) && peek() != nil { // The log says nothing, but the state may still say which history it is from.
-		end = positionOf(peek().Applied)
+	end := position{terms[len(terms)-1], index}
+	if end == (position{}) { // The log says nothing, but the state may still say which history it is from.
+		end = positionOf(f.peekState(name, files).GetApplied())
 	}
 	if covered := s.covers(end); !covered || s.EraStart == 0 {
 		return covered
 	}
-	state := peek()
+	state := f.peekState(name, files)
 	if state == nil {
 		return end.term >= s.EraStart
 	} else if eraOf(state.Applied.GetTerm()) == eraOf(end.term) {
