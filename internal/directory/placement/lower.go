@@ -6,7 +6,7 @@ import "slices"
 //
 // Most moves end with a new copy, which is checked as it is sent. One to fewer replicas makes none, so it must not
 // count on a copy that may have rotted since it was last read, nor go on once the group would be left with too few.
-// No checksum tells which side of a tie of digests is right, so there every move waits.
+// No checksum tells which side of a tie of digests is right, so there no move begins, and one that has begun keeps its voters.
 
 // Replica names one of a partition's.
 type Replica struct{ Partition, Node uint32 }
@@ -14,6 +14,19 @@ type Replica struct{ Partition, Node uint32 }
 // isTied is true while g's replicas disagree on their state.
 func (g *group) isTied() bool {
 	return slices.ContainsFunc(g.members, func(n *node) bool { return n.replica(g.Id).Disagrees() })
+}
+
+// keepTiedVoters takes back those that are leaving g. Once the tie is settled, g has too many replicas, and lowers their number.
+func (r *round) keepTiedVoters(g *group) {
+	var back []*node
+	for _, id := range g.Leaving {
+		if n := r.nodes[id]; !n.Lost && n.replica(g.Id).TakesPart() {
+			back = append(back, n)
+		}
+	}
+	if len(back) > 0 {
+		r.move(g, "its replicas disagree", nil, back)
+	}
 }
 
 // lower has g give up some replicas, once the others that are well have been read whole, if they are as many as g should have.

@@ -114,3 +114,25 @@ func TestNoReplicaGoesWhileTheyDisagree(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveThatMeetsATieKeepsItsVoters(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, "", "", "", "")
+	drained := w.layout.Partition(1).Nodes[2]
+	w.must(w.setDuty(drained, api.Duty_DUTY_DRAIN))
+	for len(w.layout.Partition(1).Leaving) == 0 {
+		w.round()
+	}
+	w.tied = map[uint32]bool{1: true}
+	w.report()
+	w.layout = w.planner.Decide(w.layout, w.statuses, 0).Layout
+	if w.layout == nil {
+		t.Fatal("the move goes on")
+	}
+	if w.settle(patient); !slices.Contains(w.groups[1].voters, drained) {
+		t.Fatalf("node %d has gone after %q", drained, w.notes)
+	}
+	clear(w.tied)
+	w.settle(patient)
+	w.requireDone()
+}

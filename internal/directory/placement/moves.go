@@ -67,6 +67,9 @@ func (r *round) repair() {
 		n.dead = !n.wanted() && n.failure() != "" && r.lasted(finding{what: "dead", node: n.Id}, restartMs)
 	}
 	for _, g := range r.groups {
+		if g.isTied() {
+			r.keepTiedVoters(g)
+		}
 		// Until a split's new half has a leader, a silent node's log of the old one may be its only way to exist.
 		from := g.broken(r.layout.Replicas)
 		if !r.callOffLowering(g, from) && from != nil && (g.OtherHalf == 0 || r.group(g.OtherHalf).leader != nil) {
