@@ -807,3 +807,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TD5](TD5-a-run-under-a-stand-ins-id-refunded-early.md) | A run under a stand-in's id refunded before that one's charge. |
 | [TD6](TD6-a-losers-debt-from-before-the-raise.md) | A loser's debt from before the raise was not listed. |
 | [TD7](TD7-a-changed-retention-gave-new-keys.md) | A changed retention gave a start that was sent again new keys. |
+| [TE1](TE1-a-lowering-gives-up-the-only-sound-copy.md) | Going to one replica deleted the only sound copy. |
+| [TE2](TE2-after-a-vouch-a-damaged-log-costs-a-vote-for-good.md) | After any vouch, a follower with a damaged log on a half-full disk never got its vote back. |
+| [TE3](TE3-rot-at-the-start-of-the-catalog-still-stops-a-partition.md) | Rot in the catalog's first block still stopped a partition's only replica. |
+| [TE4](TE4-rot-in-an-outdated-filter-ends-a-lone-nodes-backups.md) | Rot in a filter that was no longer used ended a lone node's backups. |
