@@ -27,6 +27,9 @@ type Served struct {
 func (s Served) holds(f folder, name string, files *store.FileCache) bool {
 	terms, index := raftlog.KnownTerms(f.fs, f.path(name, logName))
 	end := position{terms[len(terms)-1], index}
+	if end == (position{}) { // The log says nothing, but the state may still say which history it is from.
+		end = positionOf(f.peekState(name, files).GetApplied())
+	}
 	if covered := s.covers(end); !covered || s.EraStart == 0 {
 		return covered
 	}
@@ -61,7 +64,7 @@ func (s Served) covers(end position) bool {
 	return s.Term != 0 && eraOf(end.term) == eraOf(s.Term) && end.index/LeapSize == s.Index/LeapSize
 }
 
-// keepUnlessCovered judges one member's folder. One whose log cannot be read is covered only by a group that was never overridden.
+// keepUnlessCovered judges one member's folder. One of which nothing can be read is covered only by a group that was never overridden.
 func (cfg *Config) keepUnlessCovered(name string, group Served) (kept bool, _ error) {
 	f := folder{cfg.FS, cfg.Dir}
 	if group.holds(f, name, cfg.Store.FileCache) {
