@@ -33,4 +33,5 @@ An independent test of these changes found each.
 
 - A start without a key, and a repeat that comes after the release and in a later period, have new keys.
 - So has one whose lost history had changed the retention of keys from or to less than a day.
+- A run that another of several signals starts after the loss has new keys, and is only in doubt.
 - Two clusters that are sent one request under one key on one day give its run the same keys, as they do for a schedule's.

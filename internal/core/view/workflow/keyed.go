@@ -18,7 +18,7 @@ type Keyed struct {
 func mayLeadToRun(effect *api.Effect) bool { return mayStartRun(effect) || effect.GetPush() != nil }
 
 // keyOf gives the key by which a request applies once: its own, that of a transaction, or that of the signal which is all of it.
-// The last is kept with its run, and so may be forgotten within a period. It is then not lasting.
+// The last is forgotten with its run, or if no run reads it. So it is lasting only for a run that begins now, and is kept for a period.
 func keyOf(tx *state.Tx, cmd *api.Command) (key string, lasting bool) {
 	if cmd.IdempotencyKey != "" {
 		return cmd.IdempotencyKey, true
@@ -29,7 +29,9 @@ func keyOf(tx *state.Tx, cmd *api.Command) (key string, lasting bool) {
 		}
 	}
 	if s := cmd.Effects[0].GetSignal(); len(cmd.Effects) == 1 && s != nil && isKeyed(s) {
-		return strings.Join([]string{"", s.RunId, s.Name, s.Key, s.UpdateId}, "\x00"), tx.Settings().RunRetentionMs >= tx.KeyPeriodMs()
+		r := load(tx, s.RunId).standIn()
+		beginsNow := !r.started() || r.ended()
+		return strings.Join([]string{"", s.RunId, s.Name, s.Key, s.UpdateId}, "\x00"), beginsNow && tx.Settings().RunRetentionMs >= tx.KeyPeriodMs()
 	}
 	return "", false
 }
