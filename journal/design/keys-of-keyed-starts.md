@@ -26,12 +26,11 @@ An independent test of these changes found each.
 
 - The job's number was kept out of a run's incarnation, but a call's key has the run's id too, which had that number. The tests had compared only incarnations.
   The run of a keyed job is now named by its origin (TD1, TD8).
-- Only a command's own key counted. A transaction has none, and a signal has its own (TD2).
+- Only a command's own key counted. A transaction has none, and a signal has its own (TD2). To make origins of those gave two runs one key, so their runs are paused.
 - A period was as long as the retention, so any change of that gave new keys. It is now a day at most (TD7).
 
 ## Left
 
 - A start without a key, and a repeat that comes after the release and in a later period, have new keys.
 - So has one whose lost history had changed the retention of keys from or to less than a day.
-- A run that another of several signals starts after the loss has new keys, and is only in doubt.
 - Two clusters that are sent one request under one key on one day give its run the same keys, as they do for a schedule's.

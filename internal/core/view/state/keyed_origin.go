@@ -16,13 +16,8 @@ import (
 
 const maxPeriodMs = 24 * 60 * 60 * 1000
 
-// KeyPeriodMs is for how long a key must be remembered if KeyedOrigin is to be given it.
-func (tx *Tx) KeyPeriodMs() int64 {
-	return min(max(tx.Settings().GetIdempotencyRetentionMs(), 1), maxPeriodMs)
-}
-
 func (tx *Tx) periodAt(ms int64) *viewpb.KeyPeriod {
-	length := tx.KeyPeriodMs()
+	length := min(max(tx.Settings().GetIdempotencyRetentionMs(), 1), maxPeriodMs)
 	return &viewpb.KeyPeriod{FromMs: ms - ms%length, LengthMs: length}
 }
 
@@ -38,9 +33,11 @@ func (tx *Tx) maySendAgainAt(ms int64) bool {
 	return lost != nil && ms <= tx.head.LastLossMs+max(lost.LengthMs, tx.Settings().GetIdempotencyRetentionMs())
 }
 
-// KeyedOrigin is that of a request with an idempotency key. mayRepeat says that a loss has come within the retention of keys,
-// and mayHaveMoved that the lost request may then have had another origin.
-func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, mayRepeat, mayHaveMoved bool) {
+// MaySendAgain tells whether a loss has come within the retention of keys.
+func (tx *Tx) MaySendAgain() bool { return tx.maySendAgainAt(tx.Now) }
+
+// KeyedOrigin is that of a request with an idempotency key. mayHaveMoved says that a lost copy may have had another.
+func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, mayHaveMoved bool) {
 	period, lost := tx.periodAt(tx.Now), tx.head.LostPeriod
 	// Operators raise the retention after a restore, which must not end the period.
 	inLostPeriod := lost != nil && max(tx.Now, tx.head.LastLossMs) < lost.FromMs+lost.LengthMs && period.LengthMs >= lost.LengthMs
@@ -50,8 +47,7 @@ func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, mayRepeat, mayHaveM
 	data := binary.BigEndian.AppendUint64(tx.Scratch(16+len(tx.Namespace)+len(route)+len(key)+2), uint64(period.FromMs))
 	data = append(binary.BigEndian.AppendUint64(data, uint64(period.LengthMs)), tx.Namespace...)
 	sum := sha256.Sum256(append(append(append(append(data, 0), route...), 0), key...))
-	mayRepeat = tx.maySendAgainAt(tx.Now)
-	return append(append(tx.Scratch(len(NamedPrefix)+keyedOriginBytes), NamedPrefix...), sum[:keyedOriginBytes]...), mayRepeat, mayRepeat && !inLostPeriod
+	return append(append(tx.Scratch(len(NamedPrefix)+keyedOriginBytes), NamedPrefix...), sum[:keyedOriginBytes]...), !inLostPeriod
 }
 
 // keyedOriginBytes is fewer than any other origin has, so JobOrigin can be told by its length.

@@ -159,10 +159,9 @@ func TestAStandInHandsItsUnreadSignalsBackInOrder(t *testing.T) {
 	c, _, h := story(t)
 	id := in(site, "kid")
 	fork := c.forkChild(c.forkChild(c.startAndTake(h, "0", id)))
-	want(t, "one for the fork's own id", c.send(withStart(fork.id(), "own")), api.Code_CODE_ALREADY_EXISTS.Name())
 	c.send(withStart(id, "given back"))
 	fork.read("1.0/0")
-	later := withStart(id, "later")
+	later := withStart(fork.id(), "later")
 	later.Name = "a"
 	c.send(later)
 	fork.step("1.1/0", win())
@@ -173,6 +172,41 @@ func TestAStandInHandsItsUnreadSignalsBackInOrder(t *testing.T) {
 	want(t, "the next run's input", string(next.Input), "for given back")
 	want(t, "what it reads", next.read("0")+", "+next.read("1"), "given back, last")
 	c.wantUndelivered("")
+}
+
+func TestTheKeyOfASignalThatAStandInHasTakenOverFollowsItsFate(t *testing.T) {
+	for forks := 1; forks <= 2; forks++ {
+		for repeat, end := range map[string]func(*held){
+			"started":   func(fork *held) { fork.c.control(fork.id(), terminate) },
+			"duplicate": func(fork *held) { fork.step("2", commit("book")); fork.finish("") },
+		} {
+			c, _, h := anotherStory(t)
+			id := in(site, "kid")
+			run := c.startAndTake(h, "0", id)
+			run.step("0", call("reserve", ""))
+			c.send(keyed(id, "paid"))
+			run.read("1")
+			for range forks {
+				run.handBackSettled()
+				run = c.worker(site, longLease).forkOf(run, 2)
+			}
+			want(t, "a repeat while the fork lives", c.send(withStart(id, "paid")), "duplicate")
+			if repeat == "started" {
+				run.handBackSettled()
+			}
+			end(run)
+			c.settle()
+			want(t, "a repeat after its end", c.send(withStart(id, "paid")), repeat)
+		}
+	}
+}
+
+func TestAnUpdateThatAStandInHasNotReadStartsARunUnderItsOwnID(t *testing.T) {
+	c, _, h := story(t)
+	fork := c.forkChild(c.startAndTake(h, "0", in(site, "kid")))
+	c.do(&api.Signal{RunId: fork.id(), Name: "s", UpdateId: "bid", Payload: []byte("7"), Start: &api.Start{Workflow: flow}})
+	fork.finish("")
+	want(t, "the next run reads", c.takeAt(fork.id()).read("0"), "7")
 }
 
 func TestTheForkOfACanceledRunListsNoSignalAgain(t *testing.T) {

@@ -181,14 +181,11 @@ type keyedStart struct {
 
 var (
 	jobWithoutID = &api.Push{Queue: jobs, Route: routes[site]}
-	onceMark     = &api.Put{Key: api.OncePrefix + in(site, "order-7"), TtlMs: day}
 	keyedStarts  = map[string]keyedStart{
 		"a start":                {"order-7", []proto.Message{startOf(in(site, "booking"))}, 1},
 		"a signal with a start":  {"order-7", []proto.Message{withStart(in(site, "booking"), "k")}, 1},
 		"a push":                 {"order-7", []proto.Message{&api.Push{Queue: jobs, RunId: in(site, "booking")}}, 1},
 		"pushes without run ids": {"order-7", []proto.Message{jobWithoutID, jobWithoutID}, 2},
-		"a transaction":          {"", []proto.Message{onceMark, startOf(in(site, "booking")), jobWithoutID}, 2},
-		"a signal's own key":     {"", []proto.Message{withStart(in(site, "booking"), "k")}, 1},
 	}
 )
 
@@ -231,8 +228,10 @@ func TestAKeyedStartThatIsSentAgainInAnotherPeriodIsPaused(t *testing.T) {
 			c.pass(2 * minute)
 			recoverSite()
 			runs, _ := c.startKeyed(request)
-			runs[0].step("0", opening("charge"))
-			c.wantNewKey(runs[0].id(), true)
+			for _, h := range runs {
+				h.step("0", opening("charge"))
+				c.wantNewKey(h.id(), true)
+			}
 		})
 	}
 }
@@ -283,15 +282,28 @@ func TestAKeyedStartIsPausedForAsLongAsARaisedRetentionLasts(t *testing.T) {
 	c.wantNewKey(runs[0].id(), true)
 }
 
-// The key is forgotten with its run, and may then name another signal within the period.
-func TestASignalsKeyGivesNoKeysIfRunsAreKeptForLessThanItsPeriod(t *testing.T) {
-	c := newCluster(t)
-	c.retainApart(minute, day)
-	recoverSite := c.survivor(site)
-	_, lost := c.startKeyed(keyedStarts["a signal's own key"])
-	recoverSite()
-	runs, again := c.startKeyed(keyedStarts["a signal's own key"])
-	want(t, "the keys are the same", again == lost, false)
-	runs[0].step("0", opening("charge"))
-	c.wantNewKey(runs[0].id(), true)
+// Such a key can be deleted and used again at once, so no run's keys may come from it.
+func TestTheKeyOfATransactionOrASignalPausesWhatIsSentAgain(t *testing.T) {
+	onceMark := &api.Put{Key: api.OncePrefix + in(site, "order-7"), TtlMs: day}
+	for name, request := range map[string]keyedStart{
+		"a transaction": {"", []proto.Message{onceMark, startOf(in(site, "booking")), jobWithoutID}, 2},
+		"a signal":      {"", []proto.Message{withStart(in(site, "booking"), "k")}, 1},
+	} {
+		for _, released := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", released ", released), func(t *testing.T) {
+				c := newCluster(t)
+				recoverSite := c.survivor(site)
+				_, lost := c.startKeyed(request)
+				if recoverSite(); released {
+					c.releaseRuns("")
+				}
+				runs, again := c.startKeyed(request)
+				want(t, "the keys are the same", again == lost, false)
+				for _, h := range runs {
+					h.step("0", opening("charge"))
+					c.wantNewKey(h.id(), !released)
+				}
+			})
+		}
+	}
 }
