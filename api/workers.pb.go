@@ -711,7 +711,7 @@ type Activation struct {
 	CallsInDoubt bool `protobuf:"varint,130,opt,name=calls_in_doubt,json=callsInDoubt,proto3" json:"calls_in_doubt,omitempty"`
 	// How many events the history had when such a doubt last ended. Calls may have been made for the jobs that those have popped.
 	EventsInDoubt uint32 `protobuf:"varint,131,opt,name=events_in_doubt,json=eventsInDoubt,proto3" json:"events_in_doubt,omitempty"`
-	// That of the Finish which has made the input. To drop one of these fields blocks no run.
+	// That of the Finish which has made the input.
 	PassedOn      []byte `protobuf:"bytes,78,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1996,8 +1996,8 @@ type Finish struct {
 	// With continue_as_new: the code has compensations, which the next generation could not do. If the run is canceled
 	// before that generation begins, it keeps its history and is ready again, so that the code can do them.
 	HasCompensations bool `protobuf:"varint,5,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
-	// With continue_as_new: the paths of the input's fields that the code lacks, and has only passed on.
-	// Each is the four bytes of its CRC-32, the highest first. At most 4096 bytes.
+	// With continue_as_new: which of the input's fields hold what the run's caller has given, as docs/protocol.md, section 7, spells it.
+	// At most 4096 bytes.
 	PassedOn []byte `protobuf:"bytes,7,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	// With a failure: the errors that the run's compensations have returned, encoded like a failure's message, or empty if none has.
 	// Home marks and lists the run by this. It leaves out the errors of races' losers, which their joins have told of.

@@ -826,3 +826,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TE2](TE2-after-a-vouch-a-damaged-log-costs-a-vote-for-good.md) | After any vouch, a follower with a damaged log on a half-full disk never got its vote back. |
 | [TE3](TE3-rot-at-the-start-of-the-catalog-still-stops-a-partition.md) | Rot in the catalog's first block still stopped a partition's only replica. |
 | [TE4](TE4-rot-in-an-outdated-filter-ends-a-lone-nodes-backups.md) | Rot in a filter that was no longer used ended a lone node's backups. |
+| [TK4](TK4-a-listed-signals-repeat-was-a-duplicate.md) | The repeat of a signal that a stand-in had listed as unread was called a duplicate. |

@@ -50,3 +50,5 @@
 | [promises-at-the-release-of-format-13](promises-at-the-release-of-format-13.md) | The promises, at the release of format 13, with [the recorder's patch](recorder-format-13.patch) |
 | [hard-traffic](hard-traffic.md) | Traffic that the booking handles badly |
 | [checks-at-the-release-of-format-13](checks-at-the-release-of-format-13.md) | Fresh seeds, known bugs, an upgrade under load and the saved data, at the release of format 13 |
+| [costs-of-format-14](costs-of-format-14.md) | What the first fixes of format 14 cost. |
+| [promises-before-format-14](promises-before-format-14.md) | The promises, before the fixes of format 14. |

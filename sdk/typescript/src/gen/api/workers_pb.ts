@@ -565,7 +565,7 @@ export type Activation = Message<"keelson.v1.Activation"> & {
   eventsInDoubt: number;
 
   /**
-   * That of the Finish which has made the input. To drop one of these fields blocks no run.
+   * That of the Finish which has made the input.
    *
    * @generated from field: bytes passed_on = 78;
    */
@@ -1279,8 +1279,8 @@ export type Finish = Message<"keelson.v1.Finish"> & {
   hasCompensations: boolean;
 
   /**
-   * With continue_as_new: the paths of the input's fields that the code lacks, and has only passed on.
-   * Each is the four bytes of its CRC-32, the highest first. At most 4096 bytes.
+   * With continue_as_new: which of the input's fields hold what the run's caller has given, as docs/protocol.md, section 7, spells it.
+   * At most 4096 bytes.
    *
    * @generated from field: bytes passed_on = 7;
    */
