@@ -136,7 +136,7 @@ func (r *round) freeTarget(g *group, from *node) *node {
 	case r.target(g, from, suits) != nil:
 	case !g.unsettled(r.layout.Replicas): // Only a stall calls for this move, and the replica may yet mend where it is.
 		return nil
-	case !unasked:
+	case !unasked && g.mustGoOn(r.layout.Replicas): // A split that has yet to divide could not begin on a disk without room.
 		if suits = func(n *node) bool { return !n.shunned && n.mayHaveSpaceFor(g) }; r.target(g, from, suits) == nil {
 			suits = func(n *node) bool { return !n.shunned }
 		}

@@ -50,11 +50,19 @@ func TestEachShunnedNodeGetsItsTurnIfThereIsNoOther(t *testing.T) {
 func TestAStalledReplicaGoesToANodeWithoutRoomOnlyIfAnOperationWaitsForIt(t *testing.T) {
 	t.Parallel()
 	split := func(w *world) { w.must(placement.Split(w.layout, nil, &api.Split{Partition: 1})) }
+	// One that is not divided yet could not begin there.
+	splitOnceThereIsRoom := func(w *world) {
+		split(w)
+		if w.run(3 * patient); !slices.Equal(slices.Sorted(slices.Values(w.layout.Partition(1).Hosts())), []uint32{1, 2, 3}) {
+			w.t.Fatalf("a split without room leads to %q", w.notes)
+		}
+		delete(w.spare, 5)
+	}
 	for name, begin := range map[string]func(*world){
 		"a drain of another node": func(w *world) { w.must(w.setDuty(1, api.Duty_DUTY_DRAIN)) },
 		"fewer replicas":          func(w *world) { w.must(placement.SetReplicas(w.layout, 1)) },
 		"more replicas":           func(w *world) { w.must(placement.SetReplicas(w.layout, 5)) },
-		"a split":                 split,
+		"a split":                 splitOnceThereIsRoom,
 		"a split that has been divided": func(w *world) {
 			clear(w.full)
 			for split(w); w.layout.Partition(2) == nil; {
@@ -65,7 +73,7 @@ func TestAStalledReplicaGoesToANodeWithoutRoomOnlyIfAnOperationWaitsForIt(t *tes
 		"a split that a node cannot save": func(w *world) {
 			clear(w.full)
 			w.unsaved = map[uint32]bool{3: true}
-			split(w)
+			splitOnceThereIsRoom(w)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

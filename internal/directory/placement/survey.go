@@ -231,7 +231,12 @@ func (g *group) moving() bool { return len(g.Arriving)+len(g.Leaving) > 0 }
 
 // unsettled is true while an operation concerns g, which should have so many replicas.
 func (g *group) unsettled(replicas uint32) bool {
-	return g.moving() || g.SplitAt != 0 || g.OtherHalf != 0 || len(g.members) != int(replicas) ||
+	return g.SplitAt != 0 || g.mustGoOn(replicas)
+}
+
+// mustGoOn is true of a group with an operation other than a split that has yet to divide it.
+func (g *group) mustGoOn(replicas uint32) bool {
+	return g.moving() || g.OtherHalf != 0 || len(g.members) != int(replicas) ||
 		slices.ContainsFunc(g.members, func(n *node) bool { return !n.wanted() })
 }
 
