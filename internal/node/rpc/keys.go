@@ -72,12 +72,12 @@ func (keys) Watch(ctx context.Context, r *api.WatchRequest, out *connect.ServerS
 type transactions struct{}
 
 func (transactions) Commit(ctx context.Context, tx *api.Transaction) (*api.TransactionResult, error) {
-	if refusal := tx.CheckBounds(); refusal != nil {
-		return nil, refusal
-	}
 	cmd, err := command(ctx, tx.Conditions, tx.Effects)
 	if err != nil {
 		return nil, err
+	}
+	if refusal := tx.CheckBounds(); refusal != nil {
+		return nil, refusal
 	}
 	for caller, again := callerOf(ctx), false; ; again = true {
 		reply, err := caller.Transact(ctx, cmd, nil)
