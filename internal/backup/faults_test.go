@@ -387,28 +387,45 @@ func TestAChunkThatIsSpoiledOnItsWayFoundsNothing(t *testing.T) {
 func TestAFoundingThatBreaksOffIsFinished(t *testing.T) {
 	t.Parallel()
 	dir := start(t, nodetest.Options{}).putParcels().take()
-	ways := map[string]func(site){
-		"by another restore": func(s site) { s.restore(dir) },
-		"by restarts":        func(s site) { s.Restart(1); s.Restart(2) },
-	}
-	for name, finish := range ways {
+	// The node with the lowest address is founded first, whichever one the restore is sent to.
+	for name, c := range map[string]struct{ byRestarts, highestFirst bool }{
+		"by another restore":                            {},
+		"by another restore through an unfounded node":  {highestFirst: true},
+		"by restarts":                                   {byRestarts: true},
+		"by restarts, also of the node that it went to": {byRestarts: true, highestFirst: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var broken atomic.Bool
-			broken.Store(true)
+			var broken [3]atomic.Bool
 			s := start(t, nodetest.Options{Nodes: 3, Empty: true, Configure: func(i int, cfg *node.Config) {
 				cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-					if i > 0 && broken.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "identity") {
+					if broken[i].Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "identity") {
 						return syscall.EIO
 					}
 					return nil
 				}))
 			}})
-			if _, err := s.job(dir).Restore(t.Context(), s.Addrs, 3); err == nil || s.Node(0).Layout() == nil {
+			job := s.job(dir)
+			job.Addrs = slices.Sorted(slices.Values(s.Addrs))
+			lowest := slices.Index(s.Addrs, job.Addrs[0])
+			if c.highestFirst {
+				slices.Reverse(job.Addrs)
+			}
+			others := []int{(lowest + 1) % 3, (lowest + 2) % 3}
+			for _, i := range others {
+				broken[i].Store(true)
+			}
+			if _, err := job.Restore(t.Context(), job.Addrs, 3); err == nil || s.Node(lowest).Layout() == nil {
 				t.Fatalf("the founding did not break off half-way: %v", err)
 			}
-			broken.Store(false)
-			finish(s)
+			for _, i := range others {
+				if broken[i].Store(false); c.byRestarts {
+					s.Restart(i)
+				}
+			}
+			if !c.byRestarts {
+				s.check(errorOf(job.Restore(t.Context(), job.Addrs, 0)))
+			}
 			s.requireParcels()
 		})
 	}
