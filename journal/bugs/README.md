@@ -258,6 +258,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 
 | entry | what it is about |
 |---|---|
+| [merge](a-retain-is-invalid-before-it-is-denied.md) | A transaction that would remove a bound was called invalid where it was denied. |
+| [merge](a-split-moves-a-replica-to-a-full-disk.md) | A split moved a stalled replica to a disk without room, and then waited for room there. |
 | [PU1-canceled-parent-leaves-its-children](PU1-canceled-parent-leaves-its-children.md) | PU1: a canceled parent was compensated while its children went on |
 | [PU10-a-byte-order-mark](PU10-a-byte-order-mark.md) | PU10: a certificate with a byte order mark was refused |
 | [PU2-older-code-erases-a-field](PU2-older-code-erases-a-field.md) | PU2: older code erased a field of a key |
