@@ -7,3 +7,6 @@ Found by an independent test of format 14's rules for runs, on real processes. O
 **Fix.** The fork keeps them as any run does, and its end hands the whole mailbox back in the same entry. A signal with a start for the fork's own id was refused at first, so that the mailbox had one owner. That broke a child that gives out its own id (TK6). It now goes back with the others, unless an update or a start waits under that id.
 
 **Test.** `TestAStandInHandsItsUnreadSignalsBackInOrder`.
+
+**Left.** The fuzzer then found a repeat accepted under the id that the mailbox had left, so its keys stay under both. If such a signal ends as unread,
+its key is free only under the id that has listed it.

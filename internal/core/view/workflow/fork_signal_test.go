@@ -168,6 +168,9 @@ func TestAStandInHandsItsUnreadSignalsBackInOrder(t *testing.T) {
 	fork.step("1", join())
 	fork.finish("")
 	want(t, "one that comes at once", c.send(withStart(id, "last")), "accepted")
+	later = withStart(fork.id(), "later")
+	later.Name = "a"
+	want(t, "a repeat to the fork's id", c.send(later), "duplicate")
 	next := c.takeAt(id)
 	want(t, "the next run's input", string(next.Input), "for given back")
 	want(t, "what it reads", next.read("0")+", "+next.read("1"), "given back, last")
