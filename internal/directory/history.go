@@ -19,11 +19,21 @@ func Branch(next, parent *api.Layout) {
 	descend(next, parent, binary.BigEndian.Uint64(id[:]))
 }
 
-// leapt is a child of parent whose version has leapt to the time. It is never written, and is only the parent of the layout after
+const (
+	// clockLeapSince is the first format all of whose builds leap by the clock at a recovery. Until then a vouch must not.
+	clockLeapSince = 14
+	// vouchLeap stays far below the recovery of an earlier build, which must pass any vouches that it gives up.
+	vouchLeap = api.VersionLeap / 50
+)
+
+// leapt is a child of parent whose version has leapt. It is never written, and is only the parent of the layout after
 // a vouch. That one is thus no leap above its own parent, which is the mark of a recovery.
 func leapt(parent *api.Layout, now time.Time) *api.Layout {
 	next := proto.CloneOf(parent)
-	next.Version = parent.VersionAt(now.UnixMilli())
+	next.Version += vouchLeap
+	if parent.Format >= clockLeapSince {
+		next.Version = parent.VersionAt(now.UnixMilli())
+	}
 	next.Configured = next.Version
 	Branch(next, parent)
 	return next

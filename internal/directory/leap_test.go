@@ -42,6 +42,19 @@ func TestALeapPassesEveryHistoryThatHasNoMoreRecoveries(t *testing.T) {
 	}
 }
 
+// A released node's recovery adds VersionLeap to the version that it knows, and clients ignore one that is no higher than theirs.
+func TestUntilTheRaiseVouchesStayBelowAReleasedNodesRecovery(t *testing.T) {
+	known := sure(PlanIn(13, &api.Init{Addrs: []string{"a:1", "b:1", "c:1"}}))
+	layout := known
+	for vouch := range 49 {
+		next := leapt(layout, time.Date(2030, 1, 1+vouch, 0, 0, 0, 0, time.UTC))
+		if next.Version < layout.Version+20_000 || next.Version >= known.Version+api.VersionLeap {
+			t.Fatalf("vouch %d leaps from version %d to %d", vouch+1, layout.Version, next.Version)
+		}
+		layout = next
+	}
+}
+
 func sure[T any](value T, refusal *api.Error) T {
 	if refusal != nil {
 		panic(refusal)

@@ -5,6 +5,6 @@ had been given up, and deleted new records by it (TB6). Running clients kept a l
 
 **Cause.** Two vouches from one copy reached the same version. Partitions and clients ignore one that is no higher than theirs.
 
-**Fix.** Vouches, recoveries and restores [leap by the clock](../design/version-leaps.md).
+**Fix.** Vouches, recoveries and restores [leap by the clock](../design/version-leaps.md). Vouches do so only from format 14 on.
 
 **Tests.** `TestAVouchPassesTheVersionsOfTheVouchesThatItGivesUp`, `TestALeapPassesEveryHistoryThatHasNoMoreRecoveries`.
