@@ -23,6 +23,17 @@ func TestARestoreRevokesTheKeysOfTheNodesThatItLeavesOut(t *testing.T) {
 	}
 }
 
+func TestARestoreWithoutTLSSparesTheKeysOfItsOwnAddresses(t *testing.T) {
+	t.Parallel()
+	old := proto.CloneOf(nodetest.Start(t, nodetest.Options{}).Node(0).Layout())
+	empty := nodetest.Start(t, nodetest.Options{Empty: true})
+	old.Nodes = []*api.Node{{Id: 1, Addr: "gone:1", Keys: []string{"gone"}}, {Id: 2, Addr: empty.Addrs[0], Keys: []string{"own"}}}
+	wish := &api.Restore{Manifest: &api.Manifest{Backup: 1, Layout: old}, OperatorTimeMs: nowMs()}
+	if keys := sure(apiconnect.NewBackupsClient(empty.Client.At(empty.Addrs[0])).Restore(t.Context(), wish)).Layout.RevokedKeys; !slices.Equal(keys, []string{"gone"}) {
+		t.Errorf("the revoked keys are %v", keys)
+	}
+}
+
 func TestARestoreRefusesANodeWhoseKeyTheBackupHasRevoked(t *testing.T) {
 	old := proto.CloneOf(nodetest.Start(t, nodetest.Options{}).Node(0).Layout())
 	empty := nodetest.Start(t, nodetest.Options{Nodes: 4, Secure: true, Empty: true})
