@@ -813,6 +813,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KO35](KO35-a-clones-collector-comes-too-soon.md) | A clone's collector could judge rows by a catalog that did not fit its files. |
 | [a-dead-leaders-last-word](a-dead-leaders-last-word.md) | A dead leader's last message put off the election by 0.6 s. |
 | [TB5, TB6](TB6-the-layouts-version-leapt-by-a-constant.md) | After two vouches, a partition kept lost settings, and clients a lost split. |
+| [TJ5](TJ5-a-vouch-outran-a-released-nodes-recovery.md) | During an upgrade, a vouch outran a released node's recovery. |
+| [TJ6](TJ6-a-restore-forgets-a-later-key.md) | Open: a restore cannot revoke a key that a node took after the backup. |
+| [TJ7](TJ7-a-restore-without-tls-revoked-its-own-keys.md) | A restore without TLS revoked its own nodes' keys. |
 | [TB1](TB1-lost-nodes-stayed-peers.md) | Lost nodes stayed peers, and a recovery forgot revocations. |
 | [TB3](TB3-a-vouch-for-all-skipped-a-group.md) | A vouch for all skipped a group, and reported success. |
 | [TB7](TB7-a-repeated-restore-denied-its-cluster.md) | A repeated restore said that no cluster was founded. |
