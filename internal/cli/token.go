@@ -74,7 +74,7 @@ func tokenState(t *api.Token) string {
 	case t.ExpiresAtMs != 0 && t.ExpiresAtMs <= time.Now().UnixMilli():
 		return "expired " + stamp(t.ExpiresAtMs)
 	case t.Suspended:
-		return "suspended by a restore"
+		return "suspended by a restore or a recovery"
 	case t.ExpiresAtMs == 0:
 		return "good"
 	}
