@@ -42,6 +42,7 @@ func TestARecoveryKeepsTheSettingsAndRevocationsThatOnlyTheHeirsLogHas(t *testin
 	if settings := c.Node(heir).Layout().Settings; settings.WatchWindowMs != 5001 {
 		t.Errorf("the settings have gone back to %v", settings)
 	}
+	sure(apiconnect.NewTokensClient(c.Client.At(c.Addrs[heir])).Reinstate(ctx, &api.ReinstateTokens{All: true})) // so that only the revocation bars it
 	if _, err := stolen.WhoAmI(ctx, &api.Empty{}); err == nil {
 		t.Error("the revoked token is good again")
 	}

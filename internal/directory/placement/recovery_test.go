@@ -109,7 +109,11 @@ func TestWhatIsRecoveredFromWhere(t *testing.T) {
 			r.replica(4).Holding.Table, r.replica(4).Holding.Voters, r.replica(4).Holding.OldVoters = 2, []uint64{3, 4, 5}, []uint64{1, 2, 4}
 		}, "1 from 5,"},
 		"the directory's versions leap": {(*ruin).loseDirectory, "version 2592000000; 0 from 5, time 1, on [5]; 1 from 5,"},
-		"a half that is not born yet":   {(*ruin).divide, "1 from 5, time 1, on [5 4]; 2 from 5, time 2, on [5 4]."},
+		"they leap by a million even if they are ahead of the clock": {func(r *ruin) {
+			r.loseDirectory()
+			r.layout.Version = 5_000_000_007
+		}, "version 5001000007; 0 from 5, time 1, on [5]; 1 from 5,"},
+		"a half that is not born yet": {(*ruin).divide, "1 from 5, time 1, on [5 4]; 2 from 5, time 2, on [5 4]."},
 		"a split that a lost directory may have decided": {func(r *ruin) {
 			r.loseDirectory()
 			r.layout.Partitions[0].Splitting, r.layout.Partitions[0].SplitAt = true, 100
