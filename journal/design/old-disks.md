@@ -139,6 +139,7 @@ The first draft of this proof showed one more hole: while a joint table relieves
 Roll calls and their confirmation are unchanged since format 12, so leaders of those releases give the answer too.
 
 **What was ever applied.** [A refusal](quarantine.md) needs an upper bound on that from each node, and a witness has it only for its own machine. Doubt therefore clears the bound, until the replica serves again.
+A quarantine begins before the replica is opened, so it [compares the witness with the folder](../bugs/TI1-a-node-that-moves-back-keeps-an-old-bound.md) itself.
 A left-behind folder is not in doubt while its peers are quarantined, and cannot wait for a leader. But by the three cases above, some peer has heard of a later table or incarnation.
 Each replica keeps a number that rises with both, its *lives*, beside the bound, and a bound counts only if no peer has more. Without `--force`, every peer must have answered.
 

@@ -86,9 +86,26 @@ func (r *Replica) checkWitness() {
 		r.doubt = r.newDoubt("this disk has lost writes that it acknowledged")
 		r.doubt.lost, r.doubt.promised = true, promised
 		r.logger.Warn(r.doubt.why, "acknowledged", seen.Index, "holds", have.Index)
-	case seen.Incarnation != r.incarnationOf(r.home.member) || seen.RosterSaves > r.roster.saves:
+	case !sawRoster(seen, r.incarnationOf(r.home.member), r.roster.saves):
 		r.doubt = r.newDoubt("this folder is not the one that last ran on this machine")
 	default:
 		r.ahead, r.presumed = position{seen.AheadTerm, seen.AheadIndex}, seen.Presumed
 	}
+}
+
+// sawRoster is false of a folder that has run elsewhere since the mark was stored, since it has claimed a new incarnation there.
+func sawRoster(seen witness.Mark, incarnation, saves uint64) bool {
+	return seen.Incarnation == incarnation && seen.RosterSaves <= saves
+}
+
+// LastRanHere tells, without opening the replica, whether its witness has seen the folder's latest life. It is false if that cannot be read.
+func LastRanHere(cfg Config) bool {
+	f := folder{cfg.FS, cfg.Dir}
+	homes, _, listErr := f.members()
+	roster, readErr := f.readRoster()
+	if listErr != nil || readErr != nil || len(homes) == 0 {
+		return false
+	}
+	seen, h := cfg.Witness.Load(), homes[len(homes)-1]
+	return seen.Disk == h.disk && sawRoster(seen, standingOf(roster.GetList(), h.member).GetIncarnation(), roster.GetSaves())
 }

@@ -172,6 +172,9 @@ func (h *Hosted) earnsRetry(ctx context.Context, q *api.Quarantine) bool {
 func (h *Hosted) findQuarantine() (*api.Quarantine, error) {
 	progress := h.cfg.Progress
 	at, description, deaths := progress.CountDeath()
+	if deaths > 0 && h.cfg.Replica.Witness != nil && !replica.LastRanHere(h.cfg.Replica) {
+		progress.ForgetBoot() // The deaths are kept, or an entry that kills a replica in doubt would do so for ever.
+	}
 	_, mayHaveApplied := progress.EverApplied() // A reboot erases the lower bound.
 	if deaths < deathsBeforeQuarantine || at.Index <= mayHaveApplied && deaths < deathsOnAppliedEntry {
 		return h.loadQuarantine()

@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/storage/witness"
 )
 
@@ -74,6 +76,41 @@ func TestAQuarantineGoesByTheDeathThatBeganIt(t *testing.T) {
 		h.cfg.WasKilled = !wasKilled
 		if q, err := h.findQuarantine(); q == nil || h.beganWithAKill(q) != wasKilled {
 			t.Errorf("killed: %t; the quarantine is %v, with the error %v", wasKilled, q, err)
+		}
+	}
+}
+
+type keptMark struct {
+	replica.Witness
+	mark witness.Mark
+}
+
+func (w *keptMark) Load() witness.Mark { return w.mark }
+
+// On another machine the node may have applied the entry, and acknowledged it.
+func TestAQuarantineHasNoBoundFromAWitnessOfAnotherLife(t *testing.T) {
+	for name, change := range map[string]func(*witness.Mark){
+		"":                    func(*witness.Mark) {},
+		"another incarnation": func(m *witness.Mark) { m.Incarnation++ },
+		"another member":      func(m *witness.Mark) { m.Disk++ },
+	} {
+		h, progress, seen := new(Hosted), new(witness.Progress), &keptMark{mark: witness.Mark{Disk: 0xd}}
+		h.cfg.Progress, h.cfg.Replica = progress, replica.Config{FS: vfs.NewMem(), Dir: "p", Witness: seen}
+		if err := h.cfg.Replica.FS.MkdirAll("p/member-0000000000000001-000000000000000d", 0o700); err != nil {
+			t.Fatal(err)
+		}
+		h.layout.Store(new(api.Layout))
+		progress.NoteBoot(6)
+		change(&seen.mark)
+		wantDeaths, wantBound := deathsOnAppliedEntry, uint64(math.MaxUint64)
+		if name == "" {
+			wantDeaths, wantBound = deathsBeforeQuarantine, 6
+		}
+		for deaths := 1; deaths <= wantDeaths; deaths++ {
+			progress.Begin(1, 7)
+			if q, err := h.findQuarantine(); err != nil || (q != nil) != (deaths == wantDeaths) || q != nil && q.Applied.AtMost != wantBound {
+				t.Errorf("%s: after %d deaths, the quarantine is %v, with the error %v", name, deaths, q, err)
+			}
 		}
 	}
 }
