@@ -136,7 +136,7 @@ If A comes to lead, a majority has voted for it after σ, and no intact member d
 
 The old rule asked only for the first half. It took a heartbeat for a leader's present word, and a leader that was frozen through the move still names the old incarnation.
 The first draft of this proof showed one more hole: while a joint table relieves the old member, nothing has removed that yet.
-Roll calls and their confirmation are unchanged since format 12, so leaders of those releases give the answer too.
+Roll calls and their confirmation are unchanged since format 12, so leaders of those releases give the answer too. Earlier ones do not, so in their formats [a follower passes reads on](../bugs/TI2-a-leader-of-format-9-gives-no-proof.md).
 
 **What was ever applied.** [A refusal](quarantine.md) needs an upper bound on that from each node, and a witness has it only for its own machine. Doubt therefore clears the bound, until the replica serves again.
 A quarantine begins before the replica is opened, so it [compares the witness with the folder](../bugs/TI1-a-node-that-moves-back-keeps-an-old-bound.md) itself.

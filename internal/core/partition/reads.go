@@ -133,9 +133,9 @@ func (p *Partition) admitEarly(now time.Duration) {
 	rs := &p.reads
 	rs.early = slices.DeleteFunc(rs.early, func(r *Request) bool {
 		switch {
-		case p.Serving() && r.query.MinIndex <= p.ShownIndex():
+		case p.AnswersReads() && r.query.MinIndex <= p.ShownIndex():
 			rs.admit(r)
-		case now-r.since >= followerPatience:
+		case now-r.since >= followerPatience, p.Serving() && !p.AnswersReads(): // Catching up would not mend the latter.
 			p.out.add(r, &api.Answer{Behind: true})
 		default:
 			p.ApplyNow()

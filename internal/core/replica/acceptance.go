@@ -15,13 +15,23 @@ type acceptance struct {
 	counted bool
 	// confirmed is true once a confirmed leader has told this start all that it knows of the member.
 	confirmed bool
+	led       bool  // since Open
 	askAt     int64 // the first tick for the next call
 }
 
 // acceptedByAll is that of a replica that has come to lead.
-var acceptedByAll = acceptance{counted: true, confirmed: true}
+var acceptedByAll = acceptance{counted: true, confirmed: true, led: true}
 
 func (a *acceptance) isWhole() bool { return a.counted && a.confirmed }
+
+// confirmsSince is the first format in which every leader has mayBeDeposed.
+const confirmsSince = 12
+
+// AnswersReads is Serving, unless the leader that has accepted the replica may be of a release that reports without being confirmed.
+// Such a follower still counts as caught up, or no rolling upgrade from those releases would become ready.
+func (r *Replica) AnswersReads() bool {
+	return r.Serving() && (r.format >= confirmsSince || r.acceptance.led)
+}
 
 // hearHeartbeat takes one of the present term, or a later one.
 func (r *Replica) hearHeartbeat(from NodeID, w *replicapb.Raft) {

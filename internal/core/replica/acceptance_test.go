@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
@@ -106,5 +107,22 @@ func TestAFolderWhoseMemberIsBeingRelievedDoesNotServe(t *testing.T) {
 	g.Run(time.Second)
 	if s := g.status(moved); s.Role != replica.RoleFollower || s.Leader == 0 || s.Serving {
 		t.Fatalf("the old member should follow, and not serve: %+v", s)
+	}
+}
+
+// A leader of format 5 or 9 reports alike whether or not it has been deposed.
+func TestAFollowerAnswersNoReadWhileItsLeaderMayGiveNoProof(t *testing.T) {
+	for _, founding := range format.Served {
+		g := newGroupIn(founding, t, 1, 3)
+		g.write(5)
+		g.settle()
+		leader := g.awaitLeader(g.ids...)
+		follower := g.others(leader)[0]
+		g.start(follower)
+		g.await("it to have caught up", func() bool { return g.status(follower).Serving })
+		if answers := g.procs[follower].r.AnswersReads(); answers != (founding >= 12) || !g.procs[leader].r.AnswersReads() {
+			t.Errorf("in format %d, the follower answers: %v, and the leader: %v", founding, answers, g.procs[leader].r.AnswersReads())
+		}
+		g.kill(g.ids...)
 	}
 }

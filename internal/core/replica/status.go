@@ -82,7 +82,7 @@ func (r *Replica) Syncs() latency.Histogram { return r.counts.Syncs }
 // Stopped tells that the next Advance will fail, and that the store must not be read any more.
 func (r *Replica) Stopped() bool { return r.err != nil }
 
-// Serving is false while the replica may not answer even stale reads.
+// Serving is false while the replica may not answer even stale reads. See also AnswersReads.
 func (r *Replica) Serving() bool {
 	return r.err == nil && r.raft != nil && r.doubt == nil && r.applied.index >= r.servesFrom && r.isVoter() && !r.applied.before(r.ahead) &&
 		r.acceptance.isWhole() && r.foresight.stuckTicks < handOverTicks

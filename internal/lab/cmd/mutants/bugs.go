@@ -244,7 +244,7 @@ var bugs = []bug{
 		{"internal/core/partition/window.go", "if !overdue && ", "if _ = overdue; "},
 	}},
 	{"stale-read-goes-back", []edit{
-		{"internal/core/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.ShownIndex()", "p.Serving()"},
+		{"internal/core/partition/reads.go", "p.AnswersReads() && r.query.MinIndex <= p.ShownIndex()", "p.AnswersReads()"},
 	}},
 	{"relay-skips-a-batch", []edit{
 		{"internal/core/view/relay/relay.go", "if batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {", "if false {"},
