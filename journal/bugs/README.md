@@ -810,6 +810,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [RW4](RW4-a-refusal-trusts-one-machines-witness.md) | `cluster refuse` undid a write that a node had acknowledged on another machine. |
 | [TI1](TI1-a-node-that-moves-back-keeps-an-old-bound.md) | So it did after a lone node had moved back with its current folder. |
 | [TI2](TI2-a-leader-of-format-9-gives-no-proof.md) | A woken leader of format 9 still let a left-behind folder answer stale reads. |
+| [a snapshot votes](a-snapshot-votes-after-a-failed-check.md) | A wrong leader and its copy outvoted the only sound replica. |
 | [KO4](KO4-nobody-checks-a-busy-leader.md) | A busy leader's wrong rows spread to all copies unnoticed. |
 | [KO23](KO23-unsealed-writes-of-a-lone-voter.md) | Some writes that only one disk held were not sealed. |
 | [KO35](KO35-a-clones-collector-comes-too-soon.md) | A clone's collector could judge rows by a catalog that did not fit its files. |

@@ -51,6 +51,7 @@ Rows repeat [whatever the leader has got wrong](../bugs/KO4-nobody-checks-a-busy
 - The leader is never slowed for it. With no checker all execute, and the bound on a follower's backlog holds as it does with `never`.
 - What a checker has yet to execute stays unchecked if it is then rebuilt. To close that, rows would have to wait for the checker, and so for the slowest follower.
 - Each flushed state names its own node as a giver, which only another node heeds. So a snapshot has no vote until all have agreed, even after a restart, and needs no new field.
+- A replica that opens such a state names itself as a giver in its digests. So it has [no vote after a failed check](../bugs/a-snapshot-votes-after-a-failed-check.md) either.
 
 The leader and its copies against the checker are a tie. So a damaged checker is not rebuilt by itself either, since the two look alike.
 

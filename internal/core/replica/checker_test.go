@@ -213,3 +213,18 @@ func TestATieIsSettledByRebuildingTheOthersFromTheSoundReplica(t *testing.T) {
 		}
 	}
 }
+
+// The sound replica has failed a check by which all executed. That gives no vote to one that has been rebuilt since.
+func TestAReplicaThatCameFromASnapshotOutvotesNobodyAfterAFailedCheck(t *testing.T) {
+	g, leader, stop := checkedGroup(t, 1, 3, func(cfg *replica.Config) { cfg.Rows.CheckEvery = 1 })
+	rebuilt, sound := g.others(leader)[0], g.others(leader)[1]
+	g.watch(func(_, _ uint32, m *replicapb.Message) bool { return m.Digest != nil })
+	g.plantWrongRow(leader)
+	g.await("a failed check", func() bool { return g.status(sound).Mismatches > 0 })
+	stop()
+	g.Node(rebuilt).SwapDisk(nil)
+	g.start(rebuilt)
+	g.settle()
+	g.Net.Drop = nil
+	g.requireTie(sound)
+}

@@ -23,6 +23,7 @@ type digests struct {
 	mismatch string
 
 	// givers has the nodes whose rows or snapshots it has taken since all members last agreed, each with the last index of those.
+	// It has its own node too if it was opened with any, since that state may be a snapshot.
 	givers map[NodeID]uint64
 	// failedCheck is set if it has parted from its leader within a stretch that all must execute.
 	failedCheck bool
@@ -93,7 +94,7 @@ func (r *Replica) compare(c comparison) {
 		if !ok || other.Sum == own.Sum {
 			continue
 		}
-		if differing = append(differing, node); r.countsAgainst(other) {
+		if differing = append(differing, node); r.countsAgainst(node, other) {
 			votes[other.Sum]++
 			most = max(most, votes[other.Sum])
 		}
@@ -115,9 +116,10 @@ func (r *Replica) compare(c comparison) {
 }
 
 // countsAgainst tells whether a digest that differs is a vote against this replica. One that came with a third's rows only repeats
-// what that third says, unless its sender too had to execute the entries at which this replica went its own way.
-func (r *Replica) countsAgainst(other *replicapb.Digest) bool {
-	return r.digests.failedCheck || !slices.ContainsFunc(other.Givers, func(giver NodeID) bool { return giver != r.cfg.Node })
+// what that third says, unless its sender too had to execute the entries at which this replica went its own way. A snapshot spares it that.
+func (r *Replica) countsAgainst(sender NodeID, other *replicapb.Digest) bool {
+	copiesThird := slices.ContainsFunc(other.Givers, func(giver NodeID) bool { return giver != r.cfg.Node && giver != sender })
+	return !copiesThird || r.digests.failedCheck && !slices.Contains(other.Givers, sender)
 }
 
 // RowSums reads every row on the loop, which suits only a small state. It panics with a store.Failure as other reads do.
