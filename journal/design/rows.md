@@ -46,7 +46,7 @@ built that, and has most of the figures that are missing below.
 
 Rows repeat [whatever the leader has got wrong](../bugs/KO4-nobody-checks-a-busy-leader.md). So unless it is told `always`, a leader chooses a *checker* as each stretch begins, and sends it none of that stretch.
 
-- It is a voter that was heard within 0.3 s, and trails by at most 32 MiB of log, or half of what is kept. If there is none, or states are known to differ, nobody gets rows.
+- It is a voter that is not outgoing, was heard within 0.3 s, and trails by at most 32 MiB of log, or half of what is kept. If there is none, or states are known to differ, nobody gets rows.
 - One that executes anyway comes first, then the last checker, and then an order that differs from group to group. So a checker that trails changes places with the other follower.
 - The leader is never slowed for it. With no checker all execute, and the bound on a follower's backlog holds as it does with `never`.
 - What a checker has yet to execute stays unchecked if it is then rebuilt. To close that, rows would have to wait for the checker, and so for the slowest follower.

@@ -228,3 +228,13 @@ func TestAReplicaThatCameFromASnapshotOutvotesNobodyAfterAFailedCheck(t *testing
 	g.Net.Drop = nil
 	g.requireTie(sound)
 }
+
+// It may be gone before it has executed what it was to check.
+func TestAnOutgoingVoterIsNoChecker(t *testing.T) {
+	g, leader, stop := checkedGroup(t, 1, 3)
+	defer stop()
+	r, follower := g.procs[leader].r, g.others(leader)[0]
+	if staying, outgoing := r.MayCheckAs(follower, false), r.MayCheckAs(follower, true); !staying || outgoing {
+		t.Errorf("a voter that stays may check: %v, and an outgoing one: %v", staying, outgoing)
+	}
+}

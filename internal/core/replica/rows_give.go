@@ -84,7 +84,7 @@ func (r *Replica) chooseChecker() (best *peer) {
 
 // mayCheck is true of a voter that will soon execute what is applied here now. Once states differ, it can confirm nothing.
 func (r *Replica) mayCheck(p *peer) bool {
-	if p.learner || !r.isPresent(p) || p.applied == 0 || p.applied+1 < r.firstIndex() || r.digests.mismatch != "" {
+	if p.learner || findMember(r.members, p.id).GetOutgoing() || !r.isPresent(p) || p.applied == 0 || p.applied+1 < r.firstIndex() || r.digests.mismatch != "" {
 		return false
 	}
 	return r.trailsBy(p) <= min(maxUncheckedBytes, r.cfg.KeepLogBytes/2, r.disk.KeepLog/2)
