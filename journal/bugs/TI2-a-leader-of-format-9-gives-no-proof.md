@@ -14,4 +14,4 @@ Asking a majority for their terms would keep those reads local. But a report doe
 **Cost.** Until the raise from format 5 or 9, those reads load the leader, and wait while there is none.
 
 **Tests.** `TestAFollowerAnswersNoReadWhileItsLeaderMayGiveNoProof`, and the simulator's `TestOnlyALeaderAnswersStaleReadsInAFormatWithoutProof`.
-The finder's check expected `new` from the second machine after all peers had stopped, which is now refused. With that read made just before they stop, and all else alike, it holds, and is broken without the fix. Nobody else has confirmed that change yet.
+The finder's check expected `new` from the second machine after all peers had stopped, which is now refused. With that read made just before they stop, and all else alike, it holds, and is broken without the fix. A second reader confirmed that this moves only a precondition, and leaves the verdict as it was.
