@@ -9,13 +9,15 @@ const (
 	NoShortage Shortage = iota
 	// MildShortage leaves some leeway, in which work that has begun can end.
 	MildShortage
-	// SevereShortage leaves only the reserve, which is for the small writes that must come before data can be deleted.
+	// SevereShortage leaves room for timers and for small writes.
 	SevereShortage
-	// TotalShortage leaves room only to delete, and to renew leases.
+	// TotalShortage leaves only the reserve, which is for deleting and for what must come before that. No disk is fuller.
 	TotalShortage
+	// AheadOfPace stands for any shortage while more has been written than its pace allows. What does not bear that waits its turn.
+	AheadOfPace
 )
 
-// smallWorkBytes is the most that an effect or a message may bring along and still draw on the reserve.
+// smallWorkBytes is the most that an effect or a message may bring along and still count as small.
 const smallWorkBytes = 1 << 10
 
 // Bringing is what some work bears in place of s, if it brings so many bytes that may be kept.
@@ -33,18 +35,18 @@ func (s Shortage) Bringing(bytes int) Shortage {
 func (c *Command) Bears() Shortage {
 	switch {
 	case c.GetNamespace() == DirectoryNamespace:
-		return TotalShortage
+		return AheadOfPace
 	case c.GetStep() != nil:
 		return NoShortage
 	case c.GetIdempotencyKey() != "": // It is kept with the reply.
-		return min(AllBear(c.Effects), SevereShortage)
+		return min(AllBear(c.Effects), TotalShortage)
 	}
 	return AllBear(c.GetEffects())
 }
 
 // AllBear is the worst shortage that each of some effects bears.
 func AllBear(effects []*Effect) Shortage {
-	worst := TotalShortage
+	worst := AheadOfPace
 	for _, effect := range effects {
 		if worst = min(worst, effect.Bears()); worst == NoShortage {
 			break
@@ -57,24 +59,31 @@ func AllBear(effects []*Effect) Shortage {
 func (e *Effect) Bears() Shortage {
 	switch kind := e.GetKind().(type) {
 	case *Effect_Delete, *Effect_Ack, *Effect_Extend, *Effect_Erase, *Effect_Retain, *Effect_SyncGroup, *Effect_StopBulk:
-		return TotalShortage
+		return AheadOfPace
 	case *Effect_Renew:
 		if kind.Renew.GetLease() != 0 {
-			return TotalShortage
+			return AheadOfPace
 		}
 		return SevereShortage.Bringing(e.SizeVT())
 	case *Effect_Redrive:
 		if kind.Redrive.GetDiscard() {
-			return TotalShortage
+			return AheadOfPace
 		}
 		return MildShortage
 	case *Effect_Schedule:
 		if kind.Schedule.GetCron() == "" {
-			return TotalShortage
+			return AheadOfPace
 		}
 	case *Effect_Bulk:
 		return kind.Bulk.Bears()
-	case *Effect_Pop, *Effect_Release, *Effect_EndLease, *Effect_Control, *Effect_SetLimit:
+	case *Effect_Pop:
+		return TotalShortage
+	case *Effect_Control:
+		if action := kind.Control.GetAction(); action == Control_ACTION_CANCEL || action == Control_ACTION_TERMINATE {
+			return TotalShortage
+		}
+		return SevereShortage.Bringing(e.SizeVT())
+	case *Effect_Release, *Effect_EndLease, *Effect_SetLimit:
 		return SevereShortage.Bringing(e.SizeVT())
 	case *Effect_Claim, *Effect_ReleaseRuns:
 		return MildShortage
@@ -85,14 +94,22 @@ func (e *Effect) Bears() Shortage {
 }
 
 // Bears is the worst shortage in which a partition may begin its share of the action, which keeps the request.
-func (b *Bulk) Bears() Shortage { return b.TurnsBear().Bringing(b.SizeVT()) }
+func (b *Bulk) Bears() Shortage {
+	turns := b.TurnsBear()
+	if turns >= TotalShortage && b.SizeVT() > smallWorkBytes {
+		return TotalShortage
+	}
+	return turns.Bringing(b.SizeVT())
+}
 
 // TurnsBear is the worst shortage in which the action goes on treating runs.
 func (b *Bulk) TurnsBear() Shortage {
 	switch b.GetAction() {
 	case Bulk_ACTION_DELETE:
+		return AheadOfPace
+	case Bulk_ACTION_CANCEL, Bulk_ACTION_TERMINATE:
 		return TotalShortage
-	case Bulk_ACTION_CANCEL, Bulk_ACTION_TERMINATE, Bulk_ACTION_PAUSE, Bulk_ACTION_RESUME:
+	case Bulk_ACTION_PAUSE, Bulk_ACTION_RESUME:
 		return SevereShortage.Bringing(len(b.Reason))
 	default:
 		return NoShortage

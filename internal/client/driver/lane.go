@@ -177,7 +177,7 @@ const (
 	forAnswer  purpose = iota // whatever else does not wait
 	forIntake                 // pushes and starts, which a saturated leader paces
 	forData                   // other writes that add data, which nearly full disks may refuse for long
-	forReserve                // small writes, such as terminations, which fuller disks may refuse too
+	forReserve                // small writes, such as terminations, which wait their turn on such disks
 	forLease                  // a worker's claims and renewals
 	forHolder                 // what keeps or ends the lease of a job or of a group's member
 	forStep                   // a worker's waits for its open steps
@@ -218,7 +218,7 @@ func purposeOf(cmd *api.Command, q *api.Query) purpose {
 		return forIntake
 	case cmd.Bears() == api.NoShortage && cmd.WaitMs == 0:
 		return forData
-	case cmd.Bears() < api.TotalShortage && cmd.WaitMs == 0:
+	case cmd.Bears() < api.AheadOfPace && cmd.WaitMs == 0:
 		return forReserve
 	case cmd.GetWaitMs() == 0 && q.GetWaitMs() == 0:
 		return forAnswer

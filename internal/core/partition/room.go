@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -18,22 +19,32 @@ import (
 const (
 	deadlinesLead = 200 * time.Millisecond
 	requestsLead  = 400 * time.Millisecond
-	// What bears a total shortage takes room only in the log, and waits its turn only if it is not light.
+	// What bears AheadOfPace waits its turn only if it is not light.
 	deletionsLead = 600 * time.Millisecond
 )
 
+// Nothing but the pace holds back what bears a total shortage, so that is slow enough for flushes and compactions to give room back.
+const totalSlowdown = 64
+
+// heldLookEvery is how often a leader looks whether there is room for the deadlines that are held. That takes no entry.
+const heldLookEvery = 200 * time.Millisecond
+
 func (l *leader) chargeReserve(bytes int) {
-	cost := time.Duration(float64(bytes) / float64(max(l.ReserveRate(), 1)) * float64(time.Second))
+	rate := l.ReserveRate()
+	if shortage, _ := l.Shortage(); api.Shortage(shortage) >= api.TotalShortage {
+		rate /= totalSlowdown
+	}
+	cost := time.Duration(float64(bytes) / float64(max(rate, 1)) * float64(time.Second))
 	l.chargedUntil = max(l.chargedUntil, l.host.Mono()) + cost
 }
 
 func (l *leader) leadsPaceBy(lead time.Duration) bool { return l.chargedUntil-l.host.Mono() >= lead }
 
-// shortageFor is the group's, but total for work that has used up its lead.
+// shortageFor is the group's, but AheadOfPace for work that has used up its lead.
 func (l *leader) shortageFor(lead time.Duration) api.Shortage {
 	shortage, _ := l.Shortage()
 	if shortage != 0 && l.leadsPaceBy(lead) {
-		return api.TotalShortage
+		return api.AheadOfPace
 	}
 	return min(api.Shortage(shortage), api.TotalShortage)
 }
@@ -48,7 +59,20 @@ func (l *leader) stampShortage(b *batch) {
 	if l.Format() >= 14 {
 		b.entry.Shortage = uint32(shortage)
 	}
-	b.short, b.paced = true, shortage < api.TotalShortage
+	b.short, b.paced = true, shortage < api.AheadOfPace
+}
+
+// untilHeldDeadlines is how long the deadlines that the last entry has held back can do without another look.
+func (l *leader) untilHeldDeadlines() time.Duration {
+	due := l.views.NextHeldDeadline()
+	if due == 0 {
+		return math.MaxInt64
+	}
+	wait := time.UnixMilli(due).Sub(time.UnixMicro(l.Now().Time))
+	if l.shortageFor(deadlinesLead) >= api.TotalShortage {
+		return max(wait, heldLookEvery)
+	}
+	return wait
 }
 
 // refuseForRoom turns away what the disks have no room for, here or where a step would send it.
@@ -57,6 +81,9 @@ func (l *leader) refuseForRoom(r *Request) bool {
 	if shortage := l.shortageFor(requestsLead); shortage != api.NoShortage {
 		if r.bears = l.bears(r); r.bears < shortage || r.weight > lightBytes && l.leadsPaceBy(deletionsLead) {
 			refusal = l.errDiskFull()
+		}
+		if refusal != nil && r.bears >= api.TotalShortage {
+			refusal.Message = "this request must wait its turn, so send it again: " + refusal.Message
 		}
 	} else if len(l.courier.full) > 0 && r.command.GetStep() != nil {
 		refusal = l.refusalElsewhere(r.command)
@@ -83,7 +110,7 @@ func (l *leader) bears(r *Request) api.Shortage {
 	if batch.UnmarshalVTUnsafe(r.body) != nil || len(batch.Messages) == 0 { // An empty one asks whether there is room again.
 		return api.NoShortage
 	}
-	worst := api.TotalShortage
+	worst := api.AheadOfPace
 	for _, message := range batch.Messages {
 		worst = min(worst, view.MessageBears(message))
 	}
@@ -101,8 +128,8 @@ func (l *leader) withinRoom(b *batch, taken []*Request) []*Request {
 			l.turns.settled(r)
 			return true
 		}
-		b.paced = b.paced || r.bears < api.TotalShortage
-		if r.bears < api.TotalShortage || r.weight > lightBytes {
+		b.paced = b.paced || r.bears < api.AheadOfPace
+		if r.bears < api.AheadOfPace || r.weight > lightBytes {
 			l.chargeReserve(r.weight)
 		}
 		return false

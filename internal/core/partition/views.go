@@ -43,10 +43,12 @@ func (v frozenViews) HasReadyJob(poll *api.Command) bool {
 
 func (v frozenViews) Bears(cmd *api.Command) api.Shortage {
 	if cmd.Step == nil && v.HasAnswer(cmd) {
-		return api.TotalShortage
+		return api.AheadOfPace
 	}
 	return cmd.Bears()
 }
+
+func (frozenViews) NextHeldDeadline() int64 { return 0 }
 
 func (frozenViews) ForeseeNext([][]byte) {}
 

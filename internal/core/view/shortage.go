@@ -15,7 +15,7 @@ import (
 func (m *Machine) Bears(cmd *api.Command) api.Shortage {
 	switch {
 	case cmd.Step == nil && m.HasAnswer(cmd):
-		return api.TotalShortage
+		return api.AheadOfPace
 	case cmd.Step == nil && len(cmd.Effects) == 1:
 		return min(cmd.Bears(), ask(m.tx, stream.Bears, cmd.Effects[0]))
 	}
@@ -34,10 +34,13 @@ func ask[A any](tx *state.Tx, question func(*state.Tx, *api.Effect) A, about *ap
 // MessageBears is the worst shortage in which a message from another partition may be taken.
 func MessageBears(message *viewpb.RelayMessage) api.Shortage {
 	if message.View != viewpb.RelayMessage_VIEW_WORKFLOW {
-		return api.SevereShortage.Bringing(len(message.Body))
+		return api.TotalShortage.Bringing(len(message.Body))
 	}
 	return workflow.MessageBears(message.Body)
 }
 
-// goesOnWithoutRoom has the tables whose deadlines may delete data. A bulk action that does not rests by itself.
+// goesOnWithoutRoom has the tables whose deadlines may delete data. A bulk action that must wait rests by itself.
 func goesOnWithoutRoom(table state.Table) bool { return table == kv.Values || table == workflow.Bulks }
+
+// NextHeldDeadline is when the deadlines that NextDue leaves out for want of room need an entry, if there is room by then. It is 0 without any.
+func (m *Machine) NextHeldDeadline() int64 { return m.tx.NextHeldDeadline() }

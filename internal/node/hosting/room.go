@@ -52,8 +52,8 @@ func diskLimits(space folder.Space, replicas, all, own int64) replica.DiskLimits
 		ExtraLog: max((spare+own)/2, headroom/2/replicas),
 		Snapshot: space.Free + headroom/2, // The ballast makes way for it.
 		Shortage: replica.Shortage(space.Shortage()),
-		// All replicas together then take three seconds to use up the leeway, and as long for the reserve.
-		ReserveRate: headroom / 8 / replicas,
+		// All replicas together then take six seconds to use up all but a quarter of the headroom. Below that, the pace falls with the room.
+		ReserveRate: min(max(space.Free, headroom/32), headroom/4) / 2 / replicas,
 		KeepFree:    space.Reserve(),
 	}
 }

@@ -10,9 +10,8 @@ import (
 const (
 	// shortPhaseWork takes the place of PhaseWork where a few bytes of log can write many more.
 	shortPhaseWork = 256 << 10
-	// While deadlines are held back, an entry looks at about passedPerEntry of them, and at none beyond passAheadMs.
+	// While deadlines are held back, an entry looks at about passedPerEntry of them.
 	passedPerEntry = 2048
-	passAheadMs    = 400
 )
 
 // Bears tells whether the present entry may do work that bears some shortage. Before format 14 it does all that is due.
@@ -42,7 +41,7 @@ func (tx *Tx) RunDeadlines(budget int, goesOn func(Table) bool, handle Due) {
 			*passed = min(*passed, late.FromMs)
 		}
 	}
-	tx.BeginPhase()
+	tx.BeginPacedPhase()
 	var due []Place
 	due, *passed = tx.passDeadlines(*passed, budget, goesOn)
 	tx.handleDue(Deadlines, due, passed, budget, handle)
@@ -50,7 +49,7 @@ func (tx *Tx) RunDeadlines(budget int, goesOn func(Table) bool, handle Due) {
 
 // passDeadlines is collectDue for the rows of some tables. It steps over whole flows, each of which is of one table.
 func (tx *Tx) passDeadlines(start int64, limit int, wanted func(Table) bool) (due []Place, next int64) {
-	s, from, to := tx.agenda(Deadlines), timePlace(start), timePlace(tx.Now+passAheadMs)
+	s, from, to := tx.agenda(Deadlines), timePlace(start), timePlace(tx.Now+lookAheadMs(tx.gapMs))
 	tx.agendas.due.reset()
 	for c, passed := s.seek(&from, &to), 0; c.row != nil; {
 		switch at := c.row.time(); {
@@ -69,5 +68,13 @@ func (tx *Tx) passDeadlines(start int64, limit int, wanted func(Table) bool) (du
 	return due, to.time()
 }
 
-// NextDeadlineTurn is NextDue for Deadlines, but those that are held back need an entry only now and then, to see whether they still are.
+// NextDeadlineTurn is NextDue for Deadlines, without those that are held back.
 func (tx *Tx) NextDeadlineTurn() int64 { return max(tx.nextDeadline(), tx.head.PassedDeadlinesMs) }
+
+// NextHeldDeadline is a time before which none is due of the deadlines that NextDeadlineTurn leaves out, and 0 if it leaves out none.
+func (tx *Tx) NextHeldDeadline() int64 {
+	if next := tx.nextDeadline(); next < tx.head.PassedDeadlinesMs {
+		return max(next, 1)
+	}
+	return 0
+}

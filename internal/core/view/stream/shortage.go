@@ -23,5 +23,5 @@ func Bears(tx *state.Tx, effect *api.Effect) api.Shortage {
 			return api.NoShortage
 		}
 	}
-	return api.TotalShortage
+	return api.AheadOfPace
 }

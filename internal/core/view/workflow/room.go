@@ -29,7 +29,7 @@ func MessageBears(body []byte) api.Shortage {
 	case m.GetSent() != nil:
 		return m.GetSent().Bears()
 	case m.GetBulk() != nil: // The first partition has taken it, so it must reach all. Its turns wait by themselves.
-		return max(m.GetBulk().Bulk.Bears(), api.SevereShortage)
+		return max(m.GetBulk().Bulk.Bears(), api.TotalShortage)
 	}
-	return min(api.AllBear(m.GetRequest().GetEffects()), api.SevereShortage.Bringing(len(body)))
+	return min(api.AllBear(m.GetRequest().GetEffects()), api.TotalShortage.Bringing(len(body)))
 }
