@@ -958,8 +958,10 @@ type Head struct {
 	FormerRunRetentions []*FormerRetention `protobuf:"bytes,211,rep,name=former_run_retentions,json=formerRunRetentions,proto3" json:"former_run_retentions,omitempty"`
 	// Set while deadlines are held back for want of room. None of those that go on even so lies before this time.
 	PassedDeadlinesMs int64 `protobuf:"varint,230,opt,name=passed_deadlines_ms,json=passedDeadlinesMs,proto3" json:"passed_deadlines_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Likewise for those that go on only at the pace of the shortage.
+	PassedPacedDeadlinesMs int64 `protobuf:"varint,231,opt,name=passed_paced_deadlines_ms,json=passedPacedDeadlinesMs,proto3" json:"passed_paced_deadlines_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -1296,6 +1298,13 @@ func (x *Head) GetFormerRunRetentions() []*FormerRetention {
 func (x *Head) GetPassedDeadlinesMs() int64 {
 	if x != nil {
 		return x.PassedDeadlinesMs
+	}
+	return 0
+}
+
+func (x *Head) GetPassedPacedDeadlinesMs() int64 {
+	if x != nil {
+		return x.PassedPacedDeadlinesMs
 	}
 	return 0
 }
@@ -2150,7 +2159,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xb0\x0e\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xec\x0e\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -2208,7 +2217,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"lostPeriod\x12R\n" +
 	"\x15former_key_retentions\x18\xd2\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerKeyRetentions\x12R\n" +
 	"\x15former_run_retentions\x18\xd3\x01 \x03(\v2\x1d.keelson.view.FormerRetentionR\x13formerRunRetentions\x12/\n" +
-	"\x13passed_deadlines_ms\x18\xe6\x01 \x01(\x03R\x11passedDeadlinesMsB\x17\n" +
+	"\x13passed_deadlines_ms\x18\xe6\x01 \x01(\x03R\x11passedDeadlinesMs\x12:\n" +
+	"\x19passed_paced_deadlines_ms\x18\xe7\x01 \x01(\x03R\x16passedPacedDeadlinesMsB\x17\n" +
 	"\x15_retention_held_at_msB\x14\n" +
 	"\x12_routeless_keys_ms\"A\n" +
 	"\tKeyPeriod\x12\x17\n" +

@@ -808,6 +808,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.PassedPacedDeadlinesMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedPacedDeadlinesMs))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.PassedDeadlinesMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedDeadlinesMs))
 		i--
@@ -2287,6 +2294,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.PassedDeadlinesMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedDeadlinesMs))
+	}
+	if m.PassedPacedDeadlinesMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedPacedDeadlinesMs))
 	}
 	if m.LostPeriod != nil {
 		l = m.LostPeriod.SizeVT()
@@ -5662,6 +5672,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedDeadlinesMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedPacedDeadlinesMs", wireType)
+			}
+			m.PassedPacedDeadlinesMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedPacedDeadlinesMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10268,6 +10297,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PassedDeadlinesMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedPacedDeadlinesMs", wireType)
+			}
+			m.PassedPacedDeadlinesMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedPacedDeadlinesMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
