@@ -84,3 +84,23 @@ func TestHeldTimersMakeNoEntriesAndFireOnceThereIsRoom(t *testing.T) {
 	d.pass(time.Second)
 	want(t, "a run's status with room", d.describe("w0").Status, api.RunStatus_RUN_STATUS_READY)
 }
+
+func TestDelayedJobsAndThoseOfLapsedLeasesCanBePoppedInATotalShortage(t *testing.T) {
+	const jobs = 300 // Their deadlines run ahead of the pace.
+	d := newDesk(t)
+	for range jobs {
+		delayed := push()
+		delayed.Effects[0].GetPush().DelayMs = 2000
+		d.send(delayed)
+	}
+	d.commit()
+	d.fillDisk(api.TotalShortage)
+	for _, what := range []string{"delays", "leases"} {
+		d.pass(time.Minute)
+		all := pop(0)
+		all.Effects[0].GetPop().Limit, all.Effects[0].GetPop().LeaseMs = jobs, 5000
+		tag := d.send(all)
+		d.commit()
+		want(t, "the jobs after their "+what, d.jobs(tag), jobs)
+	}
+}

@@ -64,15 +64,12 @@ func (l *leader) stampShortage(b *batch) {
 
 // untilHeldDeadlines is how long the deadlines that the last entry has held back can do without another look.
 func (l *leader) untilHeldDeadlines() time.Duration {
-	due := l.views.NextHeldDeadline()
-	if due == 0 {
+	due, held := l.views.NextHeldDeadline(l.shortageFor(deadlinesLead))
+	if !held {
 		return math.MaxInt64
 	}
-	wait := time.UnixMilli(due).Sub(time.UnixMicro(l.Now().Time))
-	if l.shortageFor(deadlinesLead) >= api.TotalShortage {
-		return max(wait, heldLookEvery)
-	}
-	return wait
+	now := time.UnixMicro(l.Now().Time)
+	return time.UnixMilli(min(due, now.Add(heldLookEvery).UnixMilli())).Sub(now)
 }
 
 // refuseForRoom turns away what the disks have no room for, here or where a step would send it.

@@ -48,7 +48,7 @@ func (v frozenViews) Bears(cmd *api.Command) api.Shortage {
 	return cmd.Bears()
 }
 
-func (frozenViews) NextHeldDeadline() int64 { return 0 }
+func (frozenViews) NextHeldDeadline(api.Shortage) (at int64, held bool) { return 0, false }
 
 func (frozenViews) ForeseeNext([][]byte) {}
 

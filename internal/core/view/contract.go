@@ -39,7 +39,7 @@ type StateMachine interface {
 	NextChores() (bySettings, local int64)
 	HasAnswer(cmd *api.Command) bool
 	Bears(cmd *api.Command) api.Shortage
-	NextHeldDeadline() int64
+	NextHeldDeadline(in api.Shortage) (at int64, held bool)
 	EstimateWork(poll *api.Command) int
 	HasReadyJob(poll *api.Command) bool
 	CountWoken(poll *api.Command) int

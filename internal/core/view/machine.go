@@ -233,7 +233,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	inserted := tx.Inserted()
 	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
 	tx.RunDue(state.LeaseEnds, ration, m.handleDue)
-	tx.RunDeadlines(ration, goesOnWithoutRoom, m.handleDue)
+	tx.RunDeadlines(ration, goesOnWithoutRoom, goesOnInTurn, m.handleDue)
 	out.Behind = m.nextDeadline() <= tx.Now
 	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
 	tx.RunDue(state.LocalChores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)

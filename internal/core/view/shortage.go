@@ -3,6 +3,7 @@ package view
 import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/kv"
+	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/stream"
 	"keelson.dev/keelson/internal/core/view/viewpb"
@@ -42,5 +43,10 @@ func MessageBears(message *viewpb.RelayMessage) api.Shortage {
 // goesOnWithoutRoom has the tables whose deadlines may delete data. A bulk action that must wait rests by itself.
 func goesOnWithoutRoom(table state.Table) bool { return table == kv.Values || table == workflow.Bulks }
 
-// NextHeldDeadline is when the deadlines that NextDue leaves out for want of room need an entry, if there is room by then. It is 0 without any.
-func (m *Machine) NextHeldDeadline() int64 { return m.tx.NextHeldDeadline() }
+// goesOnInTurn has those whose deadlines must come before data can be deleted. A job is popped only after its delay or its last lease.
+func goesOnInTurn(table state.Table) bool { return table == queue.Jobs }
+
+// NextHeldDeadline tells whether NextDue leaves out deadlines for want of room, and when those would need an entry in some shortage.
+func (m *Machine) NextHeldDeadline(in api.Shortage) (at int64, held bool) {
+	return m.tx.NextHeldDeadline(in)
+}

@@ -95,6 +95,9 @@ func (tx *Tx) RescheduleIn(flow Flow, row Key, from, to int64) {
 	if to < tx.head.PassedDeadlinesMs {
 		tx.head.PassedDeadlinesMs = to
 	}
+	if to < tx.head.PassedPacedDeadlinesMs {
+		tx.head.PassedPacedDeadlinesMs = to
+	}
 	start := &tx.head.DeadlinesFromMs
 	if late := tx.lateFlow(flow); late != nil && to <= tx.Now {
 		start = &late.FromMs

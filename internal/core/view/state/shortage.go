@@ -1,6 +1,8 @@
 package state
 
 import (
+	"math"
+
 	"keelson.dev/keelson/api"
 )
 
@@ -27,24 +29,32 @@ func (tx *Tx) BeginPacedPhase() {
 	}
 }
 
-// RunDeadlines is RunDue for Deadlines. In a total shortage it handles only the rows of the tables that go on, and leaves the others in place.
-func (tx *Tx) RunDeadlines(budget int, goesOn func(Table) bool, handle Due) {
-	passed := &tx.head.PassedDeadlinesMs
+// RunDeadlines is RunDue for Deadlines. In a total shortage it handles only the rows of the tables that go on, and while the pace allows
+// of those that go on in turn. It leaves the others in place.
+func (tx *Tx) RunDeadlines(budget int, goesOn, goesOnInTurn func(Table) bool, handle Due) {
+	head := &tx.head
 	if tx.Bears(api.SevereShortage) {
-		*passed = 0
+		head.PassedDeadlinesMs, head.PassedPacedDeadlinesMs = 0, 0
 		tx.RunDue(Deadlines, budget, handle)
 		return
 	}
-	if *passed == 0 {
-		*passed = tx.head.DeadlinesFromMs
-		for _, late := range tx.head.LateFlows {
-			*passed = min(*passed, late.FromMs)
+	if head.PassedDeadlinesMs == 0 {
+		start := head.DeadlinesFromMs
+		for _, late := range head.LateFlows {
+			start = min(start, late.FromMs)
 		}
+		head.PassedDeadlinesMs, head.PassedPacedDeadlinesMs = start, start
+	}
+	run := func(passed *int64, wanted func(Table) bool) {
+		var due []Place
+		due, *passed = tx.passDeadlines(*passed, budget, wanted)
+		tx.handleDue(Deadlines, due, passed, budget, handle)
 	}
 	tx.BeginPacedPhase()
-	var due []Place
-	due, *passed = tx.passDeadlines(*passed, budget, goesOn)
-	tx.handleDue(Deadlines, due, passed, budget, handle)
+	run(&head.PassedDeadlinesMs, goesOn)
+	if tx.Bears(api.TotalShortage) {
+		run(&head.PassedPacedDeadlinesMs, goesOnInTurn)
+	}
 }
 
 // passDeadlines is collectDue for the rows of some tables. It steps over whole flows, each of which is of one table.
@@ -71,10 +81,13 @@ func (tx *Tx) passDeadlines(start int64, limit int, wanted func(Table) bool) (du
 // NextDeadlineTurn is NextDue for Deadlines, without those that are held back.
 func (tx *Tx) NextDeadlineTurn() int64 { return max(tx.nextDeadline(), tx.head.PassedDeadlinesMs) }
 
-// NextHeldDeadline is a time before which none is due of the deadlines that NextDeadlineTurn leaves out, and 0 if it leaves out none.
-func (tx *Tx) NextHeldDeadline() int64 {
-	if next := tx.nextDeadline(); next < tx.head.PassedDeadlinesMs {
-		return max(next, 1)
+// NextHeldDeadline is a time before which none is due that NextDeadlineTurn leaves out, and that an entry would handle in some shortage.
+func (tx *Tx) NextHeldDeadline(in api.Shortage) (at int64, held bool) {
+	switch held = tx.head.PassedDeadlinesMs != 0; {
+	case held && in < api.TotalShortage:
+		return tx.nextDeadline(), held
+	case held && in == api.TotalShortage:
+		return tx.head.PassedPacedDeadlinesMs, held
 	}
-	return 0
+	return math.MaxInt64, held
 }
