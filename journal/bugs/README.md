@@ -622,6 +622,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [SE7-a-bulk-signal-went-on-until-the-disk-was-full](SE7-a-bulk-signal-went-on-until-the-disk-was-full.md) | A bulk signal went on until every disk was full |
 | [SE8-new-groups-filled-a-nearly-full-disk](SE8-new-groups-filled-a-nearly-full-disk.md) | New consumer groups filled a nearly full disk |
 | [SH3-a-split-filled-a-nearly-full-disk](SH3-a-split-filled-a-nearly-full-disk.md) | A split filled nearly full disks for good |
+| [TH1-a-queue-could-not-be-worked-off](TH1-a-queue-could-not-be-worked-off.md) | A queue that had filled the disk could never be worked off |
+| [TH2-held-timers-filled-the-disk](TH2-held-timers-filled-the-disk.md) | Timers that were held back filled the disk of an idle node |
+| [TH3-keyed-deletes-were-refused](TH3-keyed-deletes-were-refused.md) | Nearly full disks refused deletions by uid, and keyed deletes and acks |
 | [failed-cuts-used-up-the-copies](failed-cuts-used-up-the-copies.md) | After 16 failed cuts within 30 s, a good cut left no copy, and its backup failed |
 | [a-restore-applied-the-retention-at-once](a-restore-applied-the-retention-at-once.md) | A restore deleted an old backup's ended runs and records before anybody could raise the retention |
 | [a-vouch-and-a-recovery-broke-off-at-a-cut-link](a-vouch-and-a-recovery-broke-off-at-a-cut-link.md) | A vouch for all and a recovery broke off at a cut link |

@@ -4,7 +4,7 @@ An independent test of the interfaces found it. Seventy actions with 1,000 uids 
 
 **Cause.** Each turn of an action wrote its whole row again, with 34 KB of uids, to treat about one run. Nothing slowed it as the last room went.
 
-**Fix.** From format 14 on, uids and payloads lie in a row of their own, which is written once. A request of over 1 KiB is taken only while the disk has leeway,
-and turns keep to [the pace of a shortage](../design/full-disks.md). So the console's later actions may be refused until there is room. An action by filter is small, and is served.
+**Fix.** From format 14 on, uids and payloads lie in a row of their own, which is written once. Requests and turns keep to
+[the pace of a shortage](../design/full-disks.md), so the console's later actions may have to wait their turn.
 
 **Tests.** `TestTheTurnsOfABulkActionDoNotWriteItsRequestAgain` and `TestABulkActionThatHasBegunReachesAPartitionThatHasOnlyItsReserve`.

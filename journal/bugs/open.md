@@ -9,6 +9,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-checks` shows each of these on real processes. It needs root, and CI does not run it.
 
 - BH1: Busy nodes with 1.5 GiB [did not recover once they were behind](../design/collector-share.md#a-node-that-is-behind-at-its-limit). No budget gives way near the limit, so little room is left for garbage. The check shows that cause at 512 MiB, and not the collapse
+- TH4: Deletes of many small keys use up a disk with under a third of its headroom free, and its replica stops for some seconds. A pace alone would only put that off, since nothing comes back until a table is mostly tombstones.
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
 - FD1: With a limit of under about 40 open files for each replica, [idle clients make replicas stop](descriptors-under-test.md#open-the-last-eighth-is-too-small-for-many-replicas) and open again
 - FZ1: A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`

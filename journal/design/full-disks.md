@@ -10,18 +10,20 @@ Each piece of work *bears* some shortage, and by default none. So what nobody ha
 | shortage | free, of the headroom | what is left |
 |---|---|---|
 | mild | five eighths or more | *leeway*, for work that has begun: claims, small results, and data that is on its way |
-| severe | a quarter or more | the *reserve*, for small writes that must come before a deletion: pops, cancels, terminations and timers |
-| total | less | only deletions and renewals |
+| severe | a quarter or more | room for timers and small writes, such as pauses and releases |
+| total | less | the *reserve*, for deletions, renewals, and what must come before a deletion: pops, cancels, terminations and the timers of jobs |
 
 Three things keep a mistake in that table from filling a disk.
 
-- **Size.** Work that brings over 1 KiB cannot have the reserve.
+- **Size.** Work that brings over 1 KiB needs leeway, unless it leads to a deletion. Then it is only paced.
 - **Pace.** The views count the bytes that each entry writes, whatever has written them. A leader may write its share of an eighth of the headroom
   in a second, and then refuses requests and holds deadlines until it is back in step. An entry's commands and timers get 256 KiB of work, and not 16 MiB.
-- **The disk itself.** The shortage is measured, so all but deletions and renewals end at a quarter of the headroom, however small each write is.
+  In a total shortage the pace is a 128th of what is free, down to a 32nd of the headroom. Only small deletions, acks, renewals and repeats are not paced.
+- **The disk itself.** The shortage is measured, so all but the last row's work ends at a quarter of the headroom, however small each write is.
 
 The leader judges requests before it logs them, in any format. Deadlines come unasked, so from format 14 on the entry carries the shortage.
-In a total one they stay on the agenda, and a second scan steps over them to the expiry of keys and to bulk actions, which rest by themselves unless they delete.
+In a total one they stay on the agenda, and a second scan steps over them to the expiry of keys and to bulk actions, which rest by themselves if they must wait.
+A third finds the timers of jobs, in the entries that are within the pace. The leader looks for room five times a second, and logs nothing for that.
 
 ## What else was weighed
 
@@ -38,6 +40,9 @@ None of these was built.
 
 - Repeats and deletions were not paced at first, since they add no rows. But large ones fill the log, so those now wait their turn too.
 - Work could at first run two seconds ahead of the pace, which is all of the last quarter. It is now 0.6 s at most.
+- Pops, cancels and terminations ended at a quarter of the headroom, and keys and uids counted as data. Then a queue that had filled the disk could never be
+  worked off. Whatever leads to a deletion may be slow, but must be served: see [TH1](../bugs/TH1-a-queue-could-not-be-worked-off.md).
+- An entry every 400 ms asked whether held timers could go on, which seemed to cost nothing. It [filled the disk](../bugs/TH2-held-timers-filled-the-disk.md) of an idle node.
 - A large order of a bulk action was refused in a severe shortage. The action then stayed half begun, and held up its channel. Only its start is judged by size now.
 - A test's nearly full node lost 36 MiB with hardly any data. That was its logs growing, most likely the shared one, which takes up to a quarter of the headroom once, and is not paced.
 
@@ -54,6 +59,8 @@ Below five eighths of the headroom, workers get no runs, so a cancel is recorded
 
 ## What is left
 
-Each deletion by filter keeps a row in every partition, and is served in any shortage, so a flood of them with new ids still adds up.
+Each bulk action keeps a row in every partition, and each idempotency key keeps a reply. Those that lead to a deletion are served in any shortage, so a flood
+of them with new ids still adds up, and the pace only makes that take minutes. The shared log grows to its full size in any shortage.
+Deletes of small keys write tombstones and changes at no pace, and can stop a replica for some seconds (TH4).
 Chores are never held back. `TestNoWorkFillsANearlyFullDisk` sends every kind of effect but the answer to an update. In 24 seeds it had rows of 20 tables come due,
 and none of those that need a recovery or a bug.
