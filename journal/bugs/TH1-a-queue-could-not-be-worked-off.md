@@ -6,6 +6,6 @@ An independent test of the new rules for full disks found it, before their relea
 were one state, so work could not be paced without also being refused there.
 
 **Fix.** `AheadOfPace` is a state of its own. That work bears any shortage, and waits its turn at [a pace that falls with the room](../design/full-disks.md).
-So do the small messages that it sends to other partitions.
+So do the small messages that it sends to other partitions. An ack gives its job's bytes back to the pace, so only a consumer that acks nothing stays slow.
 
-**Tests.** `TestWaitingPopsGetTheirJobsAtThePaceOfATotalShortage` and `TestDelayedJobsAndThoseOfLapsedLeasesCanBePoppedInATotalShortage`.
+**Tests.** `TestWaitingPopsGetTheirJobsAtThePaceOfATotalShortage`, `TestTheAckOfALargeJobLetsTheNextBePoppedAtOnce` and `TestDelayedJobsAndThoseOfLapsedLeasesCanBePoppedInATotalShortage`.

@@ -19,6 +19,7 @@ Three things keep a mistake in that table from filling a disk.
 - **Pace.** The views count the bytes that each entry writes, whatever has written them. A leader may write its share of an eighth of the headroom
   in a second, and then refuses requests and holds deadlines until it is back in step. An entry's commands and timers get 256 KiB of work, and not 16 MiB.
   In a total shortage the pace is a 128th of what is free, down to a 32nd of the headroom. Only small deletions, acks, renewals and repeats are not paced.
+  An ack gives its job's bytes back to the pace.
 - **The disk itself.** The shortage is measured, so all but the last row's work ends at a quarter of the headroom, however small each write is.
 
 The leader judges requests before it logs them, in any format. Deadlines come unasked, so from format 14 on the entry carries the shortage.
@@ -42,6 +43,7 @@ None of these was built.
 - Work could at first run two seconds ahead of the pace, which is all of the last quarter. It is now 0.6 s at most.
 - Pops, cancels and terminations ended at a quarter of the headroom, and keys and uids counted as data. Then a queue that had filled the disk could never be
   worked off. Whatever leads to a deletion may be slow, but must be served: see [TH1](../bugs/TH1-a-queue-could-not-be-worked-off.md).
+- Pops were then paced by all that they write. But a pop's reply is kept with its payloads until the client has it, so a consumer got four jobs of 30 KB a second.
 - An entry every 400 ms asked whether held timers could go on, which seemed to cost nothing. It [filled the disk](../bugs/TH2-held-timers-filled-the-disk.md) of an idle node.
 - A large order of a bulk action was refused in a severe shortage. The action then stayed half begun, and held up its channel. Only its start is judged by size now.
 - A test's nearly full node lost 36 MiB with hardly any data. That was its logs growing, most likely the shared one, which takes up to a quarter of the headroom once, and is not paced.

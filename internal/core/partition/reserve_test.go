@@ -104,3 +104,21 @@ func TestDelayedJobsAndThoseOfLapsedLeasesCanBePoppedInATotalShortage(t *testing
 		want(t, "the jobs after their "+what, d.jobs(tag), jobs)
 	}
 }
+
+func TestTheAckOfALargeJobLetsTheNextBePoppedAtOnce(t *testing.T) {
+	const jobs = 5
+	d := newDesk(t)
+	for range jobs {
+		large := push().Effects[0]
+		large.GetPush().Payload = make([]byte, 10*totalPace)
+		d.do(large)
+	}
+	d.fillDisk(api.TotalShortage)
+	for range jobs {
+		tag := d.send(pop(0))
+		d.commit()
+		want(t, "the pop's refusal", d.refusal(tag), nil)
+		want(t, "the next pop's code before the ack", d.codeOf(pop(0)), api.Code_CODE_OVERLOADED)
+		d.do(&api.Effect{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: d.reply(tag).Results[0].GetPop().Jobs[0].Lease}}})
+	}
+}

@@ -29,16 +29,24 @@ const totalSlowdown = 64
 // heldLookEvery is how often a leader looks whether there is room for the deadlines that are held. That takes no entry.
 const heldLookEvery = 200 * time.Millisecond
 
-func (l *leader) chargeReserve(bytes int) {
+// allowedIn is the bytes that the pace allows in some time.
+func (l *leader) allowedIn(span time.Duration) float64 {
 	rate := l.ReserveRate()
 	if shortage, _ := l.Shortage(); api.Shortage(shortage) >= api.TotalShortage {
 		rate /= totalSlowdown
 	}
-	cost := time.Duration(float64(bytes) / float64(max(rate, 1)) * float64(time.Second))
-	l.chargedUntil = max(l.chargedUntil, l.host.Mono()) + cost
+	return float64(max(rate, 1)) * span.Seconds()
 }
 
-func (l *leader) leadsPaceBy(lead time.Duration) bool { return l.chargedUntil-l.host.Mono() >= lead }
+// chargeReserve gives bytes back if they are negative. None can be saved up.
+func (l *leader) chargeReserve(bytes int) {
+	now := l.host.Mono()
+	l.owed, l.owedAt = max(max(l.owed-l.allowedIn(now-l.owedAt), 0)+float64(bytes), 0), now
+}
+
+func (l *leader) leadsPaceBy(lead time.Duration) bool {
+	return l.owed >= l.allowedIn(l.host.Mono()-l.owedAt+lead)
+}
 
 // shortageFor is the group's, but AheadOfPace for work that has used up its lead.
 func (l *leader) shortageFor(lead time.Duration) api.Shortage {

@@ -87,8 +87,8 @@ type Applied struct {
 	Tally state.Tally
 	// Work is what it took, and ItemWork what the costliest of its commands, messages and due rows took.
 	Work, ItemWork int
-	// Written is the bytes of the rows that it has written.
-	Written int
+	// Written is the bytes of the rows that it has written, and Freed of the jobs that it has acked.
+	Written, Freed int
 }
 
 // checkWork reports an entry that has overrun its budget as a bug. So it fails any test, fuzzer or simulation.
@@ -181,7 +181,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0], CommandWork: out.CommandWork[:0],
 	}
 
-	lastLoss, lastFormat, written := tx.LastLoss(), tx.Format, tx.Written()
+	lastLoss, lastFormat, written, freed := tx.LastLoss(), tx.Format, tx.Written(), tx.Freed()
 	tx.WatchForOutage(at, term, entry.CountedSinceTerm, entry.MayHaveSlept)
 	tx.Begin(at, term)
 	tx.Shelve(workflow.Runs)
@@ -252,7 +252,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	m.followSplit(entry)
 	out.Woken, out.Tally, out.Contended = tx.End(), tx.Tally, tx.Contended
 	out.Work, out.ItemWork = tx.EntryWork()
-	out.Written = tx.Written() - written
+	out.Written, out.Freed = tx.Written()-written, tx.Freed()-freed
 	out.checkWork()
 	tx.Rehearse(m.rehearse)
 	tx.Enter("")

@@ -59,6 +59,8 @@ type meter struct {
 	passed int
 	// atomic is true within Atomically, the only place where an item can be undone.
 	atomic bool
+	// freed is for Tx.Freed.
+	freed int
 }
 
 func (m *meter) beginEntry() {

@@ -22,6 +22,12 @@ func (tx *Tx) Bears(worst api.Shortage) bool { return tx.Shortage <= worst || !t
 // Written counts the bytes of all rows that have been written, like Work.
 func (tx *Tx) Written() int { return tx.meter.written }
 
+// NoteFreed counts the bytes of a job that is gone. Its pop has kept them in a reply for a while, and need not have waited for that.
+func (tx *Tx) NoteFreed(bytes int) { tx.meter.freed += bytes }
+
+// Freed is the sum of all NoteFreed.
+func (tx *Tx) Freed() int { return tx.meter.freed }
+
 // BeginPacedPhase is BeginPhase for work that may write far more than the leader has foreseen.
 func (tx *Tx) BeginPacedPhase() {
 	if tx.BeginPhase(); !tx.Bears(api.NoShortage) {
