@@ -27,7 +27,7 @@ func Ack(tx *state.Tx, ack *api.Ack) *api.Error {
 	}
 	j.leave(tx)
 	limit.Return(tx, j.Permits)
-	tx.NoteFreed(int(j.size()))
+	tx.NoteFreed(j.size())
 	j.finish(tx)
 	return nil
 }
