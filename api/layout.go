@@ -3,7 +3,6 @@ package api
 import (
 	"slices"
 	"sort"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -116,8 +115,3 @@ func (r *ReplicaStatus) Leads() bool { return r.GetRole() == "leader" }
 
 // TakesPart tells whether the replica leads or follows, and so is neither stopped, nor new, nor in an election.
 func (r *ReplicaStatus) TakesPart() bool { return r.Leads() || r.GetRole() == "follower" }
-
-// Disagrees is true while the replica says that its state differs from a peer's.
-func (r *ReplicaStatus) Disagrees() bool {
-	return strings.Contains(r.GetProblem(), "the state differs from that of nodes")
-}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
@@ -162,7 +161,7 @@ func (g *group) requireTie(sound uint32) {
 	}
 	g.requireFounder(sound)
 	for _, id := range g.ids {
-		if s := g.status(id); !s.Serving || !(&api.ReplicaStatus{Problem: s.Mismatch}).Disagrees() || g.hasWrongRow(id) == (id == sound) {
+		if s := g.status(id); !s.Serving || s.Mismatch == "" || g.hasWrongRow(id) == (id == sound) {
 			g.t.Fatalf("node %d: %+v", id, s)
 		}
 	}

@@ -92,47 +92,14 @@ func TestALoweringKeepsALostReplicaWhileTooFewOthersAreSound(t *testing.T) {
 	}
 }
 
-func TestNoReplicaGoesWhileTheyDisagree(t *testing.T) {
+func TestALoweringWithTooFewSoundReplicasMakesOneOnASpareNode(t *testing.T) {
 	t.Parallel()
-	for name, cause := range map[string]func(w *world, node uint32){
-		"a drain":    func(w *world, node uint32) { w.must(w.setDuty(node, api.Duty_DUTY_DRAIN)) },
-		"a loss":     func(w *world, node uint32) { w.down[node] = true },
-		"a lowering": func(w *world, node uint32) { w.down[node] = true; w.must(placement.SetReplicas(w.layout, 1)) },
-		"new zones":  func(w *world, _ uint32) { w.join("b", "c") },
-	} {
-		w := newWorld(t, 1, 3, "a", "a", "a", "a")
-		w.tied = map[uint32]bool{1: true}
-		had := slices.Clone(w.layout.Partition(1).Nodes)
-		cause(w, had[2])
-		if w.settle(patient); !slices.Equal(w.layout.Partition(1).Nodes, had) {
-			t.Fatalf("%s: %q", name, w.notes)
-		}
-		clear(w.tied)
-		w.settle(patient)
-		if w.requireDone(); slices.Equal(w.layout.Partition(1).Nodes, had) {
-			t.Fatalf("%s calls for no move", name)
-		}
-	}
-}
-
-func TestAMoveThatMeetsATieKeepsItsVoters(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, 3, "", "", "", "")
-	drained := w.layout.Partition(1).Nodes[2]
-	w.must(w.setDuty(drained, api.Duty_DUTY_DRAIN))
-	for len(w.layout.Partition(1).Leaving) == 0 {
-		w.round()
-	}
-	w.tied = map[uint32]bool{1: true}
-	w.report()
-	w.layout = w.planner.Decide(w.layout, w.statuses, 0).Layout
-	if w.layout == nil {
-		t.Fatal("the move goes on")
-	}
-	if w.settle(patient); !slices.Contains(w.groups[1].voters, drained) {
-		t.Fatalf("node %d has gone after %q", drained, w.notes)
-	}
-	clear(w.tied)
+	w := newWorld(t, 1, 5, inZones(5, 0)...)
+	w.rotten, w.down[4], w.down[5] = map[placement.Replica]bool{{Partition: 1, Node: 1}: true}, true, true
+	w.must(placement.SetReplicas(w.layout, 3))
 	w.settle(patient)
-	w.requireDone()
+	w.join("a")
+	if w.settle(patient); !slices.Contains(w.layout.Partition(1).Nodes, 6) {
+		t.Fatalf("it has the nodes %v: %q", w.layout.Partition(1).Nodes, w.notes)
+	}
 }

@@ -67,9 +67,6 @@ func (r *round) repair() {
 		n.dead = !n.wanted() && n.failure() != "" && r.lasted(finding{what: "dead", node: n.Id}, restartMs)
 	}
 	for _, g := range r.groups {
-		if g.isTied() {
-			r.keepTiedVoters(g)
-		}
 		// Until a split's new half has a leader, a silent node's log of the old one may be its only way to exist.
 		from := g.broken(r.layout.Replicas)
 		if !r.callOffLowering(g, from) && from != nil && (g.OtherHalf == 0 || r.group(g.OtherHalf).leader != nil) {
@@ -94,9 +91,8 @@ func (r *round) repair() {
 
 // broken is a node whose replica is of no use, and either is not wanted or has stalled. Replacing it cannot
 // weaken the group, so that need not wait for the others to be well, nor for a move or split that it holds up.
-// In a tie there is none, since any replica may be the only right one.
 func (g *group) broken(replicas uint32) *node {
-	if g.leader == nil || g.Splitting || g.report.SlotEnd != g.SlotEnd || g.isTied() {
+	if g.leader == nil || g.Splitting || g.report.SlotEnd != g.SlotEnd {
 		return nil
 	}
 	for _, n := range g.members {
@@ -120,7 +116,7 @@ func (r *round) replace(g *group, from *node) {
 		why = "the replica there has stalled: " + cmp.Or(g.trouble(from), "the layout cannot be saved")
 		r.shun(from)
 	}
-	if len(g.members) > int(r.layout.Replicas) && (from.failure() != "" || stalled) {
+	if len(g.wellBeside(from)) >= int(r.layout.Replicas) && (from.failure() != "" || stalled) {
 		r.lower(g, []*node{from})
 	} else if to := r.freeTarget(g, from); to != nil && r.hasRoom(g) {
 		r.move(g, why, []*node{from}, []*node{to})

@@ -335,8 +335,6 @@ func (w *world) check(next *api.Layout) {
 			}
 		case slices.Equal(old.Nodes, p.Nodes):
 			require(p.Placed == old.Placed, "%v says that its nodes changed", p)
-		case w.tied[p.Id]:
-			require(p.Placed == next.Version && takesBack(old, p), "%v moves while its replicas disagree", p)
 		case isCalledOff(old, p):
 			require(p.Placed == next.Version, "%v does not say that its nodes changed", p)
 			for _, id := range p.Nodes[len(old.Nodes):] {
@@ -377,11 +375,8 @@ func (w *world) check(next *api.Layout) {
 
 // isCalledOff is true if a group that was to have fewer replicas has only taken back nodes that were leaving.
 func isCalledOff(old, next *api.Partition) bool {
-	return len(old.Leaving) > len(old.Arriving) && takesBack(old, next)
-}
-
-func takesBack(old, next *api.Partition) bool {
-	return len(next.Nodes) > len(old.Nodes) && slices.Equal(next.Nodes[:len(old.Nodes)], old.Nodes) && len(next.Hosts()) == len(old.Hosts())
+	return len(old.Leaving) > len(old.Arriving) && len(next.Nodes) > len(old.Nodes) && slices.Equal(next.Nodes[:len(old.Nodes)], old.Nodes) &&
+		len(next.Hosts()) == len(old.Hosts())
 }
 
 // isOutOfOrder is true of a node that is silent. One that answers must have a replica that does not vote, and
