@@ -36,6 +36,17 @@ for (const order of ["cancel", "terminate"] as const) {
     });
     assert.ok(heard);
   });
+
+  test(`a call that awaits only promises hears of a ${order}`, async (t) => {
+    const heard = await afterOrder(t, order, async ({ signal }) => {
+      for (let page = 0; page < 200 && !signal.aborted; page++) {
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 100);
+        await Promise.resolve();
+      }
+      return signal.aborted;
+    });
+    assert.ok(heard);
+  });
 }
 
 test("a request obeys the signal of a call's context, and of a copy of that", async (t) => {

@@ -11,8 +11,8 @@ const ownMs = new WeakMap<Enclosure, number>();
 let beganMs = 0;
 let owner: Enclosure | undefined;
 
-/** Is called where one piece of code ends and another begins. */
-export function beginPiece(): void {
+/** Is called where one piece of code ends and another begins. It gives the time. */
+export function beginPiece(): number {
   const now = performance.now();
   const ms = beganMs && now - beganMs - USUAL_PIECE_MS;
   if (ms > 0) {
@@ -21,6 +21,7 @@ export function beginPiece(): void {
   }
   beganMs = now;
   owner = enclosing.getStore();
+  return now;
 }
 
 /** Is called when the event loop may go idle. */

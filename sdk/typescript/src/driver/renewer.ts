@@ -45,8 +45,8 @@ export interface Holder {
   renewal(): Renewal;
   /** Is given times on the lease clock: no copy was sent before the first, and the answer had come by the second. */
   granted(sent: number, answered: number, news?: News): void;
-  /** Is called at the end of a long turn, when timers may be overdue, and before the code that has only awaited an immediate. */
-  afterLongTurn?(): void;
+  /** Is called now and then in a long turn, when timers may be overdue, and before the code that has only awaited an immediate. */
+  inLongTurn?(): void;
 }
 
 const loop = new Float64Array(new SharedArrayBuffer(Float64Array.BYTES_PER_ELEMENT * Loop.LENGTH));
@@ -57,6 +57,8 @@ const told = new WeakMap<Driver, { id: number; layout: Layout }>();
 /** The leases whose changes the thread has yet to hear of. An end can wait until the turn is over, and anything else is urgent. */
 let [changed, isUrgent] = [[] as number[], false];
 let lastId = 0;
+/** When the turn began, or last caught up with the thread. */
+let caughtUpMs = 0;
 /** It is null if the process can have no thread. Leases are then renewed by the event loop alone. */
 let thread: MessagePort | null | undefined;
 let isStarting = false;
@@ -141,25 +143,32 @@ export function noteProgress(mayBlockMs: number = 0): void {
 
 function noteInThisCopy(mayBlockMs: number): void {
   if (kept.size === 0) return;
-  beginPiece();
+  const nowMs = beginPiece();
   loop[Loop.PROGRESS]!++;
   loop[Loop.MAY_BLOCK_MS] = mayBlockMs;
   beginTurn();
   if (isUrgent) publish();
+  if (nowMs - caughtUpMs < LONG_TURN_MS) return;
+  // A chain of promises never ends its turn. News runs the user's listeners, which must not run inside a hook.
+  caughtUpMs = nowMs;
+  unreplayed(() => queueMicrotask(catchUp));
 }
 
 function beginTurn(): void {
   if (loop[Loop.TURN_BEGAN_MS] !== 0) return;
   const [leaseNow, now] = [leaseClock(), performance.now()];
   [loop[Loop.CLOCK_LEAD_MS], loop[Loop.TURN_BEGAN_MS]] = [leaseNow - now, now];
+  caughtUpMs = now;
   setImmediate(endTurn);
 }
 
+function catchUp(): void {
+  collect();
+  for (const { holder } of [...kept.values()]) holder.inLongTurn?.();
+}
+
 function endTurn(): void {
-  if (performance.now() - loop[Loop.TURN_BEGAN_MS]! >= LONG_TURN_MS) {
-    collect();
-    for (const { holder } of [...kept.values()]) holder.afterLongTurn?.();
-  }
+  if (performance.now() - loop[Loop.TURN_BEGAN_MS]! >= LONG_TURN_MS) catchUp();
   loop[Loop.TURN_BEGAN_MS] = 0;
   endPieces();
   publish();

@@ -57,7 +57,7 @@ export function watchHold(call: WatchedCall): () => void {
       if (news === "lost") call.stop();
       else if (news === "canceled") call.cancel();
     },
-    afterLongTurn: look,
+    inLongTurn: look,
   });
   renewer.keep();
   return () => {
