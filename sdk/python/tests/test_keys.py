@@ -127,3 +127,15 @@ async def test_a_keyed_swap_of_what_go_has_written_applies_once_and_a_conflict_s
     await raw.put(client, "k", b'{ "shipper": "Smith & Sons" }')
     with refused("invalid", "another spelling"):
         await loads.put(client, "k", new, if_value=old, idempotency_key="third")
+
+
+@pytest.mark.parametrize("first", [b'{"shipper":"Smith & Sons"}', rb'{"shipper":"Smith \u0026 Sons"}'])
+async def test_the_repeat_of_a_keyed_swap_gets_the_first_answer_however_the_old_value_has_come_back(client, first):
+    raw, loads = keelson.Keys("", bytes), keelson.Keys("", dict)
+    old, new = {"shipper": "Smith & Sons"}, {"shipper": "Jones & Co"}
+    await raw.put(client, "k", first)
+    version = await loads.put(client, "k", new, if_value=old, idempotency_key="book")
+    for back in (b'{ "shipper": "Smith & Sons" }', b'{"shipper":"Smith & Sons"}', rb'{"shipper":"Smith \u0026 Sons"}'):
+        await raw.put(client, "k", back)
+        assert await loads.put(client, "k", new, if_value=old, idempotency_key="book") == version
+        assert await loads.get(client, "k") == old

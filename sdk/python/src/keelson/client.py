@@ -173,7 +173,19 @@ class Client(Scope):
 
     async def _write(self, write: Write) -> Any:
         connection, own = self._for_write(), write.into(Effect())  # The caller's values may change at any await.
-        first = own if write.idempotency_key is None else await self._spelled_as_stored(write, own)
+        # A conflict is recorded under an idempotency key, so such a swap has one try. A repeat must be able to find its bytes again.
+        if write.idempotency_key is None or (stored := await self._other_spelling(write, own)) is None:
+            return await self._send_in_either_spelling(connection, write, own, own)
+        if (as_go := _as_go(write, own)).put.if_value == stored:
+            return await self._send_in_either_spelling(connection, write, own, as_go)
+        try:  # Only the cluster knows whether it is the repeat of one that has applied.
+            return await self._send_in_either_spelling(connection, write, own, own)
+        except KeelsonError as error:
+            if error.code != "conflict" or error.outcome_unknown:
+                raise
+        raise invalid(f'the key "{own.put.key}" has that value in another spelling: use if_version or transact_once')
+
+    async def _send_in_either_spelling(self, connection: Connection, write: Write, own: Message, first: Message) -> Any:
         try:
             return await self._send(connection, write, first)
         except KeelsonError as error:
@@ -217,14 +229,6 @@ class Client(Scope):
         stored = (await self._connection.ask(get={"key": own.put.key})).key
         is_other = stored.version and stored.value != own.put.if_value and write.is_respelling(stored.value, own.put.if_value)
         return stored.value if is_other else None
-
-    async def _spelled_as_stored(self, write: Write, own: Message) -> Message:
-        """A conflict is recorded under an idempotency key, so such a swap has one try. A repeat must be able to find its bytes again."""
-        if (stored := await self._other_spelling(write, own)) is None:
-            return own
-        if (other := _as_go(write, own)).put.if_value != stored:
-            raise invalid(f'the key "{own.put.key}" has that value in another spelling: use if_version or transact_once')
-        return other
 
     async def _send(self, connection: Connection, write: Write, own: Message) -> Any:
         request = Request()
