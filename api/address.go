@@ -111,8 +111,7 @@ func (c *Condition) Route() string {
 	case *Condition_Stream:
 		return Route(k.Stream.GetStream())
 	case *Condition_Attempt:
-		_, text := cutMark(k.Attempt)
-		if token, ok := ParseAttemptToken(text); ok {
+		if token, ok := ParseAttemptToken(k.Attempt); ok {
 			return Route(token.RunID)
 		}
 	}
@@ -172,9 +171,6 @@ func ifBraced(route string) string {
 // anyRoute is asked for the pushes that nothing ties to a route. A command that is for a whole
 // partition, such as a lone pop, keeps the slot that it has.
 func (c *Command) Address(anyRoute func() string) *Error {
-	if err := c.unmarkTokens(); err != nil {
-		return err
-	}
 	site, err := c.Site()
 	if err != nil {
 		return err

@@ -44,38 +44,29 @@ func ParseAttemptToken(text string) (t AttemptToken, ok bool) {
 	return t, ok && t.RunID != ""
 }
 
-// markDigits is the length of a namespace's mark.
-const markDigits = 8
-
 func markOf(namespace string) string {
 	sum := sha256.Sum256([]byte(namespace))
-	return hex.EncodeToString(sum[:markDigits/2])
+	return hex.EncodeToString(sum[:4])
 }
 
-// MarkToken gives the form of a token that leaves its worker: "MARK/TOKEN". A run in another namespace may have the same token.
-func MarkToken(namespace, token string) string { return markOf(namespace) + "/" + token }
-
-// cutMark gives no mark for a token without one.
-func cutMark(text string) (mark, token string) {
-	if strings.IndexAny(text, ":/") != markDigits || text[markDigits] != '/' {
-		return "", text
-	}
-	return text[:markDigits], text[markDigits+1:]
+// Marked gives the form of a token that leaves its worker, since a run in another namespace may have the same token.
+// The mark is in the branch, which only the run's partition reads.
+func (t AttemptToken) Marked(namespace string) AttemptToken {
+	t.Branch = markOf(namespace) + "_" + t.Branch
+	return t
 }
 
-// unmarkTokens takes the marks off, since no log has them, and refuses a token of another namespace.
-func (c *Command) unmarkTokens() *Error {
-	for i, condition := range c.Conditions {
-		mark, token := cutMark(condition.GetAttempt())
-		if mark == "" {
-			continue
-		}
-		if mark != markOf(c.Namespace) {
-			return Errorf(Code_CODE_INVALID, "the attempt's token is not of the namespace %q: send it to its run's", c.Namespace)
-		}
-		c.Conditions[i] = AttemptIs(token)
+// Unmarked takes off the mark, if there is one, and refuses that of another namespace.
+func (t AttemptToken) Unmarked(namespace string) (AttemptToken, *Error) {
+	mark, branch, isMarked := strings.Cut(t.Branch, "_")
+	if !isMarked {
+		return t, nil
 	}
-	return nil
+	if mark != markOf(namespace) {
+		return t, Errorf(Code_CODE_INVALID, "the attempt's token is not of the namespace %q: send it to its run's", namespace)
+	}
+	t.Branch = branch
+	return t, nil
 }
 
 // AttemptIs gives the condition that makes a transaction a checkpoint.

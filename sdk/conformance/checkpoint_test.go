@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -79,6 +80,8 @@ func (j job) checkpointBy(way, token, key, want string) {
 		j.t.Errorf("%s by %s has got %s, want %s", body, way, answer, want)
 	}
 }
+
+var tokenMark = regexp.MustCompile(`[0-9a-f]{8}_`)
 
 const notCurrent = "is not the current one"
 
@@ -153,7 +156,9 @@ func jobIsRetried(j job, _ string, c *cluster.Cluster) {
 		j.checkpointBy(way, failed, "{r}/n", notCurrent)
 		j.checkpointBy(way, current, "{r}/n", applied)
 		j.checkpointBy(way, current, "{other}/n", "must keep to the run's")
-		job{client{j.subject, j.t, newPlace(c)}, j.gate}.checkpointBy(way, current, "{r}/n", "is not of the namespace")
+		elsewhere := job{client{j.subject, j.t, newPlace(c)}, j.gate}
+		elsewhere.checkpointBy(way, current, "{r}/n", "is not of the namespace")
+		elsewhere.checkpointBy(way, tokenMark.ReplaceAllString(current, ""), "{r}/n", "this namespace has no such run")
 		for _, malformed := range []string{"", "r", "0" + current, strings.TrimSuffix(current, "r")} {
 			j.checkpointBy(way, malformed, "{r}/n", "is not an attempt's token")
 		}
@@ -283,11 +288,13 @@ func TestATokenIsOfNoUseInAnotherNamespace(t *testing.T) {
 			return worker.tokens()[0]
 		}
 		ours, theirs := newJob(client{s, t, newPlace(c)}), newJob(client{s, t, newPlace(c)})
-		ourMark, _, _ := strings.Cut(tokenOf(ours), "/")
-		_, theirAttempt, _ := strings.Cut(tokenOf(theirs), "/")
+		ourMark, token := tokenMark.FindString(tokenOf(ours)), tokenOf(theirs)
+		if !regexp.MustCompile(`^(\d+:){3}[^@]*@r$`).MatchString(token) {
+			t.Errorf("the command line of format 13 cannot parse the token %q", token)
+		}
 		for way, applied := range appliedBy {
-			theirs.checkpointBy(way, ourMark+"/"+theirAttempt, "{r}/n", "is not of the namespace")
-			theirs.checkpointBy(way, theirAttempt, "{r}/n", applied)
+			theirs.checkpointBy(way, tokenMark.ReplaceAllString(token, ourMark), "{r}/n", "is not of the namespace")
+			theirs.checkpointBy(way, tokenMark.ReplaceAllString(token, ""), "{r}/n", applied)
 		}
 	})
 }

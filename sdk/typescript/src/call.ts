@@ -71,7 +71,8 @@ export class Context implements CallContext {
       const [token, { driver }] = [this.#token(), this.#client];
       if (!driver.hasFormat(MARKED_TOKENS_SINCE)) return token;
       // A run in another namespace may have the same token.
-      return `${createHash("sha256").update(driver.namespace).digest("hex").slice(0, 8)}/${token}`;
+      const mark = createHash("sha256").update(driver.namespace).digest("hex").slice(0, 8);
+      return token.replace(/^(?:\d+:){3}/, `$&${mark}_`);
     };
   }
 
