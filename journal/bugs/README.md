@@ -791,6 +791,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KO11](KO11-a-token-passed-in-another-namespace.md) | An attempt's token could pass in another namespace. |
 | [TC1](TC1-a-keyed-pop-never-passed-a-new-limit.md) | A keyed transaction that popped never got past a new limit. |
 | [TC2](TC2-a-keyed-python-swap-never-succeeded.md) | A keyed Python swap of what Go had written never succeeded. |
+| [TK1](TK1-a-batch-that-was-given-up-failed-the-next-call.md) | A run that gave up a lost batch failed at its next call. |
+| [TK2](TK2-a-repeated-python-swap-was-called-not-applied.md) | The repeat of a keyed Python swap was called "not applied". |
+| [TK5](TK5-a-chain-of-promises-never-heard-of-a-cancel.md) | A TypeScript call that awaited only promises never heard of a cancel. |
+| [TK7](TK7-an-old-command-line-refused-marked-tokens.md) | After the raise, the last release's `keelson tx` refused every attempt's token. |
 | [KO12](KO12-a-schedule-kept-an-old-law.md) | A schedule kept its zone's old law on upgraded nodes. |
 | [KO36](KO36-a-completed-child-counted-as-terminated.md) | A completed child counted as terminated. |
 | [KO5](KO5-a-terminate-just-after-a-failure.md) | A terminate just after a failure lists no refund (open). |

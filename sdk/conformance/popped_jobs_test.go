@@ -141,6 +141,28 @@ func TestALostJobExcusesNoOtherOfItsBatch(t *testing.T) {
 	})
 }
 
+// The last job of the batch is lost only after the ack, which therefore cannot have told of it.
+func TestARefusedAckReportsAllLostJobsOfItsBatch(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	const tour = `{"op": "tour", "route": "depot", "ms": 20, "catch": true, "steps": [{"ms": 1}, {"ms": 1}, {"ms": 1}, {"ms": 600000}]}`
+	const label = `{"op": "call", "name": "label", "catch": true}`
+	eachFullSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		worker := user.begin("work")
+		for range 4 {
+			user.begin(`push {"value": "parcel", "route": "depot"}`).value()
+		}
+		user.begin(`start {"run": "r", "steps": [%s]}`, list(tour, label, `{"op": "wait"}`, label, label)).value()
+		worker.awaitEvent("waiting nudge")
+		worker.stop()
+		loseJob(t, c, user)
+		defer user.begin("work").stop()
+		user.begin(`signal {"run": "r", "value": "go"}`).value()
+		user.begin(`result {"run": "r"}`).want(`"caught:lease_lost ok go caught:lease_lost ok"`)
+	})
+}
+
 // The fronts make the run's first steps 30 days old, and answer an extension as a queue does that has forgotten the lapse.
 func TestAfterAMonthALeaseThatHasEndedIsNotTakenForTheRunsOwnAck(t *testing.T) {
 	t.Parallel()

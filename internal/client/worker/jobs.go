@@ -158,12 +158,17 @@ func (p *poppedJobs) note(event *api.Event) {
 	p.take(popped)
 }
 
-// noteReport is given the message of a step that has failed for a lost lease. The protocol fixes how that names jobs.
+// isReportedBy tells whether a failure's message is the first to name the job. The protocol fixes how it names jobs.
+func (job *heldJob) isReportedBy(message string) bool {
+	lease, _, _ := strings.Cut(job.Lease, "@") // Quoting may have changed the route.
+	return !job.reported && (strings.Contains(message, `the lease "`+lease+"@") || strings.Contains(message, "the job "+job.Id+","))
+}
+
+// noteReport is given the message of a step that has failed for a lost lease.
 func (p *poppedJobs) noteReport(message string) {
 	batches := map[*api.Job]bool{}
 	p.update(func(job *heldJob) {
-		lease, _, _ := strings.Cut(job.Lease, "@") // Quoting may have changed the route.
-		if !job.reported && (strings.Contains(message, `the lease "`+lease+"@") || strings.Contains(message, "the job "+job.Id+",")) {
+		if job.isReportedBy(message) {
 			job.reported, batches[job.first] = true, true
 		}
 	})
@@ -215,6 +220,32 @@ func (p *poppedJobs) live() (jobs []*api.Job) {
 	return jobs
 }
 
+func (p *poppedJobs) lapsed() []heldJob {
+	return slices.DeleteFunc(slices.Clone(p.jobs), func(job heldJob) bool { return !job.ranOut })
+}
+
+// failureWithBatch is for a step that was refused for a lease. The queue has named only the first that it met, so this adds the
+// other lost jobs of that one's batch, and they fail one step between them.
+func (s *step) failureWithBatch(refusal *api.Error) *api.Failure {
+	named := slices.IndexFunc(s.popped.jobs, func(job heldJob) bool { return job.isReportedBy(refusal.Message) })
+	if named < 0 {
+		return refusal.AsFailure()
+	}
+	r, lost, rest := s.run, s.popped.jobs[named], s.popped
+	rest.drop(func(job heldJob) bool { return job.first != lost.first || job.Job == lost.Job || job.reported })
+	kept, ranOut, _ := r.extend(r.ctx, rest.live()) // A job that is not known to be lost is not named.
+	ended := rest.noteExtension(kept, ranOut, max(s.lastMs, time.Now().UnixMilli()))
+	return api.Errorf(refusal.Code, "%s%s", refusal.Message, alsoLost(append(ended, rest.lapsed()...))).AsFailure()
+}
+
+func alsoLost(jobs []heldJob) string {
+	var words strings.Builder
+	for _, job := range jobs {
+		words.WriteString("; the job " + job.Id + ", too, is lost")
+	}
+	return words.String()
+}
+
 // confirmJobs returns once a call could begin at once, and most of each lease is left. It gives the failure of a call that must not.
 func (s *step) confirmJobs() *api.Failure {
 	p, r := &s.popped, s.run
@@ -227,12 +258,7 @@ func (s *step) confirmJobs() *api.Failure {
 		}
 		lost = append(lost, p.noteExtension(kept, ranOut, max(s.lastMs, time.Now().UnixMilli()))...)
 	}
-	for _, job := range p.jobs {
-		if job.ranOut {
-			lost = append(lost, job)
-		}
-	}
-	if lost = slices.DeleteFunc(lost, func(job heldJob) bool { return !s.mustDoWithout(job) }); len(lost) > 0 {
+	if lost = slices.DeleteFunc(append(lost, p.lapsed()...), func(job heldJob) bool { return !s.mustDoWithout(job) }); len(lost) > 0 {
 		return s.notMadeFor(lost)
 	}
 	return nil
@@ -260,13 +286,9 @@ func (s *step) mustDoWithout(job heldJob) bool {
 
 // notMadeFor names all that are lost, so that they fail one call between them.
 func (s *step) notMadeFor(lost []heldJob) *api.Failure {
-	var others strings.Builder
-	for _, job := range lost[1:] {
-		others.WriteString("; the job " + job.Id + ", too, is lost")
-	}
 	return api.Errorf(api.Code_CODE_LEASE_LOST,
 		"the call %q was not made, since the lease of the job %s, which the run has popped, has ended: another consumer may have that job%s",
-		s.name, lost[0].Id, others.String()).AsFailure()
+		s.name, lost[0].Id, alsoLost(lost[1:])).AsFailure()
 }
 
 // lostHistoryHad tells whether a history that was lost may have made calls for a job.

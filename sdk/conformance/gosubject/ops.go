@@ -49,6 +49,9 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		}
 		return collect(read(ctx, c, r.Name, keelson.ReadOptions{Offset: r.Offset, Epoch: r.Epoch, Provenance: r.Provenance}), r.Count, showRecord)
 	case "retain":
+		if r.Permanent {
+			return nil, streams.Retain(ctx, c, r.Name, keelson.Retention{MaxAge: keelson.AnyAge, MaxBytes: keelson.AnySize})
+		}
 		return nil, streams.Retain(ctx, c, r.Name, keelson.Retention{MaxAge: r.Ms.duration()})
 	case "erase":
 		return nil, streams.Erase(ctx, c, r.Name, *r.Offset, *r.Epoch)

@@ -164,6 +164,8 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 			}
 			return keelson.Permanent(fmt.Errorf("charge: %w", declined{step.Value}))
 		})
+	case "tour":
+		return "", tour(run, step)
 	case "export":
 		return w.export(run, step), nil
 	case "stray":
@@ -325,6 +327,35 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 		return "", errBoom
 	}
 	return "ok", nil
+}
+
+// tour pops a job for each of Steps in one commit, sleeps, and acks them all in another.
+func tour(run *keelson.Run, step request) error {
+	batch, err := keelson.Commit(run, "take", func(tx *keelson.Tx) (batch []keelson.Pending[keelson.Job[string]], _ error) {
+		for _, pop := range step.Steps {
+			job, err := jobs.PopTx(tx, keelson.PopOptions{Lease: pop.Ms.duration(), Route: step.Route})
+			if err != nil {
+				return nil, err
+			}
+			batch = append(batch, job)
+		}
+		return batch, nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := keelson.Sleep(run, "drive", step.Ms.duration()); err != nil {
+		return err
+	}
+	return run.Commit("done", func(tx *keelson.Tx) error {
+		for _, pending := range batch {
+			job, err := pending.Get()
+			if err = cmp.Or(err, job.AckTx(tx)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // export reads the stream Name from its first offset in a call, and tells what the recorded error says of an erasure.

@@ -146,6 +146,8 @@ async def perform(client, r):
         case "read" | "follow":
             records = getattr(streams, r["op"])(client, r["name"], offset=r["offset"], epoch=r["epoch"], provenance=r["provenance"])
             return await collect(records, lambda record: f"{record.offset} {record.value}", r["count"])
+        case "retain" if r["permanent"]:
+            return await streams.retain(client, r["name"], max_age=0, max_bytes=0)
         case "retain":
             return await streams.retain(client, r["name"], max_age=seconds(r["ms"]))
         case "erase":

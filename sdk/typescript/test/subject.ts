@@ -99,7 +99,7 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
         r.count,
       );
     case "retain":
-      return records.retain(client, r.name, { maxAgeMs: r.ms });
+      return records.retain(client, r.name, r.permanent ? { maxAgeMs: 0, maxBytes: 0 } : { maxAgeMs: r.ms });
     case "erase":
       return records.erase(client, r.name, r.offset, r.epoch);
     case "group":
@@ -417,6 +417,13 @@ class Worker {
           timeoutMs: step.timeoutMs,
           codec: text,
         });
+      case "tour": {
+        const batch = await run.commit("take", (tx) =>
+          Promise.all(step.steps!.map(({ ms }) => jobs.popFrom(tx, { route: step.route, leaseMs: ms }))),
+        );
+        await run.sleep("drive", step.ms);
+        return run.commit("done", async (tx) => void (await Promise.all(batch.map((job) => jobs.ack(tx, job!)))));
+      }
       case "echo":
         return `<${await run.call(name, () => step.value, { codec: text })}>`;
       case "grow":

@@ -113,10 +113,8 @@ export class PoppedJobs {
     if (popped) this.#take(popped.map((job, _, all) => ({ job, first: all[0]!, seenMs: Number(timeMs) })));
   }
 
-  /** The protocol fixes how a step's failure names jobs. Quoting may have changed the route in a lease. */
   #noteReport(message: string): void {
-    const isNamed = ({ job, reported }: HeldJob): boolean =>
-      !reported && (message.includes(`the lease "${job.lease.split("@")[0]}@`) || message.includes(`the job ${job.id},`));
+    const isNamed = (held: HeldJob): boolean => isReportedBy(message, held);
     const named = new Set(this.#held.filter(isNamed).map(({ first }) => first));
     this.#held = this.#held.map((held) =>
       named.has(held.first) ? { ...held, reported: held.reported || isNamed(held), givenUp: true } : held,
@@ -167,6 +165,14 @@ export class PoppedJobs {
     return [...ended, ...this.#held.filter(({ ranOut }) => ranOut)].filter(({ reported }) => !reported).map(({ job }) => job);
   }
 
+  /** A queue's refusal names only the first lease that it meets. This gives the other lost jobs of that one's batch. */
+  async lostWith(refusal: string, driver: Driver, nowMs: number): Promise<Job[]> {
+    const named = this.#held.find((held) => isReportedBy(refusal, held));
+    const rest = new PoppedJobs();
+    rest.#held = this.#held.filter((held) => held.first === named?.first && held !== named && !held.reported);
+    return rest.confirm(driver, nowMs).catch(() => []); // A job that is not known to be lost is not named.
+  }
+
   /** Extends the leases while `isWanted` holds, also if the event loop is blocked, until the function that it gives is called. */
   keep(driver: Driver, isWanted: () => boolean): () => void {
     const jobs = this.#live;
@@ -176,6 +182,16 @@ export class PoppedJobs {
     const stop = (): void => (clearInterval(timer), leases.forEach(({ renewer }) => renewer.stop()));
     return stop;
   }
+}
+
+/** Whether a failure's message is the first to name a job. The protocol fixes how it names jobs. Quoting may have changed a lease's route. */
+function isReportedBy(message: string, { job, reported }: HeldJob): boolean {
+  return !reported && (message.includes(`the lease "${job.lease.split("@")[0]}@`) || message.includes(`the job ${job.id},`));
+}
+
+/** Names more jobs in a failure's message, so that they fail one step between them. */
+export function alsoLost(jobs: readonly Job[]): string {
+  return jobs.map(({ id }) => `; the job ${id}, too, is lost`).join("");
 }
 
 /** Whether a history that was lost may have made calls for a job. */
