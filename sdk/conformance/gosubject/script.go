@@ -329,7 +329,7 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 	return "ok", nil
 }
 
-// tour pops a job for each of Steps in one commit, sleeps, and acks them all in another.
+// tour pops a job for each of Steps in one commit, sleeps, and acks the first in another.
 func tour(run *keelson.Run, step request) error {
 	batch, err := keelson.Commit(run, "take", func(tx *keelson.Tx) (batch []keelson.Pending[keelson.Job[string]], _ error) {
 		for _, pop := range step.Steps {
@@ -348,13 +348,11 @@ func tour(run *keelson.Run, step request) error {
 		return err
 	}
 	return run.Commit("done", func(tx *keelson.Tx) error {
-		for _, pending := range batch {
-			job, err := pending.Get()
-			if err = cmp.Or(err, job.AckTx(tx)); err != nil {
-				return err
-			}
+		job, err := batch[0].Get()
+		if err != nil {
+			return err
 		}
-		return nil
+		return job.AckTx(tx)
 	})
 }
 

@@ -418,11 +418,12 @@ class Worker {
           codec: text,
         });
       case "tour": {
-        const batch = await run.commit("take", (tx) =>
-          Promise.all(step.steps!.map(({ ms }) => jobs.popFrom(tx, { route: step.route, leaseMs: ms }))),
-        );
+        const first = await run.commit("take", async (tx) => {
+          const [first] = await Promise.all(step.steps!.map(({ ms }) => jobs.popFrom(tx, { route: step.route, leaseMs: ms })));
+          return first!;
+        });
         await run.sleep("drive", step.ms);
-        return run.commit("done", async (tx) => void (await Promise.all(batch.map((job) => jobs.ack(tx, job!)))));
+        return run.commit("done", async (tx) => void (await jobs.ack(tx, first!)));
       }
       case "echo":
         return `<${await run.call(name, () => step.value, { codec: text })}>`;
