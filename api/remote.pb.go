@@ -1091,7 +1091,9 @@ type RemoteBranch struct {
 	Parent uint64 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`
 	Index  uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// As in Activation.
-	PassedOn      []byte `protobuf:"bytes,10,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	PassedOn []byte `protobuf:"bytes,10,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	// As in Activation.
+	GivenNames    []byte `protobuf:"bytes,11,opt,name=given_names,json=givenNames,proto3" json:"given_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1194,13 @@ func (x *RemoteBranch) GetIndex() uint32 {
 func (x *RemoteBranch) GetPassedOn() []byte {
 	if x != nil {
 		return x.PassedOn
+	}
+	return nil
+}
+
+func (x *RemoteBranch) GetGivenNames() []byte {
+	if x != nil {
+		return x.GivenNames
 	}
 	return nil
 }
@@ -1503,7 +1512,7 @@ const file_api_remote_proto_rawDesc = "" +
 	" \x01(\v2\x1d.keelson.v1.RemoteObservationH\x00R\vobservation\x12\x12\n" +
 	"\x03log\x18\v \x01(\tH\x00R\x03log\x12-\n" +
 	"\astopped\x18\f \x01(\v2\x11.keelson.v1.ErrorH\x00R\astoppedB\x06\n" +
-	"\x04kind\"\xd3\x02\n" +
+	"\x04kind\"\xf4\x02\n" +
 	"\fRemoteBranch\x12+\n" +
 	"\ahistory\x18\x01 \x03(\v2\x11.keelson.v1.EventR\ahistory\x12\x1a\n" +
 	"\bcanceled\x18\x02 \x01(\bR\bcanceled\x12\x15\n" +
@@ -1515,7 +1524,9 @@ const file_api_remote_proto_rawDesc = "" +
 	"\x06parent\x18\a \x01(\x04R\x06parent\x12\x14\n" +
 	"\x05index\x18\b \x01(\rR\x05index\x12\x1b\n" +
 	"\tpassed_on\x18\n" +
-	" \x01(\fR\bpassedOnB\x10\n" +
+	" \x01(\fR\bpassedOn\x12\x1f\n" +
+	"\vgiven_names\x18\v \x01(\fR\n" +
+	"givenNamesB\x10\n" +
 	"\x0e_input_version\"n\n" +
 	"\rRemoteAttempt\x12\x1e\n" +
 	"\vbegin_by_us\x18\x01 \x01(\x03R\tbeginByUs\x12'\n" +

@@ -712,7 +712,9 @@ type Activation struct {
 	// How many events the history had when such a doubt last ended. Calls may have been made for the jobs that those have popped.
 	EventsInDoubt uint32 `protobuf:"varint,131,opt,name=events_in_doubt,json=eventsInDoubt,proto3" json:"events_in_doubt,omitempty"`
 	// That of the Finish which has made the input.
-	PassedOn      []byte `protobuf:"bytes,78,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	PassedOn []byte `protobuf:"bytes,78,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	// That of the Finish which has made the input.
+	GivenNames    []byte `protobuf:"bytes,79,opt,name=given_names,json=givenNames,proto3" json:"given_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (x *Activation) GetEventsInDoubt() uint32 {
 func (x *Activation) GetPassedOn() []byte {
 	if x != nil {
 		return x.PassedOn
+	}
+	return nil
+}
+
+func (x *Activation) GetGivenNames() []byte {
+	if x != nil {
+		return x.GivenNames
 	}
 	return nil
 }
@@ -1996,9 +2005,11 @@ type Finish struct {
 	// With continue_as_new: the code has compensations, which the next generation could not do. If the run is canceled
 	// before that generation begins, it keeps its history and is ready again, so that the code can do them.
 	HasCompensations bool `protobuf:"varint,5,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
+	// Only SDKs from before format 13 send it, with continue_as_new. Later ones take an input that has it for a first one. At most 4096 bytes.
+	PassedOn []byte `protobuf:"bytes,7,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
 	// With continue_as_new: which of the input's fields hold what the run's caller has given, as docs/protocol.md, section 7, spells it.
 	// At most 4096 bytes.
-	PassedOn []byte `protobuf:"bytes,7,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	GivenNames []byte `protobuf:"bytes,9,opt,name=given_names,json=givenNames,proto3" json:"given_names,omitempty"`
 	// With a failure: the errors that the run's compensations have returned, encoded like a failure's message, or empty if none has.
 	// Home marks and lists the run by this. It leaves out the errors of races' losers, which their joins have told of.
 	UndoError     *string `protobuf:"bytes,8,opt,name=undo_error,json=undoError,proto3,oneof" json:"undo_error,omitempty"`
@@ -2087,6 +2098,13 @@ func (x *Finish) GetHasCompensations() bool {
 func (x *Finish) GetPassedOn() []byte {
 	if x != nil {
 		return x.PassedOn
+	}
+	return nil
+}
+
+func (x *Finish) GetGivenNames() []byte {
+	if x != nil {
+		return x.GivenNames
 	}
 	return nil
 }
@@ -2183,7 +2201,9 @@ type HistoryResult struct {
 	// As in Activation.
 	InputVersion *uint32 `protobuf:"varint,5,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
 	// As in Activation.
-	PassedOn      []byte `protobuf:"bytes,6,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	PassedOn []byte `protobuf:"bytes,6,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	// As in Activation.
+	GivenNames    []byte `protobuf:"bytes,7,opt,name=given_names,json=givenNames,proto3" json:"given_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2256,6 +2276,13 @@ func (x *HistoryResult) GetInputVersion() uint32 {
 func (x *HistoryResult) GetPassedOn() []byte {
 	if x != nil {
 		return x.PassedOn
+	}
+	return nil
+}
+
+func (x *HistoryResult) GetGivenNames() []byte {
+	if x != nil {
+		return x.GivenNames
 	}
 	return nil
 }
@@ -2433,7 +2460,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\arenewal\x18\t \x01(\v2\x17.keelson.v1.RenewResultR\arenewal\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x98\b\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb9\b\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -2467,7 +2494,9 @@ const file_api_workers_proto_rawDesc = "" +
 	"\asettled\x18n \x01(\bR\asettled\x12%\n" +
 	"\x0ecalls_in_doubt\x18\x82\x01 \x01(\bR\fcallsInDoubt\x12'\n" +
 	"\x0fevents_in_doubt\x18\x83\x01 \x01(\rR\reventsInDoubt\x12\x1b\n" +
-	"\tpassed_on\x18N \x01(\fR\bpassedOnB\x10\n" +
+	"\tpassed_on\x18N \x01(\fR\bpassedOn\x12\x1f\n" +
+	"\vgiven_names\x18O \x01(\fR\n" +
+	"givenNamesB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_version\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +
@@ -2567,28 +2596,32 @@ const file_api_workers_proto_rawDesc = "" +
 	"\thand_back\x18\x03 \x01(\bH\x00R\bhandBack\x12/\n" +
 	"\ablocked\x18\x04 \x01(\v2\x13.keelson.v1.FailureH\x00R\ablocked\x12\x18\n" +
 	"\asettled\x18F \x01(\bR\asettledB\b\n" +
-	"\x06reason\"\xab\x02\n" +
+	"\x06reason\"\xcc\x02\n" +
 	"\x06Finish\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureH\x00R\afailure\x12(\n" +
 	"\x0fcontinue_as_new\x18\x04 \x01(\fH\x00R\rcontinueAsNew\x12+\n" +
 	"\x11has_compensations\x18\x05 \x01(\bR\x10hasCompensations\x12\x1b\n" +
-	"\tpassed_on\x18\a \x01(\fR\bpassedOn\x12\"\n" +
+	"\tpassed_on\x18\a \x01(\fR\bpassedOn\x12\x1f\n" +
+	"\vgiven_names\x18\t \x01(\fR\n" +
+	"givenNames\x12\"\n" +
 	"\n" +
 	"undo_error\x18\b \x01(\tH\x01R\tundoError\x88\x01\x01B\t\n" +
 	"\aoutcomeB\r\n" +
 	"\v_undo_error\"2\n" +
 	"\aHistory\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xf2\x01\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\x93\x02\n" +
 	"\rHistoryResult\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x13.keelson.v1.RunInfoR\x03run\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12)\n" +
 	"\x06events\x18\x04 \x03(\v2\x11.keelson.v1.EventR\x06events\x12(\n" +
 	"\rinput_version\x18\x05 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12\x1b\n" +
-	"\tpassed_on\x18\x06 \x01(\fR\bpassedOnB\x10\n" +
+	"\tpassed_on\x18\x06 \x01(\fR\bpassedOn\x12\x1f\n" +
+	"\vgiven_names\x18\a \x01(\fR\n" +
+	"givenNamesB\x10\n" +
 	"\x0e_input_versionB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (

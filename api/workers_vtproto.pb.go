@@ -661,6 +661,15 @@ func (m *Activation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if len(m.GivenNames) > 0 {
+		i -= len(m.GivenNames)
+		copy(dAtA[i:], m.GivenNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GivenNames)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xfa
+	}
 	if len(m.PassedOn) > 0 {
 		i -= len(m.PassedOn)
 		copy(dAtA[i:], m.PassedOn)
@@ -1947,6 +1956,13 @@ func (m *Finish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.GivenNames) > 0 {
+		i -= len(m.GivenNames)
+		copy(dAtA[i:], m.GivenNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GivenNames)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.UndoError != nil {
 		i -= len(*m.UndoError)
 		copy(dAtA[i:], *m.UndoError)
@@ -2107,6 +2123,13 @@ func (m *HistoryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GivenNames) > 0 {
+		i -= len(m.GivenNames)
+		copy(dAtA[i:], m.GivenNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GivenNames)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.PassedOn) > 0 {
 		i -= len(m.PassedOn)
@@ -2465,6 +2488,10 @@ func (m *Activation) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeenByNewer))
 	}
 	l = len(m.PassedOn)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.GivenNames)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2912,6 +2939,10 @@ func (m *Finish) SizeVT() (n int) {
 		l = len(*m.UndoError)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.GivenNames)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2994,6 +3025,10 @@ func (m *HistoryResult) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.InputVersion))
 	}
 	l = len(m.PassedOn)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.GivenNames)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4953,6 +4988,40 @@ func (m *Activation) UnmarshalVT(dAtA []byte) error {
 			m.PassedOn = append(m.PassedOn[:0], dAtA[iNdEx:postIndex]...)
 			if m.PassedOn == nil {
 				m.PassedOn = []byte{}
+			}
+			iNdEx = postIndex
+		case 79:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenNames = append(m.GivenNames[:0], dAtA[iNdEx:postIndex]...)
+			if m.GivenNames == nil {
+				m.GivenNames = []byte{}
 			}
 			iNdEx = postIndex
 		case 80:
@@ -7699,6 +7768,40 @@ func (m *Finish) UnmarshalVT(dAtA []byte) error {
 			s := string(dAtA[iNdEx:postIndex])
 			m.UndoError = &s
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenNames = append(m.GivenNames[:0], dAtA[iNdEx:postIndex]...)
+			if m.GivenNames == nil {
+				m.GivenNames = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8055,6 +8158,40 @@ func (m *HistoryResult) UnmarshalVT(dAtA []byte) error {
 			m.PassedOn = append(m.PassedOn[:0], dAtA[iNdEx:postIndex]...)
 			if m.PassedOn == nil {
 				m.PassedOn = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenNames = append(m.GivenNames[:0], dAtA[iNdEx:postIndex]...)
+			if m.GivenNames == nil {
+				m.GivenNames = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -10059,6 +10196,37 @@ func (m *Activation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PassedOn = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 79:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenNames = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
@@ -12848,6 +13016,37 @@ func (m *Finish) UnmarshalVTUnsafe(dAtA []byte) error {
 			s := stringValue
 			m.UndoError = &s
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenNames = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13204,6 +13403,37 @@ func (m *HistoryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.PassedOn = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenNames = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
