@@ -59,7 +59,7 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 		checkInputFits[In](run, data, opts.Version, dropping)
 		result, err := encodeResult(fn(run, in))
 		if next, again := continuationOf(err); again && next.workflow == wf.name {
-			next.input, next.passedOn = nextInput[In](run, data, next.input, opts.Version, dropping)
+			next.input, next.givenNames = nextInput[In](run, data, next.input, opts.Version, dropping)
 			err = next
 		}
 		return run.finish(wf.name, result, err)
@@ -98,7 +98,7 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 		}
 		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}, UndoError: r.undoError(undoErrs)}
 	case again:
-		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0, PassedOn: next.passedOn}
+		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0, GivenNames: next.givenNames}
 	}
 	return &api.Finish{Outcome: &api.Finish_Result{Result: result}}
 }
@@ -119,9 +119,9 @@ func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 }
 
 type continuation struct {
-	workflow string
-	input    []byte
-	passedOn []byte
+	workflow   string
+	input      []byte
+	givenNames []byte
 }
 
 func (continuation) Error() string { return "the run continues as new" }

@@ -349,16 +349,16 @@ func TestARequiredFieldIsMissingWithItsStruct(t *testing.T) {
 func TestAHigherVersionConvertsOnlyWhatNoCallerHasGiven(t *testing.T) {
 	type contract struct{ Given, Made fallback }
 	first, second := []byte(`{"Given":"ferry","Made":"none"}`), []byte(`{"Given":"ferry","Made":"barge"}`)
-	given, hasMaker := ReadGiven(AllGiven.PassedOn(first, second))
+	given := ReadGiven(AllGiven.NamesIn(first, second))
 	_, loss := NextInput[contract](second, second, FieldSet{}, given)
 	_, named := NextInput[contract](second, second, FieldSet{}.With([]string{"Given"}), given)
-	if !hasMaker || pathOfLoss(loss) != "input.Given" || named != nil {
+	if pathOfLoss(loss) != "input.Given" || named != nil {
 		t.Errorf("it loses %v, and with Dropping %v", loss, named)
 	}
-	for passedOn, want := range map[string]string{"": "input.Given", string(given.PassedOn(second, []byte(`{"Given":"paid","Made":"barge"}`))): ""} {
-		given, hasMaker := ReadGiven([]byte(passedOn))
-		if _, loss := NextInput[contract](second, second, FieldSet{}, given); !hasMaker || pathOfLoss(loss) != want {
-			t.Errorf("after %x it loses %v, want %q", passedOn, loss, want)
+	for names, want := range map[string]string{"": "input.Given", string(given.NamesIn(second, []byte(`{"Given":"paid","Made":"barge"}`))): ""} {
+		given := ReadGiven([]byte(names))
+		if _, loss := NextInput[contract](second, second, FieldSet{}, given); pathOfLoss(loss) != want {
+			t.Errorf("after %x it loses %v, want %q", names, loss, want)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Code with a higher version may drop or convert what a lower one has put into a run's input, but not what the run's caller has given.
-// So each next input comes with the names under which the caller's values still stand, as docs/protocol.md says of passed_on.
+// So each next input comes with the names under which the caller's values still stand, as docs/protocol.md says of given_names.
 
 // Given says which parts of an input may be its caller's. The zero value has none.
 type Given struct {
@@ -26,21 +26,20 @@ const (
 	maxGivenBytes = 4096
 )
 
-// ReadGiven reads passed_on. An SDK that sends none does not say what is left of the caller's, so all may be. hasMaker is false for an
-// earlier form, whose input counts as a first one.
-func ReadGiven(passedOn []byte) (given Given, hasMaker bool) {
-	names, isMarked := bytes.CutPrefix(passedOn, []byte(givenMark))
-	if len(passedOn) == 0 || string(passedOn) == noneGiven {
-		return Given{all: len(passedOn) == 0}, true
+// ReadGiven reads given_names. An SDK that sends none does not say what is left of the caller's, so all may be.
+func ReadGiven(givenNames []byte) (given Given) {
+	names, isMarked := bytes.CutPrefix(givenNames, []byte(givenMark))
+	if string(givenNames) == noneGiven {
+		return Given{}
 	}
 	if !isMarked || len(names) == 0 || len(names)%4 != 0 {
-		return AllGiven, isMarked
+		return AllGiven
 	}
 	given.names = map[uint32]bool{}
 	for name := range slices.Chunk(names, 4) {
 		given.names[binary.BigEndian.Uint32(name)] = true
 	}
-	return given, true
+	return given
 }
 
 func (g Given) has(leaf *node) bool { return g.all || g.names[checksumOf(leaf.name)] }
@@ -55,8 +54,8 @@ func checksumOf(name string) uint32 {
 	return crc32.ChecksumIEEE(lower)
 }
 
-// PassedOn gives the passed_on of a next input.
-func (g Given) PassedOn(present, next []byte) []byte {
+// NamesIn gives the given_names of a next input.
+func (g Given) NamesIn(present, next []byte) []byte {
 	if holdsNothing(next) {
 		return nil
 	}
@@ -95,11 +94,11 @@ func (g Given) PassedOn(present, next []byte) []byte {
 	if len(stayed) == 0 {
 		return []byte(noneGiven)
 	}
-	passedOn := []byte(givenMark)
+	givenNames := []byte(givenMark)
 	if len(givenMark)+4*len(stayed) <= maxGivenBytes {
 		for _, name := range slices.Sorted(maps.Keys(stayed)) {
-			passedOn = binary.BigEndian.AppendUint32(passedOn, name)
+			givenNames = binary.BigEndian.AppendUint32(givenNames, name)
 		}
 	}
-	return passedOn
+	return givenNames
 }

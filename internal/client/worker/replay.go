@@ -33,7 +33,7 @@ func Replay(config Config, h *api.HistoryResult) error {
 	r := newRun(context.Background(), w, nil, &api.Activation{
 		Hold: &api.Hold{RunId: info.RunId}, Workflow: info.Workflow, Incarnation: h.Incarnation, Input: h.Input,
 		History: h.Events, OpenSteps: info.OpenSteps, CancelRequested: info.CancelRequested, CreatedAtMs: info.CreatedAtMs,
-		Version: version, InputVersion: h.InputVersion, PassedOn: h.PassedOn,
+		Version: version, InputVersion: h.InputVersion, PassedOn: h.PassedOn, GivenNames: h.GivenNames,
 	})
 	done := make(chan struct{})
 	go func() {

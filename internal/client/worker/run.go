@@ -98,6 +98,9 @@ func (r *run) play() {
 	if len(finish.GetPassedOn()) > 0 && !r.worker.Driver.HasFormat(openedCallsSince) {
 		finish.PassedOn = nil
 	}
+	if len(finish.GivenNames) > 0 && !r.worker.Driver.HasFormat(givenNamesSince) {
+		finish.GivenNames = nil
+	}
 	if finish.UndoError != nil && !r.worker.Driver.HasFormat(undoErrorsSince) {
 		finish.UndoError = nil
 	}

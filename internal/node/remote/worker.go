@@ -187,10 +187,10 @@ func (w *Worker) configure(hello *api.RemoteHello) (worker.Config, *api.Error) {
 	}
 	for _, source := range hello.Sources {
 		config.Handlers[source.Workflow] = func(main *worker.Branch, input []byte) *api.Finish {
-			version, passedOn := main.InputOrigin()
+			version, passedOn, givenNames := main.InputOrigin()
 			return w.play(main, nil, &api.RemoteBranch{
 				RunId: main.RunID(), Workflow: source.Workflow, Input: input, Suspect: main.Suspect(),
-				InputVersion: version, PassedOn: passedOn,
+				InputVersion: version, PassedOn: passedOn, GivenNames: givenNames,
 			})
 		}
 	}

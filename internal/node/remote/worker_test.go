@@ -244,11 +244,11 @@ func TestAProcessIsToldWhoMadeAnInputAndWhichFieldsWerePassedOn(t *testing.T) {
 			next = begin
 			p.say(tag, finish())
 		} else if begin != nil {
-			again := &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("next")}, PassedOn: []byte("name")}
+			again := &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("next")}, PassedOn: []byte("name"), GivenNames: []byte("given")}
 			p.say(tag, &api.FromWorker{Kind: &api.FromWorker_Finish{Finish: again}})
 		}
 	})
-	if next.InputVersion == nil || string(next.PassedOn) != "name" {
+	if next.InputVersion == nil || string(next.PassedOn) != "name" || string(next.GivenNames) != "given" {
 		t.Errorf("the next generation began with %v", next)
 	}
 }

@@ -1,5 +1,5 @@
 // Code with a higher version may drop or convert what a lower one has put into a run's input, but not what the run's caller has given.
-// So each next input comes with the names under which the caller's values still stand, as docs/protocol.md says of passed_on.
+// So each next input comes with the names under which the caller's values still stand, as docs/protocol.md says of given_names.
 
 import type { Loss } from "./converted.js";
 import { leavesOf, treeOf, worthOf } from "./tree.js";
@@ -22,19 +22,18 @@ function checksumOf(name: string): number {
 
 /** @internal Says who has made which parts of a run's input. */
 export class Origin {
-  /** The version that has made the input. A first input has none, and nor has one that an earlier SDK has passed on. */
+  /** The version that has made the input. A first input has none, and nor has one with a passed_on. */
   readonly maker?: number;
   /** Undefined stands for all names. */
   readonly #given?: Set<number>;
 
-  constructor({ inputVersion, passedOn }: { inputVersion?: number; passedOn: Uint8Array }) {
-    const list = Buffer.from(passedOn);
-    const [mark = 0, ...names] = Array.from({ length: list.length >> 2 }, (_, at) => list.readUInt32BE(4 * at));
-    const isNone = list.equals(NONE_GIVEN);
-    if (inputVersion === undefined || mark !== 0 || (list.length % 4 !== 0 && !isNone)) return;
+  constructor({ inputVersion, passedOn, givenNames }: { inputVersion?: number; passedOn: Uint8Array; givenNames: Uint8Array }) {
+    if (inputVersion === undefined || passedOn.length > 0) return;
     this.maker = inputVersion;
+    const list = Buffer.from(givenNames);
+    const [mark = 0, ...names] = Array.from({ length: list.length >> 2 }, (_, at) => list.readUInt32BE(4 * at));
     // An SDK that sends nothing does not say what is left of the caller's, so all may be.
-    if (isNone || names.length > 0) this.#given = new Set(names);
+    if (list.equals(NONE_GIVEN) || (mark === 0 && list.length % 4 === 0 && names.length > 0)) this.#given = new Set(names);
   }
 
   #has(name: string): boolean {
@@ -45,7 +44,7 @@ export class Origin {
     return this.maker === undefined || this.maker >= version || leavesOf(part, name).some(([name]) => this.#has(name));
   }
 
-  passedOn(present: Uint8Array, next: Uint8Array): Uint8Array {
+  namesIn(present: Uint8Array, next: Uint8Array): Uint8Array {
     if (holdsNothing(next)) return NO_BYTES;
     if (this.#given?.size === 0 || holdsNothing(present)) return NONE_GIVEN;
     const [before, after] = [treeOf(present), treeOf(next)];

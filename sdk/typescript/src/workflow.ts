@@ -282,7 +282,7 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
       const written = sealer.open(sealed);
       const next = writtenOver(this.input, data, written, this.#dropping, (loss) => origin.guards(loss, this.version));
       if ("fate" in next) return `continuing as new would erase "${next.path}" of its input: ${describe(next)}`;
-      return { input: next === written ? sealed : sealer.seal(next), passedOn: origin.passedOn(data, next) };
+      return { input: next === written ? sealed : sealer.seal(next), givenNames: origin.namesIn(data, next) };
     };
     return Run.play(client, sealer, main, this.input, replacing, async (run) => encode(this.output, await this.#code(run, decoded)));
   }

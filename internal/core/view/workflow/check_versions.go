@@ -18,6 +18,9 @@ var deployRules = []rule{
 	{"input_version passed_on_fields dropped_compensations", "what an earlier generation has left comes with the version of its code", func(r *run) bool {
 		return r.InputVersion != nil || len(r.PassedOnFields) == 0 && r.DroppedCompensations == 0
 	}},
+	{"given_names", "from format 14 on, an earlier generation's code may say what is left of the caller's input", func(r *run) bool {
+		return len(r.GivenNames) == 0 || r.InputVersion != nil && r.tx.HasFormat(14)
+	}},
 	{"holder_opens_calls", "format 9 sets no field that its release could not read", func(r *run) bool {
 		return r.tx.HasFormat(12) || !r.HolderOpensCalls && !r.HasFailedCompensation && !r.HasRacedChildren && !r.Roomless &&
 			len(r.Pauses)+len(r.Sent)+len(r.PassedOnFields) == 0 && r.StrayCalls == nil && r.Receipts == nil && r.Guardian == nil &&

@@ -254,12 +254,13 @@ func TestAllCodeIsToldWhoMadeAnInputAndWhichFieldsWereOnlyPassedOn(t *testing.T)
 	for version := range uint32(3) {
 		c := newCluster(t)
 		h := c.deployed(1, 0).begin("r")
-		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassedOn: []byte("name")})
+		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("{}")}, PassedOn: []byte("name"), GivenNames: []byte("given")})
 		w := c.deployed(version, 0)
 		h = w.take()
 		for _, a := range []*api.Activation{h.Activation, w.forkOf(h, 0).Activation} {
 			want(t, "the input's version", a.GetInputVersion(), 1)
 			want(t, "the passed-on fields", string(a.PassedOn), "name")
+			want(t, "the given names", string(a.GivenNames), "given")
 		}
 	}
 }

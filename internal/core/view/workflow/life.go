@@ -91,6 +91,9 @@ func (r *run) finish(f *api.Finish) {
 		if r.tx.HasFormat(12) {
 			ending.PassedOn = f.PassedOn
 		}
+		if r.tx.HasFormat(14) {
+			ending.GivenNames = f.GivenNames
+		}
 	default:
 		return
 	}
@@ -172,6 +175,7 @@ func (r *run) continueAsNew() {
 	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
 	r.UnheldSteps, r.SeenByNewer, r.EventsInDoubt = 0, nil, 0
 	r.NeedsVersion, r.Unsettled, r.InputVersion, r.PassedOnFields = 0, false, new(r.HolderVersion), r.Ending.PassedOn
+	r.GivenNames = r.Ending.GivenNames
 	r.Ending, r.Wanted = nil, true
 }
 

@@ -62,7 +62,7 @@ func (r *run) versionAt(place *api.Place) uint32 {
 
 // inheritVersion makes a fork need what the events that it has copied may need.
 func (r *run) inheritVersion(source *run, events []*api.Event) {
-	r.InputVersion, r.PassedOnFields = source.InputVersion, source.PassedOnFields
+	r.InputVersion, r.PassedOnFields, r.GivenNames = source.InputVersion, source.PassedOnFields, source.GivenNames
 	for _, event := range events {
 		r.NeedsVersion = max(r.NeedsVersion, min(event.Version, source.NeedsVersion))
 	}

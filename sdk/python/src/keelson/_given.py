@@ -1,6 +1,6 @@
 """Code with a higher version may drop or convert what a lower one has put into a run's input, but not what the run's caller has given.
 
-So each next input comes with the names under which the caller's values still stand, as docs/protocol.md says of `passed_on`.
+So each next input comes with the names under which the caller's values still stand, as docs/protocol.md says of `given_names`.
 """
 
 from typing import NamedTuple
@@ -22,17 +22,19 @@ def _checksum(name: str) -> bytes:
 
 class Origin(NamedTuple):
     maker: int | None
-    """The version that has made the input. A first input has none, and nor has one that an earlier SDK has passed on."""
+    """The version that has made the input. A first input has none, and nor has one with a `passed_on`."""
     given: frozenset[bytes] | None
     """None stands for all names."""
 
     @classmethod
     def of(cls, begin: Message) -> "Origin":
-        if not begin.HasField("input_version") or begin.passed_on[:4] not in (b"", _NONE_GIVEN, _MARK):
+        if not begin.HasField("input_version") or begin.passed_on:
             return cls(None, None)
-        names = frozenset(begin.passed_on[at : at + 4] for at in range(4, len(begin.passed_on), 4))
+        data = begin.given_names
+        names = frozenset(data[at : at + 4] for at in range(4, len(data), 4))
+        is_told = data == _NONE_GIVEN or (names and data.startswith(_MARK) and len(data) % 4 == 0)
         # An SDK that sends nothing does not say what is left of the caller's, so all may be.
-        return cls(begin.input_version, None if begin.passed_on in (b"", _MARK) else names)
+        return cls(begin.input_version, names if is_told else None)
 
     def _has(self, name: str) -> bool:
         return self.given is None or _checksum(name) in self.given
@@ -40,7 +42,7 @@ class Origin(NamedTuple):
     def guards(self, loss: Loss, version: int) -> bool:
         return self.maker is None or self.maker >= version or any(self._has(name) for name, _ in leaves(loss.part, loss.name))
 
-    def passed_on(self, present: bytes, following: bytes) -> bytes:
+    def names_in(self, present: bytes, following: bytes) -> bytes:
         if following in (b"", b"{}"):
             return b""
         if self.given == frozenset() or present in (b"", b"{}"):

@@ -32,6 +32,7 @@ In = TypeVar("In")
 Args = TypeVarTuple("Args")
 P = ParamSpec("P")
 _UNDO_ERRORS_SINCE = 14
+_GIVEN_NAMES_SINCE = 14
 _MAX_VALUE_BYTES = 1 << 20
 # These end a run. Any other exception is taken for a bug, and blocks it.
 _FAILURES = (Failure, ApplicationError)
@@ -463,7 +464,7 @@ class Run:
     ) -> Any:
         """Runs a main line, and gives the fields of its finish."""
         branch = self._branch
-        stored, origin, passed_on = branch.open(begin.input), Origin.of(begin), b""
+        stored, origin, given_names = branch.open(begin.input), Origin.of(begin), b""
         # Only a higher version tells a field that this code has given up from one that newer code has added.
         if origin.maker is not None and origin.maker >= version:
             for part in workflow._inputs.unread_parts(stored, dropping):
@@ -481,13 +482,15 @@ class Run:
                 data, lost = workflow._inputs.written_over(stored, again.input, dropping, lambda loss: origin.guards(loss, version))
                 for part in lost:
                     raise branch.mismatch(f'continuing as new would erase "{part.path}" of its input: {part}') from None
-                field, passed_on = "continue_as_new", origin.passed_on(stored, data)
+                field = "continue_as_new"
+                if branch.dispatcher.link.format >= _GIVEN_NAMES_SINCE:
+                    given_names = origin.names_in(stored, data)
             if len(data := branch.sealer.seal(data)) > _MAX_VALUE_BYTES:
                 why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
                 raise _failures.as_failure([KeelsonError("too_large", why)])
         except _FAILURES as error:
             return await self._fail(error)
-        return {field: data, "has_compensations": field != "result" and bool(self._undo), "passed_on": passed_on}
+        return {field: data, "has_compensations": field != "result" and bool(self._undo), "given_names": given_names}
 
     def _input(self, inputs: Values[In], data: bytes) -> In:
         try:

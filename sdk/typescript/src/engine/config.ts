@@ -63,7 +63,7 @@ export const COSTLY_STAY_CYCLE = 4;
 export const NEWS_LIFE_MS = 100;
 /** Bounds how often that is made longer for a slow link. */
 export const MAX_LATE_ANSWERS = 3;
-/** The first format with `Claim.opensCalls`, `Retry.notBegun` and `Finish.passedOn`. */
+/** The first format with `Claim.opensCalls` and `Retry.notBegun`. */
 export const OPENED_CALLS_SINCE = 10;
 /** The first format with `Retry.overdue`. */
 export const OVERDUE_CALLS_SINCE = 13;

@@ -7,7 +7,7 @@ import { newFailure } from "../failure.js";
 import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
 import type { Activation, Event, Finish, Yield } from "../gen/api/workers_pb.js";
 import { Branch } from "./branch.js";
-import { OPENED_CALLS_SINCE, STUCK_MS, type Handler } from "./config.js";
+import { STUCK_MS, type Handler } from "./config.js";
 import { describeStep, History } from "./history.js";
 import type { Lease } from "./lease.js";
 import type { FirstReads } from "./prefetch.js";
@@ -16,9 +16,10 @@ import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
 import type { Seat } from "./window.js";
 
-type Remarks = Partial<Pick<Finish, "hasCompensations" | "undoError" | "passedOn">>;
+type Remarks = Partial<Pick<Finish, "hasCompensations" | "undoError" | "givenNames">>;
 
 const UNDO_ERRORS_SINCE = 14;
+const GIVEN_NAMES_SINCE = 14;
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
 export type Exit = { finish: Finish["outcome"]; remarks?: Remarks } | { yield: Yield["reason"] } | undefined;
@@ -153,7 +154,7 @@ export class Execution {
     if (this.advice) await this.advice;
     await drained(); // A function that nobody has awaited may be about to start a step, which blocks the run.
     if (this.history.unmatched > 0) return this.mismatch(`${this.history.describeUnmatched()}, but the code has ended`);
-    if (!this.lease?.config.driver.hasFormat(OPENED_CALLS_SINCE)) delete remarks?.passedOn;
+    if (!this.lease?.config.driver.hasFormat(GIVEN_NAMES_SINCE)) delete remarks?.givenNames;
     return this.leave({ finish: outcome, remarks });
   }
 
