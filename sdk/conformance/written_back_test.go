@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -27,8 +28,6 @@ type tripCase struct {
 	// converted is the field for which a write must be refused. With crowded, the type reads all times as one.
 	converted string
 	crowded   bool
-	// mayBeUnclear is set if such times share a list, or one of them moves.
-	mayBeUnclear bool
 }
 
 func drawTrip(seed uint64) tripCase {
@@ -58,11 +57,10 @@ func drawTrip(seed uint64) tripCase {
 	}
 	for range 1 + dice.IntN(3) {
 		// To replace a time with one that is read as the same leaves no trace, so crowded trips are not delayed.
-		if edit := oneOf("count", "copy", "reverse", "unknown", "advance", "mark", "delay", "stamp"); edit != "delay" && edit != "stamp" || !c.crowded {
+		if edit := oneOf("count", "copy", "reverse", "unknown", "advance", "mark", "delay"); edit != "delay" || !c.crowded {
 			c.edits = append(c.edits, edit)
 		}
 	}
-	c.mayBeUnclear = c.crowded && (len(legs) > 2 || slices.Contains(c.edits, "copy") || slices.Contains(c.edits, "advance"))
 	stored, _ := json.MarshalIndent(trip, "", oneOf("", " "))
 	c.stored = string(stored)
 	return c
@@ -78,7 +76,7 @@ type (
 	plainLeg struct {
 		N    int
 		Mode string
-		Note exactTime
+		Note string
 		At   exactTime
 		Rate exactNumber
 	}
@@ -86,12 +84,13 @@ type (
 	exactNumber string
 )
 
+// UnmarshalText keeps the spelling of a time that every type cuts, since that must be put back.
 func (e *exactTime) UnmarshalText(text []byte) error {
-	*e = exactTime(text)
-	if at, err := time.Parse(time.RFC3339, string(text)); err == nil {
+	at, err := time.Parse(time.RFC3339, string(text))
+	if *e = exactTime(text); at.Nanosecond()%1000 == 0 {
 		*e = exactTime(at.Format(time.RFC3339Nano))
 	}
-	return nil
+	return err
 }
 
 func (e *exactNumber) UnmarshalJSON(data []byte) error {
@@ -114,10 +113,6 @@ func plainlyEdited(t *testing.T, stored []byte, edits ...string) (trip plainTrip
 			slices.Reverse(trip.Ahead)
 		case edit == "unknown":
 			trip.Current.Mode = edit
-		case edit == "stamp":
-			at, err := time.Parse(time.RFC3339, string(trip.Current.At))
-			check(t, err)
-			trip.Current.Note = exactTime(at.UTC().Truncate(time.Millisecond).Format(time.RFC3339Nano))
 		case len(trip.Ahead) == 0:
 		case edit == "advance":
 			trip.Done, trip.Current, trip.Ahead = append(trip.Done, trip.Current), trip.Ahead[0], trip.Ahead[1:]
@@ -157,7 +152,7 @@ func TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused(t *testing.T) {
 				refusals[sdk] = append(refusals[sdk], seed)
 				names := func(field string) bool { return strings.Contains(why["message"].(string), field+`"`) }
 				isRight = string(got) == trip.stored && why["code"] == "invalid" &&
-					(trip.converted != "" && names(trip.converted) || trip.mayBeUnclear && names(".at"))
+					(trip.converted != "" && names(trip.converted) || trip.crowded && names(".at"))
 			}
 			if !isRight {
 				t.Fatalf("%s, seed %d: %v by %s of %s gave %s, with the error %v", sdk, seed, trip.edits, way, trip.stored, got, refusal)
@@ -236,14 +231,31 @@ type withCents float64
 
 func (c withCents) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, "%.2f", float64(c)), nil }
 
-func TestAKeyedSwapMayRespellAWholeNumber(t *testing.T) {
+func TestAKeyedSwapGivesNoWholeNumberAPoint(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
 	user := observerOf(t, c, newPlace(c))
 	version, err := keelson.NewKeys[[]int]("").Swap(t.Context(), user, "k", 0, []int{120})
 	check(t, err)
-	for range 2 {
-		_, err := keelson.NewKeys[[]withCents]("").Swap(t.Context(), user, "k", version, []withCents{120, 1.5}, keelson.WriteOptions{IdempotencyKey: "once"})
-		check(t, err)
+	_, refusal := keelson.NewKeys[[]withCents]("").Swap(t.Context(), user, "k", version, []withCents{120, 1.5}, keelson.WriteOptions{IdempotencyKey: "once"})
+	got, err := keelson.NewKeys[[]byte]("").Get(t.Context(), user, "k")
+	if check(t, err); !errors.Is(refusal, keelson.ErrInvalid) || string(got) != "[120]" {
+		t.Errorf("the swap has stored %s, with the error %v", got, refusal)
+	}
+}
+
+func TestATextThatLooksLikeACutTimeIsRefused(t *testing.T) {
+	t.Parallel()
+	const trip = `{"done":[],"current":{"n":0,"mode":"road","at":"2027-01-10T09:00:00.123456789+02:00","rate":1,"note":""},"ahead":[],"limit":1}`
+	c, raw := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1}), keelson.NewKeys[[]byte]("")
+	for sdk := range sdks {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		observer := observerOf(t, c, user.options)
+		check(t, raw.Put(t.Context(), observer, "trip", []byte(trip)))
+		why, _ := user.begin(`edit {"key": "trip", "value": "stamp", "action": "transaction"}`).await().Error.(object)
+		got, err := raw.Get(t.Context(), observer, "trip")
+		if check(t, err); string(got) != trip || why["code"] != "invalid" || !strings.Contains(fmt.Sprint(why["message"]), `current.note"`) {
+			t.Errorf("%s has stored %s, with the error %v", sdk, got, why)
+		}
 	}
 }

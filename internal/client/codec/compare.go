@@ -23,7 +23,10 @@ type comparison struct {
 	wholes map[[2]string][]byte
 }
 
-type cutTime struct{ stored, again *node }
+type cutTime struct {
+	path          string
+	stored, again *node
+}
 
 // compare is given the type of the part, or nil if that is not declared.
 func (c *comparison) compare(t reflect.Type, path string, stored, again *node) {
@@ -42,7 +45,7 @@ func (c *comparison) compare(t reflect.Type, path string, stored, again *node) {
 			c.wholes[[2]string{again.name, string(again.raw)}] = stored.raw
 		}
 	case stored.isCutTo(again):
-		c.cuts = append(c.cuts, cutTime{stored, again})
+		c.cuts = append(c.cuts, cutTime{path, stored, again})
 	default:
 		c.losses = append(c.losses, Loss{Path: path, how: changed, part: stored, again: again.raw})
 	}

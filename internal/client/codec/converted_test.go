@@ -163,7 +163,7 @@ func TestATypeCanWriteBackWhatItHasStored(t *testing.T) {
 		Names map[trimmed]int
 	}
 	for written, want := range map[string]string{
-		`{"Name":" Ada ","Names":{"a ":1}}`: `{"Name":"Ada","Names":{"a":1}}`, `{"Name":" ","Names":null}`: `{"Names":null}`,
+		`{"Name":" Ada ","Names":{"a ":1}}`: `{"Name":"Ada","Names":{"a":1}}`, `{"Name":" Ada"}`: `{"Name":"Ada"}`,
 	} {
 		if stored := Settled[person]([]byte(written)); string(stored) != want || lostBy[person](t, stored) != "" {
 			t.Errorf("%s is stored as %s", written, stored)
@@ -178,8 +178,8 @@ func TestATypeCanWriteBackWhatItHasStored(t *testing.T) {
 	type account struct {
 		Debt tagged `json:",omitzero"`
 	}
-	if stored := Settled[account](mustEncode(t, account{tagged{[]string{}}})); lostBy[account](t, stored) != "" {
-		t.Errorf("%s cannot be written back", stored)
+	if stored := Settled[account](mustEncode(t, account{tagged{[]string{}}})); string(stored) != `{"Debt":{}}` {
+		t.Errorf("an empty part has become %s", stored)
 	}
 	if got := Settled[[]doubled]([]byte(`[1]`)); string(got) != `[1]` {
 		t.Errorf("a value that never settles has become %s", got)
@@ -199,13 +199,23 @@ func (n *numbered) UnmarshalJSON(data []byte) error {
 	return err
 }
 
+type atLeastOne int
+
+func (n *atLeastOne) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*int)(n))
+	*n = max(*n, 1)
+	return err
+}
+
 func TestAFirstWriteIsOnlyTidied(t *testing.T) {
 	type order struct {
 		Name  trimmed
 		State fallback
 		N     numbered
+		Tier  atLeastOne
 	}
-	for _, written := range []string{`{"Name":" Ada","State":"frozen","N":1}`, `{"Name":"Ada","State":"paid","N":0}`} {
+	for _, written := range []string{`{"Name":" Ada","State":"paid","N":1,"Tier":0}`, `{"Name":"Ada","State":"","N":1,"Tier":1}`,
+		`{"Name":" Ada","State":"frozen","N":1}`, `{"Name":"Ada","State":"paid","N":0}`} {
 		if got := Settled[order]([]byte(written)); string(got) != written {
 			t.Errorf("%s is stored as %s", written, got)
 		}
@@ -243,6 +253,15 @@ func TestACutTimeIsKnownByItsValue(t *testing.T) {
 	expectKept(t, visits(1, first, near), func(v *[]visit) { slices.Reverse(*v) }, visits(2, near, first))
 	expectKept(t, visits(1, first, near), func(v *[]visit) { (*v)[0].N = 7 }, "value[].At")
 	expectKept(t, `{"N":1,"At":`+first+`}`, func(*visit) {}, `{"N":1,"At":"2026-01-02T03:04:05Z"}`, "At")
+	type round struct{ From, To visit }
+	expectKept(t, `{"From":{"N":1,"At":`+first+`},"To":{"N":2,"At":`+near+`}}`, func(r *round) {
+		r.From, r.To = visit{12, r.To.At}, visit{11, r.From.At}
+	}, "value.From.At")
+	type noted struct {
+		At   inSeconds
+		Note string
+	}
+	expectKept(t, `{"At":`+second+`,"Note":""}`, func(n *noted) { n.Note = "2026-01-02T03:04:06Z" }, "value.Note")
 }
 
 // shuffled is a set that writes its elements in a map's order.
@@ -375,8 +394,7 @@ func FuzzTreeOf(f *testing.F) {
 		if one != nil && other != nil {
 			var c comparison
 			c.compare(nil, valueRoot, one, other)
-			c.markCutTimes(valueRoot, other, other)
-			if kept := c.asStored(other); treeOf(kept) == nil {
+			if kept, _ := c.withUncutTimes(valueRoot, other, other); treeOf(kept) == nil {
 				t.Errorf("%s has become %s", b, kept)
 			}
 		}

@@ -84,15 +84,8 @@ func ReadsAs[T any](stored, own []byte) bool {
 	return err == nil && bytes.Equal(again, own)
 }
 
-// IsRespelling tells whether written has all that kept has, which [WrittenOver] has made of it.
-func IsRespelling(kept, written []byte) bool {
-	var c comparison
-	c.compare(nil, valueRoot, treeOf(kept), treeOf(written))
-	return len(c.losses)+len(c.cuts) == 0
-}
-
-// Settled gives what a T makes of its own JSON, so that it can write back what it has stored, if the T only tidies that. It changes
-// nothing if another read would give another value.
+// Settled gives a T's own JSON with the texts that the T only tidies in their tidy form, so that it can write back what it has stored.
+// It changes nothing if the T could not write that back either.
 func Settled[T any](written []byte) []byte {
 	parts := &planOf(reflect.TypeFor[T]()).parts
 	if !parts.converts || parts.interfaces && hasFineNumber(written) {
@@ -102,40 +95,41 @@ func Settled[T any](written []byte) []byte {
 	if len(r.losses) == 0 || r.tree == nil || slices.ContainsFunc(r.losses, func(l Loss) bool { return !l.isTidying() }) {
 		return written
 	}
-	if _, err := Decode[T](r.tree.raw); err != nil || len(reread[T](valueRoot, r.tree.raw, FieldSet{}).losses) > 0 {
+	for _, l := range r.losses {
+		if l.how == renamed {
+			l.part.name = string(l.again)
+		} else {
+			l.part.raw = l.again
+		}
+	}
+	settled := spelled(r.stored)
+	if _, err := Decode[T](settled); err != nil || len(reread[T](valueRoot, settled, FieldSet{}).losses) > 0 {
 		return written
 	}
-	if _, again, _ := readAndWrite[T](written); !bytes.Equal(again, r.tree.raw) { // A repeat must have the same bytes.
-		return written
-	}
-	return r.tree.raw
+	return settled
 }
 
-// isTidying tells whether the type fills in or leaves out an empty part, or changes only a text's case or the space around it.
+func spelled(n *node) []byte { return n.rebuilt(spelled) }
+
+// isTidying tells whether the type changes only a text's case or the space around it.
 func (l Loss) isTidying() bool {
 	isAlike := func(one, other string) bool {
 		return strings.EqualFold(strings.TrimSpace(one), strings.TrimSpace(other))
 	}
-	var text, again string
-	isText := l.part.kind() == '"' && unmarshalJSON(l.part.raw, &text) == nil
-	switch l.how {
-	case renamed:
+	if l.how == renamed {
 		return isAlike(l.part.name, string(l.again))
-	case omitted:
-		return !l.part.hasData() || isText && isAlike(text, "")
-	case changed, resized:
-		return l.part.isZero() || isText && unmarshalJSON(l.again, &again) == nil && isAlike(text, again)
-	default:
-		return false
 	}
+	var text, again string
+	return l.how == changed && l.part.kind() == '"' && bytes.HasPrefix(l.again, []byte(`"`)) &&
+		unmarshalJSON(l.part.raw, &text) == nil && unmarshalJSON(l.again, &again) == nil && isAlike(text, again)
 }
 
 // A rereading is what comes of reading a stored value and writing it unchanged.
 type rereading struct {
 	comparison
 	root string
-	// tree is what the type has written, if that had to be compared as JSON.
-	tree *node
+	// tree is what the type has written for stored, if those had to be compared as JSON.
+	stored, tree *node
 	// restHolds is set if the value may have a Rest at its top with something in it, which a value that is built anew lacks.
 	restHolds bool
 }
@@ -164,7 +158,7 @@ func reread[T any](root string, stored []byte, dropping FieldSet) rereading {
 	}
 	switch before, after := treeOf(stored), treeOf(again); {
 	case before != nil && after != nil:
-		r.tree, r.wholes = after, map[[2]string][]byte{}
+		r.stored, r.tree, r.wholes = before, after, map[[2]string][]byte{}
 		r.compare(t, root, before, after)
 	case varies(t, stored):
 		return whole(varying, nil)
@@ -189,55 +183,48 @@ func writeOver[T any](r *rereading, written []byte) ([]byte, *Loss) {
 		return written, nil
 	}
 	if len(r.cuts) > 0 {
-		if loss := r.markCutTimes(r.root, r.tree, now); loss != nil {
+		uncut, loss := r.withUncutTimes(r.root, r.tree, now)
+		if loss == nil && !bytes.Equal(uncut, written) {
+			loss = misread[T](r, written, uncut)
+		}
+		if loss != nil {
 			return nil, loss
 		}
-	}
-	// A time is put back only where the type reads it as what the code has written. A text that looks like one stays as it is.
-	var check comparison
-	for range 2 {
-		kept := r.asStored(now)
-		if bytes.Equal(kept, written) || len(r.cuts) == 0 {
-			return kept, nil
+		if len(r.wholes) == 0 {
+			return uncut, nil
 		}
-		_, again, _ := readAndWrite[T](kept)
-		back := treeOf(again)
-		if check = (comparison{dropping: r.dropping}); back == nil {
-			break
-		}
-		check.compare(reflect.TypeFor[T](), r.root, now, back)
-		if !check.unmarkMisread() && len(check.losses) == 0 {
-			return kept, nil
-		}
+		now = treeOf(uncut)
 	}
-	first := r.cuts[0]
-	loss := &Loss{Path: r.root, how: changed, part: first.stored, again: first.again.raw}
-	if len(check.losses) > 0 {
-		loss.Path = check.losses[0].Path
-	}
-	return nil, loss
+	return r.withWholes(now), nil
 }
 
-// asStored spells a part with the stored forms of its marked times and of its whole numbers.
-func (c *comparison) asStored(n *node) []byte {
-	if n.uncut != nil {
-		return n.uncut
+// misread gives a loss unless a T reads the times that were put back as those that the code has written. It does not so read a text
+// that only looks like a time.
+func misread[T any](r *rereading, written, uncut []byte) *Loss {
+	first, check := r.cuts[0], comparison{dropping: r.dropping}
+	_, meant, _ := readAndWrite[T](written)
+	_, again, _ := readAndWrite[T](uncut)
+	if one, other := treeOf(meant), treeOf(again); one != nil && other != nil {
+		if check.compare(reflect.TypeFor[T](), r.root, other, one); len(check.losses)+len(check.cuts) == 0 {
+			return nil
+		}
 	}
+	if len(check.cuts) > 0 {
+		first = check.cuts[0]
+	}
+	loss := &Loss{Path: first.path, how: changed, part: first.stored, again: first.again.raw}
+	if len(check.losses) > 0 {
+		loss = &check.losses[0]
+	}
+	return loss
+}
+
+// withWholes spells a part with the stored forms of its whole numbers.
+func (c *comparison) withWholes(n *node) []byte {
 	if len(n.parts) == 0 && c.wholes[[2]string{n.name, string(n.raw)}] != nil {
 		return c.wholes[[2]string{n.name, string(n.raw)}]
 	}
-	return n.rebuilt(c.asStored)
-}
-
-// unmarkMisread takes the stored form from each time that has not come back as it was written, and tells whether there was one.
-func (c *comparison) unmarkMisread() (found bool) {
-	for _, cut := range c.cuts {
-		found, cut.stored.uncut = found || cut.stored.uncut != nil, nil
-	}
-	for _, l := range c.losses {
-		found, l.part.uncut = found || l.part.uncut != nil, nil
-	}
-	return found
+	return n.rebuilt(c.withWholes)
 }
 
 // readAndWrite gives a pointer to the value too. It lets a null or a missing field pass that [Decode] refuses, so that a write can

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 from asyncio import CancelledError
-from datetime import UTC, datetime
+from datetime import datetime
 from typing import Annotated
 
 import keelson
@@ -16,7 +16,7 @@ def trip_type(keeps_modes):
     class Leg(BaseModel):
         n: int
         mode: Annotated[str, AfterValidator(lambda mode: mode if keeps_modes or mode == "road" else "unknown")]
-        at: Annotated[datetime, AfterValidator(lambda at: at.astimezone(UTC).replace(microsecond=at.microsecond // 1000 * 1000))]
+        at: datetime
         rate: float
         note: Annotated[str, AfterValidator(str.strip)]
 

@@ -236,15 +236,18 @@ def test_a_default_does_not_replace_a_stored_null():
 
 
 @pytest.mark.parametrize(
-    ("hint", "part"),
+    ("hint", "part", "want"),
     [
-        (datetime, "2027-01-10T09:00Z"),
-        (datetime, "2027-01-10T09:00:00+0100"),
-        (datetime, "2027-01-10T09:00:00.5"),
-        (set[Decimal], ["10.0", "9", "0.0000001", "0.5"]),
-        (set[datetime], [f"2027-01-10T09:00:00.{digits}Z" for digits in ("5", "51", "511", "52")]),
+        (datetime, "2027-01-10T09:00:00.5", "2027-01-10T09:00:00.500000"),
+        (set[Decimal], ["10.0", "9", "0.0000001", "0.5"], ["0.5", "10.0", "1E-7", "9"]),
+        (set[datetime], ["2027-01-10T09:00:00.5Z", "2027-01-10T09:00:00.51Z"], [f"2027-01-10T09:00:00.5{n}0000Z" for n in "01"]),
     ],
 )
-def test_what_is_only_respelled_is_written_back(hint, part):
-    model = model_of(hint)
-    assert model.model_validate(rewritten(model, {"part": part}, lambda _: None)) == model(part=part)
+def test_what_is_only_respelled_is_written_back(hint, part, want):
+    got = rewritten(model_of(hint), {"part": part}, lambda _: None)["part"]
+    assert (sorted(got) if isinstance(got, list) else got) == want
+
+
+@pytest.mark.parametrize("time", ["2027-01-10 09:00:00", "2027-01-10T09:00Z", "2027-01-10T09:00:00+0100"])
+def test_a_time_in_another_layout_is_refused(time):
+    assert rewritten(model_of(datetime), {"part": time}, lambda _: None) == "part"

@@ -1,12 +1,12 @@
 // Code that reads a value and stores it again would erase what its schema strips or converts. That is refused.
 
-import { inspect, isDeepStrictEqual } from "node:util";
+import { inspect } from "node:util";
 import { bytes, encode, json, text, writesAsItIs, type Codec } from "./codec.js";
-import { Comparison, excerpt, isEmpty, Origins, withTimes, type Loss } from "./converted.js";
+import { Comparison, excerpt, Origins, strayShortTime, type Loss } from "./converted.js";
 import type { EffectInit } from "./driver/driver.js";
 import { invalid, messageOf } from "./errors.js";
 import type { Effect } from "./gen/api/command_pb.js";
-import { jsonOf, treeOf, type Tree } from "./tree.js";
+import { isRecord, jsonOf, treeOf, type Tree } from "./tree.js";
 
 /** @internal Whether a codec is known to write back all that it reads. */
 export function keepsAll(codec: Codec<unknown>): boolean {
@@ -30,23 +30,17 @@ export function writtenOver<T>(
   found.losses = found.losses.filter(guards);
   const now = found.losses.length === 0 && found.cuts.length > 0 ? treeOf(written) : undefined;
   if (now === undefined) return found.losses[0] ?? written;
-  let kept = new Origins(found, again, whole).putBack(now);
-  if (found.losses.length > 0) return found.losses[0]!;
-  // A time is put back only where the codec reads it as what the code has written. A string that looks like one stays as it is.
-  for (let tries = 0; tries < 2; tries++) {
-    const [spelled, check] = [jsonOf(kept), new Comparison(found.drops)];
-    if (spelled === jsonOf(now)) return written;
-    const data = Buffer.from(spelled);
-    try {
-      check.compare(now, treeOf(writtenBack(codec, data)) ?? null);
-    } catch {
-      break;
-    }
-    const misread = new Set([...check.losses, ...check.cuts].map(({ path, part }) => `${path}:${jsonOf(part)}`));
-    if (misread.size > 0) kept = withTimes(now, kept, (time, stored, path) => (misread.has(`${path}:"${time}"`) ? time : stored));
-    if (check.losses.length === 0 && (misread.size === 0 || jsonOf(kept) === spelled)) return data;
+  const kept = new Origins(found, again, whole).putBack(now);
+  const loss = found.losses[0] ?? strayShortTime(found.cuts, now, kept);
+  if (loss || jsonOf(kept) === jsonOf(now)) return loss ?? written;
+  // The codec must read what is put back as what the code has written. It does not so read a string that only looks like a time.
+  const [data, check] = [Buffer.from(jsonOf(kept)), new Comparison(found.drops)];
+  try {
+    check.compare(treeOf(writtenBack(codec, data)) ?? null, treeOf(writtenBack(codec, written)) ?? null);
+  } catch {
+    return found.cuts[0]!;
   }
-  return found.cuts[0]!;
+  return check.losses[0] ?? check.cuts[0] ?? data;
 }
 
 /** @internal Finds a part of a stored value that the codec would leave out. */
@@ -55,28 +49,29 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping?: rea
 }
 
 /**
- * @internal Encodes a value that may be written back. It gives what the codec makes of its own JSON, so that it can write back what it
- * has stored, if the codec only tidies that. It does not if the next read would give yet another value.
+ * @internal Encodes a value that may be written back. The strings that the codec only tidies get their tidy form, so that it can write
+ * back what it has stored. Nothing changes if it could not write that back either.
  */
 export function encodeSettled<T>(codec: Codec<T>, value: T): Uint8Array {
   const written = encode(codec, value);
   if (!writesAsItIs(codec) && written[0] !== 0x7b && written[0] !== 0x5b) return written; // It is no object or array in JSON.
   const { found, again } = reread(codec, written);
-  if (found.losses.length === 0 || again === undefined || !found.losses.every(isTidying)) return written;
-  try {
-    const settled = encode(codec, codec.decode(written));
-    if (reread(codec, settled).found.losses.length > 0 || !isDeepStrictEqual(treeOf(settled), again)) return written;
-    untidy.set(settled, written);
-    return settled;
-  } catch {
-    return written;
-  }
+  if (found.losses.length === 0 || again === undefined || !found.losses.every((loss) => isTidying(loss.part, loss.again))) return written;
+  const settled = Buffer.from(jsonOf(tidied(treeOf(written)!, again)));
+  if (reread(codec, settled).found.losses.length > 0) return written;
+  untidy.set(settled, written);
+  return settled;
 }
 
-/** Whether the codec fills in or leaves out an empty part, or changes only a string's case or the space around it. */
-function isTidying({ part, again = "" }: Loss): boolean {
-  if (typeof part !== "string" || part === "") return !part || isEmpty(part);
-  return typeof again === "string" && part.trim().toLowerCase() === again.trim().toLowerCase();
+/** Whether only a string's case or the space around it has changed. */
+function isTidying(given: Tree, again?: Tree): again is string {
+  return typeof given === "string" && typeof again === "string" && given.trim().toLowerCase() === again.trim().toLowerCase();
+}
+
+function tidied(given: Tree, again: Tree = null): Tree {
+  if (Array.isArray(given) && Array.isArray(again)) return given.map((item, at) => tidied(item, again[at]));
+  if (!isRecord(given) || !isRecord(again)) return isTidying(given, again) ? again : given;
+  return Object.fromEntries(Object.entries(given).map(([name, part]) => [name, tidied(part, again[name])]));
 }
 
 const untidy = new WeakMap<Uint8Array, Uint8Array>();

@@ -181,7 +181,13 @@ test("a schema may sort by a field that can be null, and may not leave out a lis
 
 test("a first put stores no fallback, and strips nothing", async (t) => {
   const client = await open(t);
-  for (const given of [{ state: "frozen" }, { state: "paid", extra: 1 }]) {
+  for (const given of [
+    { state: "frozen" },
+    { state: "" },
+    { state: "paid", extra: 1 },
+    { state: "paid", extra: false },
+    { state: "paid", extra: " " },
+  ]) {
     await keys("k/", checked(row)).put(client, "a", { at: new Date(0), n: 1, ...given });
     assert.deepEqual(await keys("k/").get(client, "a"), { at: "1970-01-01T00:00:00.000Z", n: 1, ...given });
   }
@@ -199,7 +205,34 @@ test("a trimmed write repeats one that was sent untrimmed", async (t) => {
 test("a day or a short time keeps its form, and lends it to no other field", async (t) => {
   const bill = ({ due, remindAt }: any) => ({ due: new Date(due), remindAt: new Date(remindAt) });
   for (const due of ["2027-02-01", "2027-02-01T00:00Z", "2027-02-01T01:00:00+0100"]) {
-    const stored = await edited(t, bill, { due, remindAt: LATER }, (value) => (value.remindAt = new Date(Date.UTC(2027, 1, 1))));
-    assert.deepEqual(stored, { due, remindAt: "2027-02-01T00:00:00.000Z" });
+    assert.deepEqual(await edited(t, bill, { due, remindAt: LATER }, (value) => (value.remindAt = new Date(0))), {
+      due,
+      remindAt: "1970-01-01T00:00:00.000Z",
+    });
+    const midnight = new Date(Date.UTC(2027, 1, 1));
+    await assert.rejects(
+      edited(t, bill, { due, remindAt: LATER }, (value) => (value.remindAt = midnight)),
+      /field "remindAt"/,
+    );
+    const nested = ({ due, reminder }: any) => ({ due: new Date(due), reminder: reminder && { due: new Date(reminder.due) } });
+    await assert.rejects(
+      edited(t, nested, { due }, (value) => (value.reminder = { due: midnight })),
+      /field "reminder.due"/,
+    );
   }
+});
+
+test("a string that looks like a cut time takes nothing from that, and gets nothing", async (t) => {
+  const fields = (list: any[]) => list.map(({ kind, value }) => ({ kind, value: kind === "time" ? new Date(value) : value }));
+  const note = (list: any[]) => list.push({ kind: "text", value: list[0].value.toISOString() });
+  await assert.rejects(edited(t, fields, [{ kind: "time", value: NANOS }], note), /field "\[\].value"/);
+});
+
+test("a first put fills in nothing, and the schema can write that back", async (t) => {
+  const person = ({ name, at = "now" }: any) => ({ name: name.trim(), at });
+  const [client, typed] = [await open(t), keys<any>("k/", checked(person))];
+  await typed.put(client, "a", { name: " Ada " });
+  assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada" });
+  await client.transact(async (tx) => typed.put(tx, "a", await typed.get(tx, "a")));
+  assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada", at: "now" });
 });
