@@ -420,6 +420,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TG4](TG4-two-times-in-a-millisecond.md) | Two times in a millisecond refused an edit of neither. |
 | [TG5](TG5-a-tidied-write-was-no-repeat.md) | A tidied write was no repeat of itself. |
 | [TG6](TG6-a-first-put-stored-a-fallback.md) | A first put stored an enum's fallback. |
+| [TL1](TL1-an-old-worker-ran-a-newer-input.md) | An old worker ran a newer input without its field. |
+| [TL4, TL5](TL4-TL5-a-first-put-filled-in.md) | A first put filled in or stripped empty fields. |
+| [TL7, TL8, TL10](TL7-TL8-TL10-an-untouched-value-was-respelled.md) | An untouched value was respelled. |
+| [TL2, TL3, TL6, TL9](TL2-TL3-TL6-TL9-open-refusals-of-values.md) | Four needless refusals of values, which are open. |
 | [TS10-check-passes-a-failing-branch](TS10-check-passes-a-failing-branch.md) | `checkHistory` passed code that failed after a branch's last step |
 | [TS12-misuse-found-at-sending](TS12-misuse-found-at-sending.md) | A mistake that was found as a step was sent failed its run for good |
 | [TS13-private-fields](TS13-private-fields.md) | An object was stored without its private fields |

@@ -4,6 +4,6 @@ Found by an independent test of the rule for writing back. A sort key in UTC was
 
 **Cause.** Times go back by value, and the check of the result let another offset pass.
 
-**Fix.** A time goes back only where the type reads it exactly as the code has written it. Elsewhere the code's text stays. In TypeScript, a day goes back only under its own name.
+**Fix.** The write is refused unless the type reads the result exactly as what the code has written. So it is in TypeScript if a day would come under another path. To keep the code's text instead caused TL10.
 
-**Test.** `TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused`, with the edit `stamp`, and `converted.test.ts` for days.
+**Test.** `TestATextThatLooksLikeACutTimeIsRefused`, and `converted.test.ts` for days.

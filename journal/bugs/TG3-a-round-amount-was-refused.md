@@ -4,6 +4,6 @@ Found by an independent test of the rule for writing back. TypeScript had respel
 
 **Cause.** Go refused a whole number that gains a point. Python knew only strict times, and paired a set's items by their spelling.
 
-**Fix.** Go spells such a number whole again, as Python does. Python and TypeScript know the shorter forms of a time, and Python pairs by worth.
+**Fix.** Go spells such a number whole again, as Python does. TypeScript puts the shorter forms of a time back, and Python pairs by worth. Python's shorter times and Go's keyed swap are still refused, since letting them pass caused TL7 and TL8.
 
-**Test.** `TestAWholeNumberStaysWhole`, `TestAKeyedSwapMayRespellAWholeNumber` and `test_what_is_only_respelled_is_written_back`.
+**Test.** `TestAWholeNumberStaysWhole` and `test_what_is_only_respelled_is_written_back`.

@@ -4,6 +4,6 @@ Found by an independent test of the rule for writing back. An order and its paym
 
 **Cause.** A time in an edited record was known only by its name and its cut value.
 
-**Fix.** Its path decides, if all the times that are read as that one then stand under the paths that they had. Times in one list, and those that move, are still refused.
+**Fix.** None. To let the path decide left the digits with the wrong record if the code exchanged two, and was taken back.
 
-**Test.** `TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused` now allows a refusal only for those.
+**Test.** Its check in `internal/lab/cmd/openbugs/testdata` is expected to fail.

@@ -13,9 +13,9 @@ The prototype kept the search for unknown fields beside it, with its own pairing
 | question | answer, and what was rejected |
 |---|---|
 | How are a set's items paired? | In their order, or else sorted by the leaves that both sides have and that are not zero. The prototype asked for equal items, so a set in a map's order whose items had gained a field passed by chance. A full matching would be quadratic. |
-| What does a first put store? | What the code has given, unless the type only tidies it: the space around a text, its case, or an empty part. It must do so alike at two readings, and a further read must change nothing. So a schema that trims can write back its own value. At first any stable conversion was stored, which put an enum's fallback in place of a new value (TG6). Nothing tells that from a clamp or a rounding, so those are stored as given too, and a later write-back is refused. To refuse the first put, as Python does, would stop a gateway that reads nothing. Only keys and inputs are treated so. |
+| What does a first put store? | What the code has given, unless the type only tidies it: the space around a text, or its case. Only those texts change, and a further read must lose nothing. Empty parts were tidied too, which changed zeros and stored the clock (TL4, TL5). So a schema that trims can write back its own value. At first any stable conversion was stored, which put an enum's fallback in place of a new value (TG6). Nothing tells that from a clamp or a rounding, so those are stored as given too, and a later write-back is refused. To refuse the first put, as Python does, would stop a gateway that reads nothing. Only keys and inputs are treated so. |
 | A value that does not decode? | Refused, of whatever kind it is. Go still lets a write mend a missing required field, since it can compare the rest. A handle for one text, truth or whole number reads nothing before a swap, and nor does TypeScript's plain JSON. |
-| `5`, which pydantic writes as `5.0`? | Each such whole number loses its point again. A swap with an idempotency key sends Go's spelling then, which its repeat tries too. Go does the same for a type that writes `5.00`, but its keyed swap sends the type's spelling. |
+| `5`, which pydantic writes as `5.0`? | Each such whole number loses its point again. A swap with an idempotency key sends Go's spelling then, which its repeat tries too. Go does the same for a type that writes `5.00`, but its keyed swap is refused (TL8). |
 | A float32 that is stored with a float64's digits? | Refused, where it used to pass. A reader with a float64 would get another number. |
 | Does Go put times back? | Yes, for a type of the user's that cuts them. The prototype refused those, so the SDKs' verdicts differed. |
 
@@ -28,8 +28,8 @@ Gob within another form, with no map, is still judged by its bytes, which may di
 
 ## What a caller has given
 
-A higher version may convert what a lower one has made, but each continue-as-new made its worker the maker of all. `Finish.passed_on` has reached the next
-activation since format 10, so no format was needed. It now has the names under which a caller's leaf has kept its value.
+A higher version may convert what a lower one has made, but each continue-as-new made its worker the maker of all. `Finish.given_names` has the names
+under which a caller's leaf has kept its value. They went in `passed_on` at first, to spare a format, but format 13's SDKs check no input that has one (TL1).
 
 | option | why not |
 |---|---|
@@ -37,17 +37,17 @@ activation since format 10, so no format was needed. It now has the names under 
 | Paths | A record that moves would lose its guard. |
 | Checksums of the values | All SDKs would have to spell each leaf alike, and a list would grow with the input. |
 
-A value that leaves its name guards each name under which it then stands, unless it is a zero. An input without `passed_on` counts as all given, since
+A value that leaves its name guards each name under which it then stands, unless it is a zero. An input without `given_names` counts as all given, since
 format 13's SDKs send none (TG2). So "none" is now one zero byte.
 
-Names guard too much where a made and a given leaf share one, and `dropping` lifts that. A worker of format 13 takes such an input for a first one. So it blocks at
-its continue-as-new and not at its start, and its own next input is all given again.
+Names guard too much where a made and a given leaf share one, and `dropping` lifts that. The next input of a worker of format 13 is all given again.
 
 ## What is left
 
+These are silent, and each has a test in `converted_open_test.go`. [The needless refusals](../bugs/TL2-TL3-TL6-TL9-open-refusals-of-values.md) have checks.
+
 - Code that replaces a time with another that its type reads as the same leaves no trace, and the first one's last digits stay. So it is if an edit makes a record
   equal to another as that was read. Only a refusal of all values with two such times would end that, and Go often writes two within a millisecond.
-- Two such times under different paths go back by their paths. If the code exchanges their records and edits both, the last digits stay behind.
 - A caller's value that is moved and changed, or copied and changed later, counts as made by the code.
 - A type that sorts a list cannot be told from a set.
 - A `string` reads the `null` of a nil `*string` as a text. The text "null" has always been stored so.

@@ -1,0 +1,9 @@
+# TL4, TL5: a first put filled in or stripped empty fields
+
+Found by an independent test of the mended rule for writing back. A 0 got a fallback, an unknown `false` vanished, and a start that was stamped with the present second was no repeat of itself.
+
+**Cause.** Any change of an empty part counted as tidying, and the whole of the type's reading was stored.
+
+**Fix.** Only the tidied texts are put into the value as it was given. A type that changes an empty part can no longer write back its own value, as in TL3.
+
+**Test.** `TestAFirstWriteIsOnlyTidied` and `converted.test.ts`.
