@@ -188,6 +188,10 @@ func TestAHigherVersionConvertsWhatALowerHasMadeAndNotWhatACallerHasGiven(t *tes
 				if got := plainlyEdited(t, history.Input).Current.Mode; got != mode {
 					t.Errorf("after %s, and %s, the mode is %q, want %q", names[i], options, got, mode)
 				}
+				// The last release's SDKs would check no input that has it.
+				if saved, err := json.Marshal(history); err != nil || strings.Contains(string(saved), `"passedOn"`) {
+					t.Errorf("after %s the history is %s, with the error %v", names[i], saved, err)
+				}
 			}
 			_, err := raw.Start(t.Context(), observer, "r", fmt.Appendf(nil, trip, story.mode, story.note))
 			check(t, err)
