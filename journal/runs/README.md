@@ -52,3 +52,4 @@
 | [checks-at-the-release-of-format-13](checks-at-the-release-of-format-13.md) | Fresh seeds, known bugs, an upgrade under load and the saved data, at the release of format 13 |
 | [costs-of-format-14](costs-of-format-14.md) | What the first fixes of format 14 cost. |
 | [promises-before-format-14](promises-before-format-14.md) | The promises, before the fixes of format 14. |
+| [tests-of-format-14](tests-of-format-14.md) | Independent tests of format 14's first fixes. |

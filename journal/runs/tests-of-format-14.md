@@ -1,0 +1,45 @@
+# Independent tests of format 14's first fixes
+
+Models that wrote none of the code read each group of fixes, and tried to break it on real processes. Each find has a file in [the bugs](../bugs/README.md), or is named in that of its kind.
+
+| letters | what was tested | finds |
+|---|---|---|
+| TA, TB, TC | `f3fb8e5f`: the record against the promises, the core and its tools, and the clients | 2, 6, 6 |
+| TD, and then TJ1 to TJ4, TK4 and TK6 | The rules for runs, and their repairs | 10, 6 |
+| TE, and then TN | Members, and their repairs | 4, 5 |
+| TF, and then TM | Stores, and their repairs | 10, 3 |
+| TG, and then TL | Values, and their repairs | 6, 10 |
+| TH | Full disks | 4 |
+| TI | Old disks, and the follower that executes | 2 |
+| TJ5 to TJ7 | Vouches and restores | 3 |
+| The rest of TK | Calls and requests | 5 |
+
+Many of the later finds came from the fixes themselves, and most of those from a guess. Four guesses were taken back: an origin from a key that users can delete (TD2), a tie known
+by a problem's words (TE1), a first put that fills in empty parts (TL4), and a cut time put back by its path (TG4). TB2, results that fill a disk, ended with [the rule for full disks](../design/full-disks.md).
+TK3 is the approved refusal of a retention without a bound. TN2 is a remainder of TE3, and is open.
+
+## Not yet tested by anyone else
+
+- The repairs of TH, TI, TJ, TK, TL, TM and TN. Among them are `given_names`, the pace of a total shortage, stale reads beside a leader of format 9, a stand-in's signals under its own id, and a lowering's new replica.
+- A split that waits for room beside a stalled replica.
+- The tests that those repairs have changed: in `partition/room_test.go`, the conformance suite's values and tokens, and the tests of recoveries, foundings and the console's refunds.
+
+## Checks that had to be adapted
+
+A second reader confirmed each as strict.
+
+| check | why |
+|---|---|
+| OP12 | Its precondition gains an alternative, since the lowering is now called off. |
+| AR3, AR5 | They now run `backup adopt`. |
+| TI2 | Its first stale read comes just before the peers stop. |
+
+US24 says "not checked", since version 0 is now blocked. The test that replaces it was judged not quite as strict, which led to TG2 and its fix.
+
+## Leads that nobody has run
+
+- A flood of keyed deletes, or of bulk actions with new ids, is only slowed on a full disk. A young node's shared log grows in any shortage. A split that waits for room may be impossible to withdraw.
+- A stand-in hands back only its latest 16,384 keys. Before a release, even new keyed signals with a start are paused as "may be new".
+- A vouch can lose a revocation without suspending tokens. A vouch for a disk from before the raise still has TB5 and TB6.
+- A delete that a stopping store answers with "no such key" counts as done. A store without heads knows its pins only from a list.
+- After a split, the room for a rebuild counts files that the other half links to.
