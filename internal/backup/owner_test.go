@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -197,4 +198,51 @@ func TestAShipperPrunesAFullStoreThatHasNoHead(t *testing.T) {
 	sh.catchUp()
 	s.check(sh.stop())
 	replayed(t, store, time.Time{}).requireChain(length)
+}
+
+// mounting is a folder whose volume comes late.
+type mounting struct {
+	objects.Folder
+	beneath objects.Folder
+	isThere *atomic.Bool
+}
+
+func (m mounting) now() objects.Folder {
+	if m.isThere.Load() {
+		return m.Folder
+	}
+	return m.beneath
+}
+
+func (m mounting) List(ctx context.Context, group string) ([]objects.Info, error) {
+	return m.now().List(ctx, group)
+}
+
+func (m mounting) Stat(ctx context.Context, name string) (objects.Info, error) {
+	return m.now().Stat(ctx, name)
+}
+
+func TestAShipperThatStartsBeforeItsVolumeGoesOnFromTheLastMark(t *testing.T) {
+	t.Parallel()
+	s := startInMemory(t, oneSmallNode)
+	dir := s.withBases(3)
+	folder := objects.Folder(dir)
+	s.check(s.look(folder).Prune(t.Context(), time.Now(), func(err error) { t.Error(err) }), os.RemoveAll(filepath.Join(dir, "heads")))
+	length, newest := s.newChain().grow(5), s.look(folder).Newest
+	var isThere atomic.Bool
+	job := s.meddledJob("", func(c call) error {
+		if c.method == "Mark" {
+			isThere.Store(true)
+		}
+		return nil
+	})
+	job.Store = catalog.Witnessed(mounting{folder, objects.Folder(t.TempDir()), &isThere})
+	sh := s.shipJob(job)
+	sh.await("a mark", func(now backup.Shipped) bool { return now.Marks > 0 })
+	if s.look(folder).Newest == newest {
+		t.Fatalf("the shipper has stored a mark, and the newest is still %d", newest)
+	}
+	sh.catchUp()
+	s.check(sh.stop())
+	replayed(t, folder, time.Time{}).requireChain(length)
 }

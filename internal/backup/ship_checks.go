@@ -59,20 +59,30 @@ func (s *Shipper) refuseStranger(head catalog.Head) error {
 }
 
 // checkEnd comes before each mark is stored. It gives errGap if the store has lost the mark before.
+//
+// A free number may be one that a prune has freed, as when the store was away at the start or this shipper was frozen.
+// So without the mark before, only a new look tells where the archive ends.
 func (s *Shipper) checkEnd(ctx context.Context) (gap, _ error) {
+	newest := 0
 	err := s.insist(ctx, func() error {
 		gap = nil
-		if s.last != nil {
-			if there, err := marks.Exists(ctx, s.job.Store, s.number); err != nil {
-				return err
-			} else if !there {
-				gap = fmt.Errorf("%w: the store has lost mark %d", errGap, s.number)
-			}
+		there, err := marks.Exists(ctx, s.job.Store, s.number)
+		if err != nil {
+			return err
+		} else if err := s.checkHead(ctx); err != nil || there {
+			return err
 		}
-		return s.checkHead(ctx)
+		if s.last != nil {
+			gap = fmt.Errorf("%w: the store has lost mark %d", errGap, s.number)
+		}
+		survey, err := marks.Look(ctx, s.job.Store)
+		if err == nil {
+			newest = survey.Newest
+		}
+		return err
 	})
-	if err == nil && s.head.Mark > s.number { // This one was frozen for so long that the next number may have been pruned.
-		err = s.errTaken(s.head.Mark)
+	if newest = max(newest, s.head.Mark); err == nil && newest > s.number {
+		err = s.errTaken(newest)
 	}
 	return gap, err
 }
