@@ -472,6 +472,37 @@ func TestADamagedAdoptionGivesTheStoreToNobody(t *testing.T) {
 	check(t, verify(m, 0), errorOf(Adopt(t.Context(), m, heir)), errorOf(takeAs(m, heir, 8, "old")))
 }
 
+func dropHeads(m memory) {
+	maps.DeleteFunc(m.objects, func(name string, _ held) bool { return headName.MatchString(name) })
+}
+
+func TestADamagedFirstHeadGivesTheStoreToNobody(t *testing.T) {
+	m, heir := withFour(t), &api.Layout{ClusterId: "new", RestoredFrom: 7}
+	dropHeads(m)
+	check(t, errorOf(Adopt(t.Context(), m, heir)))
+	m.objects[nameOfHead(1)] = held{data: []byte("rot")}
+	if err := take(m, "old"); !errors.Is(err, errNoOwner) {
+		t.Fatalf("a backup of the former owner gives %v", err)
+	}
+	check(t, verify(m, 0), errorOf(Adopt(t.Context(), m, heir)), errorOf(takeAs(m, heir, 8, "old")))
+}
+
+func TestALaterRecordStandsInForAWitnessThatWasPruned(t *testing.T) {
+	m := withFour(t)
+	dropHeads(m)
+	store := Witnessed(m)
+	check(t, findEnd(t.Context(), store, 2))
+	delete(m.objects, nameOf(2, ended))
+	if there, err := objects.Exists(t.Context(), store, nameOf(9, ended)); there || err != nil {
+		t.Fatalf("an absence gives %v, %v", there, err)
+	}
+	delete(m.objects, nameOf(3, ended))
+	delete(m.objects, nameOf(4, ended))
+	if _, err := objects.Exists(t.Context(), store, nameOf(9, ended)); err == nil {
+		t.Error("a store that has only an earlier record is believed")
+	}
+}
+
 // tampered passes each list through a function.
 type tampered struct {
 	memory

@@ -131,14 +131,17 @@ func Owner(ctx context.Context, store objects.Store) (string, error) {
 	return c.owner(ctx, store)
 }
 
-// owner goes by the newest backup in a store from before there were heads.
+// owner goes by the newest backup in a store from before there were heads. If it has only damaged ones, the last may have been an adoption.
 func (c contents) owner(ctx context.Context, store objects.Store) (string, error) {
 	if c.head.Cluster != "" {
 		return c.head.Cluster, c.checkUnread(ctx, store)
 	}
 	for b, err := range backupsOf(ctx, store, c.entries) {
 		if err == nil {
-			return b.Manifest.Layout.ClusterId, nil
+			if c.head.Number > 0 {
+				err = fmt.Errorf("%s %w", store, errNoOwner)
+			}
+			return b.Manifest.Layout.ClusterId, err
 		} else if !errors.Is(err, archive.ErrDamaged) {
 			return "", err
 		}

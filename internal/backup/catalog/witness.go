@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"sync"
 
 	"keelson.dev/keelson/internal/backup/objects"
 )
 
-// lasting matches the objects that can be a witness. The last by its name is the newest head, or without one the newest record. No prune takes either.
+// lasting matches the objects that can be a witness. The last by its name is the newest head, or without one the newest record.
+// No prune takes a head, or a record that has no later one.
 var lasting = regexp.MustCompile(`^(` + headsGroup + `/\d{10}|` + recordsGroup + `/\d{6,9}\.` + ended + `)$`)
 
 // Witnessed gives the store through which a command must work. A server that is stopping, or a volume that is away, calls everything missing.
@@ -117,7 +119,23 @@ func (w *witnessed) confirmPresence(ctx context.Context) error {
 	} else if err != nil || witness == "" {
 		return err
 	}
-	return errGone(w.Store, witness)
+	return w.replaceWitness(ctx, witness)
+}
+
+// replaceWitness takes a later record for one that has gone. The commands of format 13 prune records, and write no heads.
+func (w *witnessed) replaceWitness(ctx context.Context, gone string) error {
+	listed, err := w.Store.List(ctx, recordsGroup)
+	if err != nil {
+		return err
+	}
+	for _, object := range slices.Backward(listed) {
+		if object.Name > gone && lasting.MatchString(object.Name) {
+			if there, err := objects.Exists(ctx, w.Store, object.Name); there || err != nil {
+				return w.note(object.Name, err)
+			}
+		}
+	}
+	return errGone(w.Store, gone)
 }
 
 func errGone(store objects.Store, name string) error {
