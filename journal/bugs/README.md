@@ -728,6 +728,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TF7](TF7-a-drills-backup-outranked-newer-marks.md) | A drill's backup outranked newer marks. |
 | [TF8](TF8-a-rotten-base-was-listed.md) | The status listed a base that was found rotten. |
 | [TF9](TF9-an-instant-early-in-a-gap.md) | An instant early in a gap needed no `--accept-loss`. |
+| [TM1](TM1-a-spare-outlived-its-witness.md) | A spare beside a shipper of format 13 never took over. |
+| [TM2](TM2-a-shipper-began-again-at-mark-1.md) | A shipper that started before its volume began again at mark 1. |
+| [TM3](TM3-rot-in-a-first-head-undid-an-adoption.md) | Rot in a first head undid an adoption. |
 | [OP15](OP15-a-spare-deposed-the-shipper.md) | Shippers deposed each other, or waited in silence. |
 | [AR4](AR4-a-rewrite-kept-erased-data.md) | A rewritten backup kept erased records and deleted names. |
 | [PB14](PB14-settings-for-buckets.md) | AWS's settings were not read as people have them. |
