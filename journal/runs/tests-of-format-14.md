@@ -41,5 +41,6 @@ US24 says "not checked", since version 0 is now blocked. The test that replaces 
 - A flood of keyed deletes, or of bulk actions with new ids, is only slowed on a full disk. A young node's shared log grows in any shortage. A split that waits for room may be impossible to withdraw.
 - A stand-in hands back only its latest 16,384 keys. Before a release, even new keyed signals with a start are paused as "may be new".
 - A vouch can lose a revocation without suspending tokens. A vouch for a disk from before the raise still has TB5 and TB6.
+- A volume that is mounted just between a shipper's look for the archive's end and its first mark would bring TM2 back.
 - A delete that a stopping store answers with "no such key" counts as done. A store without heads knows its pins only from a list.
 - After a split, the room for a rebuild counts files that the other half links to.
