@@ -13,7 +13,7 @@ The prototype kept the search for unknown fields beside it, with its own pairing
 | question | answer, and what was rejected |
 |---|---|
 | How are a set's items paired? | In their order, or else sorted by the leaves that both sides have and that are not zero. The prototype asked for equal items, so a set in a map's order whose items had gained a field passed by chance. A full matching would be quadratic. |
-| What does a first put store? | What the code has given, unless the type only tidies it: the space around a text, or its case. Only those texts change, and a further read must lose nothing. Empty parts were tidied too, which changed zeros and stored the clock (TL4, TL5). So a schema that trims can write back its own value. At first any stable conversion was stored, which put an enum's fallback in place of a new value (TG6). Nothing tells that from a clamp or a rounding, so those are stored as given too, and a later write-back is refused. To refuse the first put, as Python does, would stop a gateway that reads nothing. Only keys and inputs are treated so. |
+| What does a first put store? | What the code has given, unless the type only tidies it: the space around a text, or its case. Only those texts change, and a further read must lose nothing. Empty parts were tidied too, which changed zeros and stored the clock (TL4, TL5). Go still fills in an empty text, since an enum that was left unset could otherwise not be written back. If that text is a coarse clock's, a repeat can be refused. So a schema that trims can write back its own value. At first any stable conversion was stored, which put an enum's fallback in place of a new value (TG6). Nothing tells that from a clamp or a rounding, so those are stored as given too, and a later write-back is refused. To refuse the first put, as Python does, would stop a gateway that reads nothing. Only keys and inputs are treated so. |
 | A value that does not decode? | Refused, of whatever kind it is. Go still lets a write mend a missing required field, since it can compare the rest. A handle for one text, truth or whole number reads nothing before a swap, and nor does TypeScript's plain JSON. |
 | `5`, which pydantic writes as `5.0`? | Each such whole number loses its point again. A swap with an idempotency key sends Go's spelling then, which its repeat tries too. Go does the same for a type that writes `5.00`, but its keyed swap is refused (TL8). |
 | A float32 that is stored with a float64's digits? | Refused, where it used to pass. A reader with a float64 would get another number. |

@@ -23,6 +23,7 @@ TK3 is the approved refusal of a retention without a bound. TN2 is a remainder o
 - The repairs of TH, TI, TJ, TK, TL, TM and TN. Among them are `given_names`, the pace of a total shortage, stale reads beside a leader of format 9, a stand-in's signals under its own id, and a lowering's new replica.
 - A split that waits for room beside a stalled replica.
 - The tests that those repairs have changed: in `partition/room_test.go`, the conformance suite's values and tokens, and the tests of recoveries, foundings and the console's refunds.
+  `TestAFirstWriteIsOnlyTidied` contradicted `TestAnEnumsFallbackIsNotWrittenBack` on an empty text, and now follows it.
 
 ## Checks that had to be adapted
 

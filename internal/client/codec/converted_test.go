@@ -214,11 +214,15 @@ func TestAFirstWriteIsOnlyTidied(t *testing.T) {
 		N     numbered
 		Tier  atLeastOne
 	}
-	for _, written := range []string{`{"Name":" Ada","State":"paid","N":1,"Tier":0}`, `{"Name":"Ada","State":"","N":1,"Tier":1}`,
+	for _, written := range []string{`{"Name":" Ada","State":"paid","N":1,"Tier":0}`,
 		`{"Name":" Ada","State":"frozen","N":1}`, `{"Name":"Ada","State":"paid","N":0}`} {
 		if got := Settled[order]([]byte(written)); string(got) != written {
 			t.Errorf("%s is stored as %s", written, got)
 		}
+	}
+	unset, want := `{"Name":"Ada","State":"","N":1,"Tier":1}`, `{"Name":"Ada","State":"open","N":1,"Tier":1}`
+	if got := Settled[order]([]byte(unset)); string(got) != want {
+		t.Errorf("an enum that was left unset is stored as %s", got)
 	}
 }
 

@@ -95,6 +95,9 @@ func Settled[T any](written []byte) []byte {
 	if len(r.losses) == 0 || r.tree == nil || slices.ContainsFunc(r.losses, func(l Loss) bool { return !l.isTidying() }) {
 		return written
 	}
+	if _, again, _ := readAndWrite[T](written); !bytes.Equal(again, r.tree.raw) { // A repeat must have the same bytes.
+		return written
+	}
 	for _, l := range r.losses {
 		if l.how == renamed {
 			l.part.name = string(l.again)
@@ -111,7 +114,7 @@ func Settled[T any](written []byte) []byte {
 
 func spelled(n *node) []byte { return n.rebuilt(spelled) }
 
-// isTidying tells whether the type changes only a text's case or the space around it.
+// isTidying tells whether the type changes only a text's case or the space around it, or fills in a text that was left empty.
 func (l Loss) isTidying() bool {
 	isAlike := func(one, other string) bool {
 		return strings.EqualFold(strings.TrimSpace(one), strings.TrimSpace(other))
@@ -121,7 +124,7 @@ func (l Loss) isTidying() bool {
 	}
 	var text, again string
 	return l.how == changed && l.part.kind() == '"' && bytes.HasPrefix(l.again, []byte(`"`)) &&
-		unmarshalJSON(l.part.raw, &text) == nil && unmarshalJSON(l.again, &again) == nil && isAlike(text, again)
+		unmarshalJSON(l.part.raw, &text) == nil && unmarshalJSON(l.again, &again) == nil && (text == "" || isAlike(text, again))
 }
 
 // A rereading is what comes of reading a stored value and writing it unchanged.
