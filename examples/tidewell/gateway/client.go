@@ -14,6 +14,9 @@ import (
 const (
 	// maxConnections bounds one Client's charges under way. Further ones wait for their turn.
 	maxConnections = 4000
+	// idleTime ends the connections that a burst has left behind. The gateway serves only maxServed, idle ones included,
+	// so many clients that each kept their most would leave none for the next burst.
+	idleTime = 2 * time.Second
 	// chargeTimeout bounds one attempt, with that wait.
 	chargeTimeout = 30 * time.Second
 	// maxReasonBytes bounds what an error quotes of the gateway's answer.
@@ -32,7 +35,7 @@ type Client struct {
 // NewClient talks to the gateway at host:port.
 func NewClient(addr string) *Client {
 	// By default net/http keeps two idle connections to a host, and would open a new one for nearly every charge.
-	pool := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections}
+	pool := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: idleTime}
 	return &Client{url: "http://" + addr, http: &http.Client{Transport: pool, Timeout: chargeTimeout}}
 }
 
