@@ -14,8 +14,7 @@ import (
 const (
 	// maxConnections bounds one Client's charges under way. Further ones wait for their turn.
 	maxConnections = 4000
-	// idleTime ends the connections that a burst has left behind. The gateway serves only maxServed, idle ones included,
-	// so many clients that each kept their most would leave none for the next burst.
+	// idleTime ends the connections that a burst has left behind. The gateway keeps only so many open, and busy clients need those.
 	idleTime = 2 * time.Second
 	// chargeTimeout bounds one attempt, with that wait.
 	chargeTimeout = 30 * time.Second

@@ -3,9 +3,11 @@ package gateway
 import (
 	"errors"
 	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -64,4 +66,37 @@ func TestRequestsFailIndependently(t *testing.T) {
 			t.Errorf("%d payments met %d failures, want about one each", payments, failures)
 		}
 	})
+}
+
+func TestIdleConnectionsLeaveRoomForRequests(t *testing.T) {
+	server, err := Open(filepath.Join(t.TempDir(), "ledger"), 1, func() Behavior { return Behavior{} })
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.maxKept = 4
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	kept := 0
+	for i := range 20 {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+listener.Addr().String()+"/charges", strings.NewReader("b"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Header.Set(keyHeader, strconv.Itoa(i))
+		response, err := new(http.Transport).RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if !response.Close {
+			kept++
+		}
+	}
+	if kept != 4 {
+		t.Errorf("the gateway kept %d connections, want 4", kept)
+	}
 }
