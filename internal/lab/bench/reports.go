@@ -13,6 +13,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/audit"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 )
 
 // maxFindings is about how many of the parts' findings are kept.
@@ -116,7 +117,7 @@ func (c *crew) assign(ctx context.Context, conn net.Conn, orders part.Encoder, h
 		if s.number >= w.Workers {
 			return nil, fmt.Errorf("%s is one too many: the workload has %d workers", hello.Name, w.Workers)
 		}
-		assignment.Addrs = []string{c.addrsFor(s.number)}
+		assignment.Addrs, assignment.Sparing = []string{c.addrsFor(s.number)}, isSafe(l, w)
 	default:
 		assignment.Homes, assignment.Partitions = c.run.homes, len(c.run.source.Driver.Layout().DataPartitions())
 		for i := range part.GeneratorClients {
@@ -137,6 +138,12 @@ func (c *crew) assign(ctx context.Context, conn net.Conn, orders part.Encoder, h
 		_ = s.orders.Encode(part.Order{Start: start})
 	}
 	return s, nil
+}
+
+// isSafe tells whether a worker will live to send all that it observes. One that runs elsewhere may be killed by anyone,
+// while the death of a local one without a fault ends the run.
+func isSafe(worker *local, w *workload.Workload) bool {
+	return worker != nil && !slices.ContainsFunc(w.Faults, workload.Fault.OnWorkers)
 }
 
 // addrsFor spreads the clients evenly over the nodes, with no regard for who leads.

@@ -22,6 +22,10 @@ import (
 const (
 	// reportEvery bounds what a killed part takes with it.
 	reportEvery = 10 * time.Millisecond
+	// Each report wakes its worker, which counts as the cost of Keelson's steps. So those that are Sparing together
+	// send as many as fewWorkers would, but each reports at least once in sparingReportEvery.
+	fewWorkers         = 4
+	sparingReportEvery = 200 * time.Millisecond
 	// maxUnreported bounds the observations that wait for a benchmark that has stopped listening.
 	maxUnreported = 1 << 22
 	// maxFindings bounds those of one Report. The first is enough to fail the audit.
@@ -118,10 +122,18 @@ func (l *link) obey(in *gob.Decoder) {
 	}
 }
 
+// ReportEvery is the time between the part's Reports.
+func (a *Assignment) ReportEvery() time.Duration {
+	if !a.Sparing {
+		return reportEvery
+	}
+	return min(reportEvery*time.Duration(max(a.Workload.Workers/fewWorkers, 1)), sparingReportEvery)
+}
+
 func (l *link) sendReports(out *gob.Encoder) error {
 	var spare []timeline.Observation
 	for {
-		time.Sleep(reportEvery)
+		time.Sleep(l.ReportEvery())
 		l.mu.Lock()
 		r := l.next
 		l.next = Report{Stage: r.Stage, Observations: spare[:0]}

@@ -42,6 +42,8 @@ type Assignment struct {
 	// Addrs has a list of nodes for each client that the part opens.
 	Addrs   []string
 	Gateway string
+	// Sparing has a worker report less often. It is for one that nothing will kill.
+	Sparing bool `json:"-"`
 	// Homes tell the generator each truck's partition at the start, of so many Partitions.
 	Homes      []uint32 `json:"-"`
 	Partitions int      `json:"-"`
