@@ -10,7 +10,7 @@ import (
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
-// HandOver asks the follower with the longest log to take over from this leader, and is false if
+// HandOver asks the follower that is best able to take over from this leader, and is false if
 // there is none. Proposals are refused until it has, or for about 600 ms.
 func (r *Replica) HandOver() bool { return r.handOverAmong(func(*peer) bool { return true }) }
 
@@ -46,9 +46,25 @@ func (r *Replica) handOverAmong(chosen func(*peer) bool) bool {
 	if len(successors) == 0 {
 		return false
 	}
-	furthest := slices.MaxFunc(successors, func(a, b progress) int { return cmp.Compare(a.match, b.match) })
-	r.raft.TransferLeader(furthest.id)
+	r.raft.TransferLeader(r.bestSuccessor(successors))
 	return true
+}
+
+// bestSuccessor leaves out those that trail another in logging or applying, and takes the first of the rest in the group's order.
+// To take the very longest log would send all of a node's leads to the peer that answers a moment sooner.
+func (r *Replica) bestSuccessor(among []progress) uint64 {
+	longest := slices.MaxFunc(among, func(a, b progress) int { return cmp.Compare(a.match, b.match) })
+	among = slices.DeleteFunc(among, func(p progress) bool {
+		return p.match < longest.match && !slices.Contains(r.leader.level, p.id)
+	})
+	furthest := slices.MaxFunc(among, func(a, b progress) int { return cmp.Compare(a.applied, b.applied) })
+	best := furthest.id
+	for _, p := range among {
+		if !r.areFarApart(p.applied, furthest.applied) && standsBefore(r.cfg.Group, p.id, best) {
+			best = p.id
+		}
+	}
+	return best
 }
 
 // maySucceed leaves out a voter that has yet to apply the table, since Raft would not let it campaign.
@@ -59,13 +75,7 @@ func (r *Replica) maySucceed(p *peer) bool {
 
 // yieldIfBehind is for a replica that was elected, for its longer log say, while it was still catching up.
 func (r *Replica) yieldIfBehind() {
-	if r.leader.leading {
-		return
-	}
-	for _, p := range r.peers {
-		if r.maySucceed(p) && r.ticks-p.heardAt < heartbeatTicks && r.isBehind(p.applied) {
-			r.raft.TransferLeader(p.id)
-			return
-		}
+	if !r.leader.leading && r.raft.BasicStatus().LeadTransferee == raft.None {
+		r.handOverAmong(func(p *peer) bool { return r.ticks-p.heardAt < heartbeatTicks && r.isBehind(p.applied) })
 	}
 }

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
 // newGroupWithLaggard has a follower that has logged and acknowledged 4 MiB, and applies none of that while its reads are held.
@@ -58,4 +62,87 @@ func TestAGroupServesAfterAKillOfAllWhileAFollowerAppliesItsLog(t *testing.T) {
 
 func TestALaggardWithALeaderDoesNotRereadItsLog(t *testing.T) {
 	requireNoReadsOfTheLog(newGroupWithLaggard(t))
+}
+
+func TestAGroupServesAfterAPowerCutWhileAFollowerAppliesItsLog(t *testing.T) {
+	g, laggard := newGroupWithLaggard(t)
+	g.powerCut(g.ids...)
+	writeAfterAnOutage(g, laggard)
+}
+
+func TestALaggardWithoutALeaderDoesNotRereadItsLog(t *testing.T) {
+	g, laggard := newGroupWithLaggard(t)
+	g.Net.Isolate(laggard)
+	requireNoReadsOfTheLog(g, laggard)
+}
+
+// Only the laggard can be elected, so it must stand, and then hand over.
+func TestAGroupServesAfterAPowerCutThatLeavesALaggardTheBestLog(t *testing.T) {
+	g, laggard := newGroupWithLaggard(t)
+	leader := g.leading(g.ids...)
+	g.Net.Isolate(g.others(leader, laggard)[0])
+	g.Node(leader).StallDisk(patience)
+	last := g.status(laggard).LastIndex
+	g.procs[leader].Do(g.procs[leader].propose)
+	if g.Run(100 * time.Millisecond); g.status(laggard).LastIndex == last {
+		t.Fatal("the laggard has not got the entry")
+	}
+	g.powerCut(g.ids...)
+	g.Node(leader).StallDisk(0)
+	g.Net.Heal()
+	writeAfterAnOutage(g, laggard)
+}
+
+// Node 1's disk is from before a move, and node 2 has left. The new tables lie only in the laggard's log, behind much that it has not applied.
+func TestALaggardReportsTheTablesThatItHasNotApplied(t *testing.T) {
+	g := newRollCallGroup(t, 1, 3, repeatable)
+	g.write(1)
+	g.settle()
+	old, second := g.backUp(1), g.backUp(2)
+	g.procs[3].holdReads, g.padding = true, 64<<10
+	g.write(64)
+	g.padding = 200
+	g.place(1, 4, 3)
+	g.await("the move", func() bool { return g.status(1).Placed == g.told[1].Version })
+	g.write(5)
+	g.Run(time.Second)
+	g.powerCut(g.running()...)
+	g.told[3] = old.told
+	g.start(3)
+	g.procs[3].holdReads = true
+	g.restore(1, old)
+	g.restore(2, second)
+	g.staysAside(1)
+	g.requireWaiting(1, "nodes [4]")
+}
+
+func TestALaggardDoesNotStandBeforeItHasAppliedItsTables(t *testing.T) {
+	g := newGroup(t, 1, 3, repeatable)
+	g.write(1)
+	g.settle()
+	g.procs[3].holdReads, g.padding = true, 64<<10
+	g.write(64)
+	g.place(1, 4, 3)
+	g.await("the move", func() bool { return g.status(1).Placed == g.told[1].Version })
+	g.write(1)
+	g.kill(g.running()...)
+	g.start(3)
+	g.procs[3].holdReads = true
+	if g.RunUntil(10*time.Second, func() bool { return g.status(3).Role == replica.RoleCandidate }) {
+		t.Fatal("it campaigns by a table that its log has replaced")
+	}
+}
+
+func TestAHandOverSparesALaggard(t *testing.T) {
+	g, laggard := newGroupWithLaggard(t)
+	leader := g.procs[g.leading(g.ids...)]
+	g.watch(func(_, to uint32, m *replicapb.Message) bool {
+		if to == laggard && raftType(m) == raftpb.MsgTimeoutNow {
+			t.Fatal("the laggard is handed the lead")
+		}
+		return false
+	})
+	successor := g.others(g.leading(g.ids...), laggard)
+	leader.Do(func() { leader.r.HandOver() })
+	g.awaitLeader(successor...)
 }

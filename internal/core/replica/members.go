@@ -160,7 +160,7 @@ func (r *Replica) isRemoved(member uint64) bool {
 	return addedBy(member) <= r.newestTable.GetVersion() && findMember(r.newestTable, member) == nil
 }
 
-// commitNewestTable applies a table that another node has applied, if no leader is there to say so.
+// commitNewestTable applies a table that another node knows to be committed, if no leader is there to say so.
 // The members that it removes have fallen silent, and an election by the old table might need them.
 func (r *Replica) commitNewestTable() {
 	at := positionOf(r.newestTable.At)

@@ -10,11 +10,11 @@ import (
 // A roll call asks the group's nodes what their disks hold. Every node answers, even one that is empty or
 // in doubt itself. The reports are what a replica in doubt goes by (doubt.go).
 
-// report counts once its node has applied what it knew to be committed when it first answered in
-// that round. Until then, a newer table may lie in its log.
+// report counts once its node has found every table in what it knew to be committed when it first answered in
+// that round (tables.go). Until then, a newer table may lie in its log.
 type report struct {
 	*replicapb.Report
-	mustApply uint64
+	mustKnow uint64
 	firstEnd  uint64 // the last index of its log at that first answer
 	heardAt   int64  // tick; once there is a claim, only reports that have saved it move this
 	unplaced  bool   // its process was not known to be the one at its node's address
@@ -133,6 +133,10 @@ func (r *Replica) IsLoneVoter() bool { return r.isLoneVoter() }
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearOf(call.Members)
 	r.hearStandings(call.Roster...)
+	if call.Round != 0 && !r.leader.leading && !r.isFenced() {
+		r.tables.wanted = true
+		r.searchTables()
+	}
 	r.report(from, call)
 	if r.mayBeDeposed(from, call) {
 		r.Barrier(func(err error) {
@@ -178,6 +182,8 @@ func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
 	}
 	if r.mayBeDeposed(to, call) {
 		report.Applied = 0
+	} else if !r.leader.leading { // Of such a node, callers of every release ask only how far its table is the newest.
+		report.Applied = r.tablesKnownTo()
 	}
 	if r.log != nil && !r.isFenced() { // A fenced log can never be elected, so it must be nobody's floor.
 		report.Commit, report.Last = r.commit, r.last().proto()
@@ -203,12 +209,12 @@ func (r *Replica) receiveReport(from NodeID, m *replicapb.Report, lineage *repli
 	}
 	last := d.reports[from]
 	if last.GetRound() != m.Round {
-		last.mustApply, last.firstEnd = m.Commit, m.Last.GetIndex()
+		last.mustKnow, last.firstEnd = m.Commit, m.Last.GetIndex()
 	}
 	if r.hasSavedClaim(m) {
 		last.heardAt = r.ticks
 	}
-	d.reports[from] = report{m, last.mustApply, last.firstEnd, last.heardAt, m.Life != strayLife && r.mayBeReplaced(from)}
+	d.reports[from] = report{m, last.mustKnow, last.firstEnd, last.heardAt, m.Life != strayLife && r.mayBeReplaced(from)}
 	if m.Life != last.GetLife() {
 		// That node's last process may have committed something after the others reported.
 		r.startRound()
@@ -251,7 +257,7 @@ func (r *Replica) awaited() []NodeID {
 func (r *Replica) unheard() []NodeID {
 	return slices.DeleteFunc(r.roll(), func(node NodeID) bool {
 		report := r.doubt.reports[node]
-		return node == r.cfg.Node || report.GetRound() == r.doubt.round && report.Applied >= report.mustApply && !r.mayHaveSuccessor(report)
+		return node == r.cfg.Node || report.GetRound() == r.doubt.round && report.Applied >= report.mustKnow && !r.mayHaveSuccessor(report)
 	})
 }
 

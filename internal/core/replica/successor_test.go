@@ -27,3 +27,10 @@ func requireSpreadLeads(t *testing.T, fail func(*group)) {
 func TestADeadNodesLeadsGoToBothOfItsPeers(t *testing.T) {
 	requireSpreadLeads(t, func(g *group) { g.kill(1) })
 }
+
+func TestAStalledNodesLeadsGoToBothOfItsPeers(t *testing.T) {
+	requireSpreadLeads(t, func(g *group) {
+		g.Node(1).StallDisk(patience)
+		g.procs[1].Do(g.procs[1].propose)
+	})
+}

@@ -52,9 +52,12 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 			}
 		}
 	}
-	if raftpb.MessageType(w.Type) == raftpb.MsgPreVote {
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgPreVote:
 		r.stepPreVote(fromWire(w))
-	} else {
+	case raftpb.MsgTimeoutNow:
+		r.mayStand(func() { r.step(fromWire(w)) })
+	default:
 		r.step(fromWire(w))
 	}
 }
