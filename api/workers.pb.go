@@ -301,6 +301,11 @@ type Claim struct {
 	Limit   uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The worker is short of room for outside calls. Until a claim under this lease says otherwise, it is not preferred for its zone.
 	Busy bool `protobuf:"varint,20,opt,name=busy,proto3" json:"busy,omitempty"`
+	// The runs that the worker has lately taken in a second, from all partitions, if it would gladly take more. Of equally near
+	// workers the warmest is served first, so that answers reach few processes, in batches. It holds for all claims of the lease.
+	Warmth uint32 `protobuf:"varint,13,opt,name=warmth,proto3" json:"warmth,omitempty"`
+	// The runs a second for which this lease is served first for its warmth.
+	Appetite uint32 `protobuf:"varint,14,opt,name=appetite,proto3" json:"appetite,omitempty"`
 	// The keys that the runs will probably read first. Only a claim that waits gets them.
 	Prefetch []*Prefetch `protobuf:"bytes,30,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
 	// The worker opens every call before its code starts. So however it loses a run, that is not left unsettled.
@@ -366,6 +371,20 @@ func (x *Claim) GetBusy() bool {
 		return x.Busy
 	}
 	return false
+}
+
+func (x *Claim) GetWarmth() uint32 {
+	if x != nil {
+		return x.Warmth
+	}
+	return 0
+}
+
+func (x *Claim) GetAppetite() uint32 {
+	if x != nil {
+		return x.Appetite
+	}
+	return 0
 }
 
 func (x *Claim) GetPrefetch() []*Prefetch {
@@ -2428,12 +2447,14 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12!\n" +
 	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\x12\x17\n" +
-	"\aends_ms\x18\x05 \x01(\x03R\x06endsMs\"\xa4\x02\n" +
+	"\aends_ms\x18\x05 \x01(\x03R\x06endsMs\"\xd8\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x122\n" +
 	"\asources\x18\x02 \x03(\v2\x18.keelson.v1.Claim.SourceR\asources\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04busy\x18\x14 \x01(\bR\x04busy\x120\n" +
+	"\x04busy\x18\x14 \x01(\bR\x04busy\x12\x16\n" +
+	"\x06warmth\x18\r \x01(\rR\x06warmth\x12\x1a\n" +
+	"\bappetite\x18\x0e \x01(\rR\bappetite\x120\n" +
 	"\bprefetch\x18\x1e \x03(\v2\x14.keelson.v1.PrefetchR\bprefetch\x12\x1f\n" +
 	"\vopens_calls\x18\f \x01(\bR\n" +
 	"opensCalls\x1aT\n" +

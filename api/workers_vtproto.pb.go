@@ -304,6 +304,16 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Appetite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Appetite))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.Warmth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Warmth))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.OpensCalls {
 		i--
 		if m.OpensCalls {
@@ -2296,6 +2306,12 @@ func (m *Claim) SizeVT() (n int) {
 	if m.OpensCalls {
 		n += 2
 	}
+	if m.Warmth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Warmth))
+	}
+	if m.Appetite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Appetite))
+	}
 	if m.Busy {
 		n += 3
 	}
@@ -3709,6 +3725,44 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpensCalls = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warmth", wireType)
+			}
+			m.Warmth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Warmth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Appetite", wireType)
+			}
+			m.Appetite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Appetite |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
@@ -8905,6 +8959,44 @@ func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OpensCalls = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warmth", wireType)
+			}
+			m.Warmth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Warmth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Appetite", wireType)
+			}
+			m.Appetite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Appetite |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
