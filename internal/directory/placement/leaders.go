@@ -18,29 +18,34 @@ const forZones = "its zone has too many"
 const (
 	forLinks  = "that node has links to more of its replicas"
 	cutLinkMs = 2000
-	// So many of those may share a round, since each group is short of a replica meanwhile.
-	cutLinkHandOvers = 32
 )
+
+// urgentHandOvers is how many of those for links or for an outage may share a round.
+const urgentHandOvers = 32
 
 // balanceLeaders hands leads to followers that are better placed for them. Such a node has had all of its
 // replicas well for the whole wait, so a lead that has left a failing node is not pulled back while it fails.
-// No node takes part in two hand-overs at once, unless they go around a cut link.
-func (r *round) balanceLeaders(mustWait bool) {
+// No node takes part in two hand-overs at once, unless they go around a cut link or follow an outage.
+func (r *round) balanceLeaders(mustWait bool, outage *aftermath) {
 	engaged := map[*node]bool{}
 	for _, g := range r.groups {
 		if g.leader == nil {
 			continue
 		}
-		from := g.leader
+		from, handed := g.leader, false
 		for _, to := range slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(a.led, b.led) }) {
 			why := r.betterLeader(g, to)
+			if why != forLinks && outage.callsFor(g, to) {
+				why = forOutage
+			}
 			f := finding{"better leader", g.Id, to.Id}
-			busy := (engaged[from] || engaged[to]) && (why != forLinks || len(r.HandOvers) >= cutLinkHandOvers)
-			if why == "" || !r.lasted(f, r.waitFor(why)) || mustWait || busy {
+			busy := (engaged[from] || engaged[to]) && (why != forLinks && why != forOutage || len(r.HandOvers) >= urgentHandOvers)
+			if why == "" || !r.lasted(f, r.waitFor(why)) || mustWait || busy || handed {
 				continue
 			}
 			delete(r.held, f) // An attempt holds up writes, so one that fails is not repeated at once.
-			engaged[from], engaged[to] = true, true
+			outage.noteTried(g, to)
+			engaged[from], engaged[to], handed = true, true, true
 			r.countLead(g, from, -1)
 			r.countLead(g, to, 1)
 			r.HandOvers = append(r.HandOvers, HandOver{g.Id, from.Id, to.Id})
@@ -101,15 +106,22 @@ func (r *round) waitFor(why string) (ms int64) {
 	if why == forLinks {
 		return cutLinkMs
 	}
+	if why == forOutage {
+		return min(afterOutageMs, r.layout.Settings.BalanceAfterMs)
+	}
 	if ms = r.layout.Settings.BalanceAfterMs; ms == 0 && (why == forPreference || why == forZones) {
 		return api.DefaultSettings().BalanceAfterMs
 	}
 	return ms
 }
 
-// countLead adds the lead of g to those of a node's zone, or takes it away. The directory serves no client, and is not counted.
+// countLead adds the lead of g to those of a node and its zone, or takes it away. The directory serves no client, and counts for no zone.
 func (s *survey) countLead(g *group, leader *node, n int) {
-	if g.Slot != api.DirectorySlot && leader.Zone != "" {
+	leader.led += float64(n) * g.leadWeight
+	if leader.leads += n; g.Slot == api.DirectorySlot {
+		return
+	}
+	if leader.dataLeads += n; leader.Zone != "" {
 		s.leadsIn[leader.Zone] += n
 	}
 }

@@ -11,6 +11,7 @@
 //	lower.go       moves to fewer replicas, which wait until those that stay have been read
 //	stalls.go      how long a replica that is not well is waited for
 //	leaders.go     which replica leads: preferred zones, and even shares for nodes and zones
+//	outage.go      the leads that pile up after a power cut
 //	splits.go      the stages of a split
 //	wishes.go      an operator's edits; recovery.go, the one after a lost majority
 //	rebuild.go     when a damaged replica may be given up; standstill.go, the groups that wait for silent nodes
@@ -47,15 +48,16 @@ type Decision struct {
 type HandOver struct{ Partition, From, To uint32 }
 
 // Planner remembers only how long each of its findings has held, so that it acts on none that
-// passes, and on which nodes replicas have stalled. A new one, which is the zero value, counts afresh.
+// passes, on which nodes replicas have stalled, and a recent outage. A new one, which is the zero value, counts afresh.
 type Planner struct {
 	// HandingOver is set by the caller while earlier hand-overs are under way. No others are then decided.
 	HandingOver bool
 	// Read is set by the caller too. It has the replicas that have passed a scrub which began after they were called Unread.
 	Read map[Replica]bool
 
-	held    map[finding]time.Duration
-	shunned []uint32
+	held      map[finding]time.Duration
+	shunned   []uint32
+	aftermath aftermath
 }
 
 // finding is something that will be acted on if it lasts.
@@ -94,7 +96,8 @@ func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Dur
 	r.retire()
 	r.proposeSplits()
 	r.balanceReplicas()
-	r.balanceLeaders(p.HandingOver)
+	p.aftermath.follow(r)
+	r.balanceLeaders(p.HandingOver, &p.aftermath)
 	p.held, p.shunned = r.held, r.shunned
 	if r.changed {
 		r.Layout = next

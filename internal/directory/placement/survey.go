@@ -38,6 +38,8 @@ type node struct {
 	// load is the weight of the replicas that it should have, and led that of its leads.
 	load, led       float64
 	replicas, leads int
+	// dataLeads leaves out the directory.
+	dataLeads int
 	// moves counts those in which it sends or receives a replica, and moveCosts adds up what they cost.
 	moves, moveCosts int
 	// ailing is set if a replica that it has had for some time is not well, or any has an ailment.
@@ -108,8 +110,6 @@ func (s *survey) newGroup(p *api.Partition) *group {
 		n.ailing = n.ailing || n.replica(p.Id).GetAilment() != nil || !g.well(n) && !slices.Contains(p.Arriving, id) && p.OtherHalf == 0
 	}
 	if g.leader != nil {
-		g.leader.led += g.leadWeight
-		g.leader.leads++
 		s.countLead(g, g.leader, 1)
 	}
 	s.countMove(g, 1)
