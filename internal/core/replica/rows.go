@@ -30,7 +30,7 @@ const (
 	// The memory of its notes serves a next that begins within spareLife, unless it is over spareSlack times what they have needed.
 	spareSlack, spareLife = 4, time.Second
 
-	// A follower waits for rows until an entry has been committed for rowsWaitTicks.
+	// A follower waits for rows until the leader has had an entry applied for rowsWaitTicks.
 	rowsWaitTicks = second * 3 / 10
 	// After maxVainWaits in a row, its link is too narrow or too long, and it asks for none for rowsPauseTicks.
 	maxVainWaits   = 3
