@@ -18,7 +18,7 @@ type Pacing struct {
 	Least int
 }
 
-var usualPacing = Pacing{Delay: 10 * time.Millisecond, Backlog: 1024, Least: 16}
+var usualPacing = Pacing{Delay: 10 * time.Millisecond, Backlog: 256, Least: 16}
 
 // SetPacing is for the simulator, whose loads would not reach the usual one.
 func (p *Partition) SetPacing(pacing Pacing) { p.pacing = pacing }
@@ -33,6 +33,10 @@ func (p *Partition) Paced() (work, signals int) {
 
 const (
 	backlogMemory = 500 * time.Millisecond
+	// A backlog that its takers could work off within drainTime is drained: for what they take, as little as leastIntake
+	// eighths are let in. One that is deeper may be meant to be, and gets deepIntake eighths.
+	drainTime               = 10 * time.Second
+	leastIntake, deepIntake = 1, 6
 	// backlogLooks bounds the backlogs that are measured after one entry.
 	backlogLooks = 8
 	// One paced signal is let in for each stepsPerSignal, which is about what a woken run takes.
@@ -45,7 +49,9 @@ const (
 //
 // Steps come only as fast as they are answered, and new work as fast as clients like. So new work would fill each
 // entry, and use the time that the workers are waiting for, only to lie in a backlog. Where takers already leave a deep one
-// behind, new work is therefore let in as fast as they take the old. It begins no later for that.
+// behind, new work is therefore let in more slowly than they take the old. To let in as much would keep the backlog as deep as a
+// stall has left it. All that passes through would be flushed, read again and deleted, and the partition might never catch up.
+// In the clients, a backlog costs nothing.
 //
 // Signals would fill the entries in the same way. But one that is held may lose to its run's timer, so they are paced only
 // where they would crowd out the steps: while the woken runs themselves are a deep backlog, and the host has no time to spare.
@@ -55,6 +61,11 @@ type intake struct {
 	work, signals gate
 	// delay is a moving average of how much longer entries take than the quickest.
 	delay time.Duration
+	// taken is about what was taken from deep backlogs in the second before takenAt.
+	taken   float64
+	takenAt time.Duration
+	// woken is how many woken runs the last look has found in a deep backlog.
+	woken int
 	// pacedUntil has the backlogs that are deep.
 	pacedUntil map[backlogName]time.Duration
 }
@@ -93,19 +104,21 @@ func (in *intake) addsToBacklog(cmd *api.Command) bool {
 	})
 }
 
-// paceSourcesOf notes that what a poll takes from has a deep backlog.
-func (in *intake) paceSourcesOf(poll *api.Command, until time.Duration) {
-	// The names lie in the buffer that the poll came in, which is so kept for no longer than backlogMemory.
+// sourcesOf names what a poll takes from. The names lie in the buffer that the poll came in.
+func sourcesOf(poll *api.Command) (names []backlogName) {
 	if pop := poll.Effects[0].GetPop(); pop != nil {
-		in.pacedUntil[backlogName{namespace: poll.Namespace, queue: pop.Queue}] = until
+		names = append(names, backlogName{namespace: poll.Namespace, queue: pop.Queue})
 	}
 	for _, source := range poll.Effects[0].GetClaim().GetSources() {
-		in.pacedUntil[backlogName{namespace: poll.Namespace, workflow: source.Workflow}] = until
+		names = append(names, backlogName{namespace: poll.Namespace, workflow: source.Workflow})
 		if source.Queue != "" {
-			in.pacedUntil[backlogName{namespace: poll.Namespace, queue: source.Queue}] = until
+			names = append(names, backlogName{namespace: poll.Namespace, queue: source.Queue})
 		}
 	}
+	return names
 }
+
+func (in *intake) paces(name backlogName) bool { return in.pacedUntil[name] != 0 }
 
 // admitIntake queues the held commands that there is credit for.
 func (l *leader) admitIntake() {
@@ -133,17 +146,19 @@ func (l *leader) reviewIntake(b *batch, replies [][]byte, now time.Duration) {
 			steps++
 		}
 	}
-	in.signals.credit += steps / stepsPerSignal
+	in.signals.credit += l.creditFor(steps/stepsPerSignal, in.woken)
 	l.reviewGate(&in.signals, open || l.timeToSpare, now)
 }
 
-// creditTakers finds the polls that have taken work and left a deep backlog. Each has then taken all that it asked for.
+// creditTakers finds the polls that have taken work from a backlog that is deep, or lately was. It takes it that each has got all that it asked for.
 func (l *leader) creditTakers(b *batch, replies [][]byte, now time.Duration) {
 	type look struct {
-		poll *Request
-		deep bool
+		poll  *Request
+		depth int
+		paced bool
 	}
-	looks := make([]look, 0, backlogLooks)
+	in, looks := &l.intake, make([]look, 0, backlogLooks)
+	in.taken, in.takenAt = in.taken*max(1-(now-in.takenAt).Seconds(), 0), now
 	for i, reply := range replies {
 		r := b.polls[i]
 		at := slices.IndexFunc(looks, func(k look) bool { return k.poll.topic == r.topic && k.poll.sourceHash == r.sourceHash })
@@ -151,19 +166,41 @@ func (l *leader) creditTakers(b *batch, replies [][]byte, now time.Duration) {
 			continue
 		}
 		if at < 0 {
-			at, looks = len(looks), append(looks, look{r, l.views.EstimateWork(r.command) >= l.pacing.Backlog})
-			if looks[at].deep {
-				l.intake.paceSourcesOf(r.command, now+backlogMemory)
-			}
-			if looks[at].deep && l.views.CountWoken(r.command) >= l.pacing.Backlog {
-				// The next claim waits for its place in an entry, and then for that entry.
-				l.intake.pacedUntil[backlogName{namespace: r.command.Namespace}] = now + backlogMemory + 2*(now-b.proposedAt)
-			}
+			depth := l.views.EstimateWork(r.command)
+			l.noteBacklog(r.command, depth, b, now)
+			at, looks = len(looks), append(looks, look{r, depth, len(in.pacedUntil) > 0 && slices.ContainsFunc(sourcesOf(r.command), in.paces)})
 		}
-		if looks[at].deep {
-			l.intake.work.credit += r.limit
+		if looks[at].paced {
+			in.taken += float64(r.limit)
+			in.work.credit += l.creditFor(r.limit, looks[at].depth)
 		}
 	}
+}
+
+// noteBacklog paces what a poll of the entry has taken from, if it has left that deep.
+func (l *leader) noteBacklog(poll *api.Command, depth int, b *batch, now time.Duration) {
+	in := &l.intake
+	if in.woken = 0; depth < l.pacing.Backlog {
+		return
+	}
+	for _, name := range sourcesOf(poll) {
+		in.pacedUntil[name] = now + backlogMemory
+	}
+	if in.woken = l.views.CountWoken(poll); in.woken >= l.pacing.Backlog {
+		// The next claim waits for its place in an entry, and then for that entry.
+		in.pacedUntil[backlogName{namespace: poll.Namespace}] = now + backlogMemory + 2*(now-b.proposedAt)
+	}
+}
+
+// creditFor is what may be let in for so much that was taken from a backlog of that depth.
+func (l *leader) creditFor(taken, depth int) int {
+	switch {
+	case depth <= l.pacing.Backlog:
+		return taken
+	case float64(depth) > l.intake.taken*drainTime.Seconds():
+		return (taken*deepIntake + 7) / 8
+	}
+	return max(taken*l.pacing.Backlog/depth, taken*leastIntake/8)
 }
 
 // refuseAsOverloaded tells the client whether the leader is only busy. One that is cut off has a full queue too.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
 )
 
 // slowEntry lets one entry take far longer than the desk's quickest.
@@ -81,4 +82,41 @@ func TestALeaderThatCommitsNothingDoesNotSayThatItDoes(t *testing.T) {
 	d.jam()
 	d.now += 2 * time.Second
 	want(t, "the leader says that it commits", d.refusal(d.send(push())).LeaderCommits, false)
+}
+
+// pushesFor100Pops fills a queue, saturates the leader, and tells how many pushes it then lets in.
+func pushesFor100Pops(t *testing.T, depth int) int {
+	const rounds, popped = 40, 40
+	d := newDesk(t)
+	d.p.SetPacing(partition.Pacing{Delay: 10 * time.Millisecond, Backlog: 16, Least: 1})
+	d.glance = time.Microsecond
+	for range depth / 100 {
+		many := push()
+		many.Effects = slices.Repeat(many.Effects, 100)
+		d.send(many)
+		d.commit()
+	}
+	var tags []uint64
+	run := func() (taken int) {
+		for range rounds {
+			for range 2 * popped {
+				tags = append(tags, d.send(push()))
+			}
+			d.send(popMany(popped))
+			d.slowEntry()
+		}
+		return len(slices.DeleteFunc(slices.Clone(tags), func(tag uint64) bool { return d.answers[tag] == nil || d.overloaded(tag) }))
+	}
+	before := run()
+	return 100 * (run() - before) / (rounds * popped)
+}
+
+func TestASaturatedPartitionDrainsOnlyABacklogThatWouldSoonBeGone(t *testing.T) {
+	t.Parallel()
+	if taken := pushesFor100Pops(t, 4000); taken < 10 || taken > 25 {
+		t.Errorf("a backlog of seconds: %d pushes for 100 pops", taken)
+	}
+	if taken := pushesFor100Pops(t, 25_000); taken < 70 || taken > 80 {
+		t.Errorf("a deep queue: %d pushes for 100 pops", taken)
+	}
 }
