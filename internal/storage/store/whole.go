@@ -53,6 +53,9 @@ func openToRead(fs vfs.FS, dir string, files *FileCache) (_ *disk, err error) {
 	d.fs = newGuardedFS(untouched{folder}, d.scheduler, &d.paces, &d.late)
 	opts := pebbleOptions(d, Options{Repeatable: true, FileCache: files})
 	opts.ReadOnly, opts.DisableConsistencyCheck = true, true
+	if files != nil { // No budget of the node counts this cache, and all of its replicas may be summed at once.
+		opts.CacheSize = defaultBlockCacheBytes / 4
+	}
 	if d.db, err = pebble.Open(dir, opts); err != nil {
 		return nil, cmp.Or(g.err(), markDamage(err))
 	}
