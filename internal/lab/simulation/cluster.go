@@ -67,6 +67,8 @@ type cluster struct {
 	deaf          map[uint32]bool
 	// cramped is a server whose disk has no room for a snapshot beside an old state.
 	cramped uint32
+	// laggard is a server that logs and does not apply, or 0.
+	laggard uint32
 	// down servers are dead or removed, and are not started again.
 	down map[uint32]bool
 	// stray is a server that runs from a folder with another history, and so runs no replica here. The others know it.

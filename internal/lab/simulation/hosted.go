@@ -162,19 +162,26 @@ func (h *hosted) Go(work, done func()) {
 }
 
 // linger puts off the end of the first work that follows a flush's beginning, which is nearly always the flush.
-// A fork then finds frozen rows, as it does where flushes are large.
+// A fork then finds frozen rows, as it does where flushes are large. The laggard's flush does not end, so it soon applies nothing.
 func (h *hosted) linger(done func()) func() {
 	c := h.s.c
-	if !c.lingeringFlushes || h.lingering || h.partition == nil || !h.partition.Flushing() || !c.layout.Partition(h.Group).GetSplitting() {
+	lingers := c.laggard == h.s.id || c.lingeringFlushes && c.layout.Partition(h.Group).GetSplitting()
+	if !lingers || h.lingering || h.partition == nil || !h.partition.Flushing() {
 		return done
 	}
 	h.lingering = true
-	return func() {
+	var later func()
+	later = func() {
 		h.After(c.upTo(500*time.Millisecond), func() {
+			if c.laggard == h.s.id {
+				later()
+				return
+			}
 			h.lingering = false
 			done()
 		})
 	}
+	return later
 }
 
 func (h *hosted) Send(to uint32, m *replicapb.Message) {

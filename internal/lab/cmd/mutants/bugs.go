@@ -110,6 +110,24 @@ var bugs = []bug{
 		{"internal/core/replica/roster.go", "if r.incarnationOf(r.home.member) > own && !r.standsAside() {", "if own < 0 {"},
 		{"internal/core/replica/roster.go", "return w.FromIncarnation >= sender && w.ToIncarnation <= own", "return true"},
 	}},
+	{"report-waits-for-applying", []edit{
+		{"internal/core/replica/rollcall.go", "report.Applied = r.tablesKnownTo()", "report.Applied = r.applied.index"},
+	}},
+	{"search-passes-over-a-table", []edit{
+		{"internal/core/replica/tables.go", "r.hearOf(entry.Members)", ""},
+	}},
+	{"report-skips-the-search", []edit{
+		{"internal/core/replica/tables.go", "r.searchDisk(first, last)", "s.searched = last"},
+	}},
+	{"laggard-stands-by-an-old-table", []edit{
+		{"internal/core/replica/tables.go", "case lo <= s.lastFound:", "case false:"},
+	}},
+	{"laggard-never-stands", []edit{
+		{"internal/core/replica/tables.go", "case lo <= s.lastFound:", "case lo <= s.lastFound || r.isBehind(r.commit):"},
+	}},
+	{"first-peer-gets-every-lead", []edit{
+		{"internal/core/replica/handover.go", "standsBefore(r.cfg.Group, p.id, best)", "p.id < best"},
+	}},
 	{"heartbeat-accepts-a-folder", []edit{
 		{"internal/core/replica/acceptance.go", "return a.counted && a.confirmed", "return a.counted"},
 	}},
@@ -421,6 +439,12 @@ var pointedTests = map[string]pointedTest{
 	"readmitted-on-a-leaders-word":    {simulator, "TestADeposedLeaderReadmitsNobody"},
 	"readmitted-by-one-table":         {"./internal/core/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
 	"tables-spread-no-incarnations":   {"./internal/core/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
+	"report-waits-for-applying":       {simulator, "TestAMajorityServesAfterAPowerCutBesideALaggard"},
+	"search-passes-over-a-table":      {simulator, "TestAMoveThatOnlyALaggardsLogShowsBreaksNoPromise"},
+	"report-skips-the-search":         {simulator, "TestAMoveThatOnlyALaggardsLogShowsBreaksNoPromise"},
+	"laggard-stands-by-an-old-table":  {"./internal/core/replica", "TestALaggardDoesNotStandBeforeItHasAppliedItsTables"},
+	"laggard-never-stands":            {simulator, "TestAMajorityServesAfterAPowerCutThatLeavesALaggardTheBestLog"},
+	"first-peer-gets-every-lead":      {simulator, "TestAStalledNodesLeadsAreShared"},
 	"heartbeat-accepts-a-folder":      {simulator, "TestAWokenLeaderLetsNoLeftBehindFolderServe"},
 	"unconfirmed-leader-accepts":      {"./internal/core/replica", "TestADeposedLeaderLetsNoLeftBehindFolderServe"},
 	"lives-leave-out-incarnations":    {"./internal/core/replica", "TestAFolderThatWasLeftBehindKnowsOfFewerLivesThanItsPeers"},
