@@ -63,7 +63,12 @@ func (s *survey) waitingGroup(g *group) *api.WaitingGroup {
 			gone := !g.IsOn(id) && n.replica(g.Id) == nil
 			return !n.silent() && n.replica(g.Id).GetRole() != "stopped" && !gone || n.status.Divergence != ""
 		}
-		if slices.ContainsFunc(r.Awaited, alive) {
+		// A vouch checks the clocks against the numbers that the logs have given out, which only applying shows.
+		applies := func(other uint32) bool {
+			peer := s.nodes[other].replica(g.Id)
+			return other != id && len(r.Awaited) > 0 && alive(other) && !peer.GetHolding().GetLost() && peer.GetAppliedIndex() < peer.GetCommitIndex()
+		}
+		if slices.ContainsFunc(r.Awaited, alive) || slices.ContainsFunc(g.Hosts(), applies) {
 			return nil
 		}
 		if len(r.Awaited) > 0 {

@@ -35,3 +35,20 @@ func TestAGroupThatStillAppliesItsLogMayNeedAVouch(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupIsNoPartOfTheStandstillUntilItsReplicasHaveAppliedTheirLogs(t *testing.T) {
+	nodes := []*api.Node{{Id: 1}, {Id: 2}, {Id: 3}}
+	layout := &api.Layout{Nodes: nodes, Settings: api.DefaultSettings(), Partitions: []*api.Partition{{Id: 1, Nodes: []uint32{1, 2, 3}}}}
+	unproven := func(member, applied uint64) *api.NodeStatus {
+		return &api.NodeStatus{Replicas: []*api.ReplicaStatus{{
+			Partition: 1, Role: "unproven", MemberId: member, Holding: &api.Holding{Voters: []uint64{1, 2, 3}},
+			Awaited: []uint32{3}, AppliedIndex: applied, CommitIndex: 9,
+		}}}
+	}
+	for applied, want := range map[uint64]bool{5: false, 9: true} {
+		statuses := placement.Statuses{1: unproven(1, 9), 2: unproven(2, applied), 3: {Error: "down"}}
+		if got := placement.Standstill(layout, statuses); (got != nil) != want {
+			t.Errorf("with %d of 9 entries applied, the standstill is %v", applied, got)
+		}
+	}
+}
