@@ -58,6 +58,9 @@ func (r *Replica) awaitsFlush() bool {
 // startFlush writes the state to disk in the background, if that is due or somebody wants a checkpoint.
 func (r *Replica) startFlush() {
 	f := &r.flusher
+	if f.running && r.store.Dirty() > min(f.dueBytes, r.limits.FlushAt) {
+		r.store.Press()
+	}
 	if f.running || r.forks.unsettled || r.err != nil { // A restart must come by the fork again until its child is durable.
 		return
 	}

@@ -73,10 +73,7 @@ func (fs guardedFS) ofClone(dir string) *durable.Batch {
 
 // takesTables is true while tables and blob files take part. They are synced before the manifest is next written,
 // which is the only thing that can refer to them.
-func (l *lateSyncs) takesTables() bool {
-	f := l.flush.Load()
-	return f != nil && f.hurried.Load()
-}
+func (l *lateSyncs) takesTables() bool { return l.flush.Load().isUrgent() }
 
 func (l *lateSyncs) inCheckpoint(dir string) bool {
 	checkpoint := l.checkpoint.Load()

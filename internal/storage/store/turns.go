@@ -21,6 +21,8 @@ const (
 // and the share of the disk that those take. Nil bounds nothing.
 type Turns struct {
 	flushing chan struct{}
+	// flushesWaiting counts those that have no turn yet.
+	flushesWaiting atomic.Int32
 
 	mu sync.Mutex
 	// free is how many more compactions may begin, and granted how many turns have gone to stores that waited.
@@ -48,6 +50,8 @@ func NewTurns(flushes, compactions int) *Turns {
 // awaitFlush gives what ends the turn.
 func (t *Turns) awaitFlush() (end func()) {
 	if t != nil {
+		t.flushesWaiting.Add(1)
+		defer t.flushesWaiting.Add(-1)
 		select {
 		case t.flushing <- struct{}{}:
 			return func() { <-t.flushing }
@@ -109,3 +113,6 @@ func (t *Turns) grant(next waiter) {
 
 // areShort tells whether a store is waiting for a turn at compacting.
 func (t *Turns) areShort() bool { return t != nil && t.crowded.Load() }
+
+// holdUpFlush tells whether a store is waiting for a turn at flushing.
+func (t *Turns) holdUpFlush() bool { return t != nil && t.flushesWaiting.Load() > 0 }
