@@ -32,7 +32,9 @@ func (p *Partition) Paced() (work, signals int) {
 }
 
 const (
-	backlogMemory = 500 * time.Millisecond
+	// A backlog is remembered for backlogMemory, and for at least backlogEntries.
+	backlogMemory  = 500 * time.Millisecond
+	backlogEntries = 16
 	// A backlog that its takers could work off within drainTime is drained: for what they take, as little as leastIntake
 	// eighths are let in. One that is deeper may be meant to be, and gets deepIntake eighths.
 	drainTime               = 10 * time.Second
@@ -66,7 +68,10 @@ type intake struct {
 	takenAt time.Duration
 	// woken is how many woken runs the last look has found in a deep backlog.
 	woken int
-	// pacedUntil has the backlogs that are deep.
+	// served is the time in which polls could have shown a backlog. It leaves out stalls, and the time for which claims are held back.
+	// Otherwise each of those would end the pacing, and let in all that clients have.
+	served, reviewedAt time.Duration
+	// pacedUntil has the backlogs that are deep, by served.
 	pacedUntil map[backlogName]time.Duration
 }
 
@@ -131,13 +136,16 @@ func (l *leader) reviewIntake(b *batch, replies [][]byte, now time.Duration) {
 	in := &l.intake
 	// One stall must not pass for saturation.
 	in.delay += (min(now-b.proposedAt-l.pacer.quickest, 4*usualPacing.Delay) - in.delay) / pacerMemory
-	if in.delay >= l.pacing.Delay {
+	if len(l.held) == 0 {
+		in.served += min(now-in.reviewedAt, backlogMemory/backlogEntries)
+	}
+	if in.reviewedAt = now; in.delay >= l.pacing.Delay {
 		l.creditTakers(b, replies, now)
 	}
 	if len(in.pacedUntil)+in.held() == 0 {
 		return
 	}
-	maps.DeleteFunc(in.pacedUntil, func(_ backlogName, until time.Duration) bool { return until <= now })
+	maps.DeleteFunc(in.pacedUntil, func(_ backlogName, until time.Duration) bool { return until <= in.served })
 	open := in.delay < l.pacing.Delay || len(in.pacedUntil) == 0
 	l.reviewGate(&in.work, open, now)
 	steps := 0
@@ -167,7 +175,7 @@ func (l *leader) creditTakers(b *batch, replies [][]byte, now time.Duration) {
 		}
 		if at < 0 {
 			depth := l.views.EstimateWork(r.command)
-			l.noteBacklog(r.command, depth, b, now)
+			l.noteBacklog(r.command, depth)
 			at, looks = len(looks), append(looks, look{r, depth, len(in.pacedUntil) > 0 && slices.ContainsFunc(sourcesOf(r.command), in.paces)})
 		}
 		if looks[at].paced {
@@ -178,17 +186,16 @@ func (l *leader) creditTakers(b *batch, replies [][]byte, now time.Duration) {
 }
 
 // noteBacklog paces what a poll of the entry has taken from, if it has left that deep.
-func (l *leader) noteBacklog(poll *api.Command, depth int, b *batch, now time.Duration) {
+func (l *leader) noteBacklog(poll *api.Command, depth int) {
 	in := &l.intake
 	if in.woken = 0; depth < l.pacing.Backlog {
 		return
 	}
 	for _, name := range sourcesOf(poll) {
-		in.pacedUntil[name] = now + backlogMemory
+		in.pacedUntil[name] = in.served + backlogMemory
 	}
 	if in.woken = l.views.CountWoken(poll); in.woken >= l.pacing.Backlog {
-		// The next claim waits for its place in an entry, and then for that entry.
-		in.pacedUntil[backlogName{namespace: poll.Namespace}] = now + backlogMemory + 2*(now-b.proposedAt)
+		in.pacedUntil[backlogName{namespace: poll.Namespace}] = in.served + backlogMemory
 	}
 }
 

@@ -16,6 +16,7 @@ type flusher struct {
 	dueTick   int64
 	dueBytes  int
 	heldTicks int64 // for how long applying has waited for the running flush
+	heldUntil int64 // a second after the last such tick
 
 	// write carries out a flush whose state is frozen. It is nil unless that waits for the log to be synced up to frozenAt.
 	write    func()
@@ -44,6 +45,9 @@ func (r *Replica) putsOffFlush() bool {
 
 // Flushing is true from when a flush has frozen the state until it has ended.
 func (r *Replica) Flushing() bool { return r.flusher.running }
+
+// LatelyAwaitedFlush tells whether applying has had to wait for a flush within the last second.
+func (r *Replica) LatelyAwaitedFlush() bool { return r.ticks < r.flusher.heldUntil }
 
 // flushIsBehind is the back-pressure that bounds the store's memory.
 func (r *Replica) flushIsBehind() bool {

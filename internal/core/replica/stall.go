@@ -10,6 +10,9 @@ func (r *Replica) tickStall() {
 	if r.awaitsFlush() {
 		r.flusher.heldTicks++
 	}
+	if r.flushIsBehind() {
+		r.flusher.heldUntil = r.ticks + second
+	}
 	r.foresight.tick()
 	if r.stallTicks() == handOverTicks {
 		r.logger.Warn("the disk has stalled")
