@@ -2,8 +2,8 @@ package partition
 
 import "time"
 
-// A host may have a clock that beats once in EntryInterval for all of its partitions. A leader whose entries keep waiting for
-// the budget then makes them at the beats, and at no other time. So the host need not bring it commands in between.
+// A host may have a clock that beats once in EntryInterval, or less often, for all of its partitions. A leader whose entries keep
+// waiting for the budget then makes them at the beats, and at no other time. So the host need not bring it commands in between.
 
 // OfferBeat says that the host has such a clock.
 func (p *Partition) OfferBeat() { p.hasBeat = true }
@@ -18,9 +18,10 @@ func (p *Partition) SetCrowded(crowded bool) {
 // WantsBeat tells whether Beat must be called. Ask again after each Advance.
 func (p *Partition) WantsBeat() bool { return p.leader != nil && p.leader.isOnBeat() }
 
-// Beat says that the clock has struck, and that all which had arrived has been submitted.
-func (p *Partition) Beat() {
+// Beat says that the clock has struck, and that all which had arrived has been submitted. It tells when the next beat is due.
+func (p *Partition) Beat(interval time.Duration) {
 	if p.leader != nil {
+		p.leader.pacer.slowerBeat = interval - EntryInterval
 		p.leader.pacer.beat()
 	}
 }

@@ -77,7 +77,7 @@ func (l *leader) locate(r *Request) {
 func (l *leader) claimPatience() time.Duration {
 	patience := max(l.ration.usual, leastClaimPatience)
 	if l.isOnBeat() {
-		patience += EntryInterval
+		patience += EntryInterval + l.pacer.slowerBeat
 	}
 	return patience
 }

@@ -35,6 +35,8 @@ type pacer struct {
 	steady            bool
 	steadiness, beats int
 	nodeCrowded       bool
+	// slowerBeat is by how much beats are further apart than EntryInterval.
+	slowerBeat time.Duration
 }
 
 func (p *pacer) interval() time.Duration {
@@ -73,7 +75,7 @@ func (p *pacer) nextAt(d demand) time.Duration {
 		if p.beats > 0 {
 			return p.lastAt
 		}
-		return p.lastAt + beatPatience
+		return p.lastAt + beatPatience + idleBeats*p.slowerBeat
 	}
 	wait := EntryInterval
 	if p.isRipe(d) || d.contended {

@@ -177,3 +177,13 @@ func TestALeaderWhoseCoresAreShortStaysOnTheBeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEntryWaitsForASlowBeatToo(t *testing.T) {
+	const interval = 6 * EntryInterval
+	p := Partition{leader: &leader{pacer: pacer{steady: true, steadiness: steadyEntries, crowd: 80}}}
+	pacer, d := &p.leader.pacer, demand{queued: 40, unanswered: 40, onBeat: true}
+	p.Beat(interval)
+	if pacer.proposed(time.Second, d); pacer.nextAt(d) <= time.Second+interval {
+		t.Errorf("the next entry is due at %v, before the beat", pacer.nextAt(d))
+	}
+}

@@ -9,21 +9,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/internal/base/nap"
-	"keelson.dev/keelson/internal/core/partition"
-)
-
-const (
-	// Interval is the usual time between beats, and maxInterval the longest.
-	Interval    = partition.EntryInterval
-	maxInterval = 2 * Interval
-	// entryTime is the node's budget: its beats slow down rather than have more than one entry in that time.
-	entryTime = 250 * time.Microsecond
-	// intervalMemory is about how many beats that is judged by.
-	intervalMemory = 8
 )
 
 // Clock runs only while some partition follows it. The zero value is ready.
@@ -33,8 +21,7 @@ type Clock struct {
 	// Rounds works whether or not the clock runs.
 	Rounds Rounds
 	alarms alarms
-	// entries counts those since the last beat.
-	entries atomic.Int64
+	tempo
 
 	mu        sync.RWMutex
 	followers map[uint32]func()
@@ -72,14 +59,15 @@ func (c *Clock) IsFollowedBy(partition uint32) bool {
 	return c.followers[partition] != nil
 }
 
-// NoteEntry counts one that a follower of the clock has made.
-func (c *Clock) NoteEntry() { c.entries.Add(1) }
+// Interval is the present time between beats, and the usual one while the clock stands still.
+func (c *Clock) Interval() time.Duration { return Interval + time.Duration(c.Rounds.slower.Load()) }
 
 func (c *Clock) run() {
 	var strikes []func()
-	for at, needed := time.Now(), time.Duration(0); ; {
-		needed += (time.Duration(c.entries.Swap(0))*entryTime - needed) / intervalMemory
-		interval := min(max(needed, Interval), maxInterval)
+	c.restart()
+	for at := time.Now(); ; {
+		interval := c.next()
+		c.Rounds.slower.Store(int64(interval - Interval))
 		at = at.Add(time.Since(at).Truncate(interval) + interval)
 		nap.Sleep(time.Until(at))
 		time.Sleep(time.Until(at)) // if the nap was cut short
@@ -87,7 +75,9 @@ func (c *Clock) run() {
 
 		c.mu.Lock()
 		strikes = slices.AppendSeq(strikes[:0], maps.Values(c.followers))
-		c.running = len(strikes) > 0
+		if c.running = len(strikes) > 0; !c.running {
+			c.Rounds.slower.Store(0)
+		}
 		c.mu.Unlock()
 		if len(strikes) == 0 {
 			return

@@ -99,7 +99,7 @@ func TestAlarmsThatAreNearEachOtherRingTogetherAndNeverEarly(t *testing.T) {
 }
 
 func TestBeatsSlowDownToKeepToTheNodesBudgetOfEntries(t *testing.T) {
-	for entries, want := range map[int]time.Duration{6: Interval, 16: 16 * entryTime, 100: maxInterval} {
+	for entries, want := range map[int]time.Duration{6: Interval, 16: 16 * entryTime, 100: budgetInterval} {
 		synctest.Test(t, func(t *testing.T) {
 			var clock Clock
 			beats := make(chan time.Time, 2)

@@ -10,6 +10,7 @@ import (
 
 const (
 	// A long round is flushed once in flushEvery, by a member that leaves. It ends if none has left for roundTimeout.
+	// Both grow with the time between beats.
 	flushEvery   = 500 * time.Microsecond
 	roundTimeout = time.Millisecond
 	// directWrites is how many connections the end of a round writes to itself. The rest of a crowd get goroutines.
@@ -24,6 +25,8 @@ const (
 type Rounds struct {
 	// gathering is set from when the round has a second member until it ends.
 	gathering atomic.Bool
+	// slower is by how much beats are further apart than Interval.
+	slower atomic.Int64
 
 	mu     sync.Mutex
 	number uint64
@@ -62,14 +65,18 @@ func (r *Rounds) Join(seat *Seat) {
 	seat.round.Store(r.number)
 }
 
+func (r *Rounds) stretched(usual time.Duration) time.Duration {
+	return usual + usual*time.Duration(r.slower.Load())/Interval
+}
+
 // extend counts the time to the next flush, and to the time-out, from now.
 func (r *Rounds) extend() {
 	r.flushedAt = time.Now()
 	if r.timeout != nil {
-		r.timeout.Reset(roundTimeout)
+		r.timeout.Reset(r.stretched(roundTimeout))
 		return
 	}
-	r.timeout = time.AfterFunc(roundTimeout, func() {
+	r.timeout = time.AfterFunc(r.stretched(roundTimeout), func() {
 		r.mu.Lock()
 		if r.left > 0 {
 			r.extend()
@@ -94,7 +101,7 @@ func (r *Rounds) Leave(seat *Seat) {
 	switch {
 	case r.present == 0:
 		r.end()
-	case time.Since(r.flushedAt) >= flushEvery:
+	case time.Since(r.flushedAt) >= r.stretched(flushEvery):
 		r.extend()
 	default:
 		r.mu.Unlock()

@@ -9,8 +9,8 @@ import (
 	"keelson.dev/keelson/internal/node/beat"
 )
 
-// busyGap is the longest time between two batches after which a client's reader may rest.
-const busyGap = quietSweeps / 2 * beat.Interval
+// busyBeats is the longest time between two batches after which a client's reader may rest.
+const busyBeats = quietSweeps / 2
 
 // errMustWait ends a sweep's part in a batch, which the connection's own goroutine then finishes.
 var errMustWait = errors.New("the calls must wait for memory")
@@ -39,7 +39,7 @@ func (t *intake) run() {
 		if t.messages, err = t.in.next(); err == nil {
 			err = t.forward(true)
 		}
-		if err == nil && t.gap <= busyGap && t.isPatient() {
+		if err == nil && t.gap <= busyBeats*t.gateway.Clock.Interval() && t.isPatient() {
 			t.in.rest(&t.gateway.Clock.Clients, func(messages [][]byte) bool {
 				t.messages = messages
 				err = t.forward(false)

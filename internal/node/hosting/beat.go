@@ -1,10 +1,6 @@
 package hosting
 
-import (
-	"time"
-
-	"keelson.dev/keelson/internal/node/beat"
-)
+import "time"
 
 // A node becomes crowded when its other replicas make crowdedWrites log writes in a beat, on average over crowdingTime.
 // It stays so down to uncrowdedWrites, since the beat makes them fewer.
@@ -27,9 +23,13 @@ func (l *loop) judgeCrowding(now time.Duration) {
 		return
 	}
 	others := l.cfg.Waiting.logWrites.Load() - l.logWrites.own
-	perBeat := float64(others-c.others) * float64(beat.Interval) / float64(now-c.at)
+	perBeat := float64(others-c.others) * float64(l.clock.Interval()) / float64(now-c.at)
 	*c = crowding{crowded: perBeat >= crowdedWrites || c.crowded && perBeat >= uncrowdedWrites, others: others, at: now}
 	l.partition.SetCrowded(c.crowded)
+	if need := l.cfg.Need; need != nil && l.onBeat.Load() {
+		need.readIfDue()
+		l.clock.SetCoresFull(need.coresTight.Load())
+	}
 	l.partition.SetAmongMany(l.cfg.Mesh.HasManyPartitions())
 }
 
@@ -58,6 +58,6 @@ func (l *loop) followBeat(wanted bool) {
 func (l *loop) takeBeat() {
 	if l.struck.Swap(false) {
 		l.readers.Sweep()
-		l.partition.Beat()
+		l.partition.Beat(l.clock.Interval())
 	}
 }
