@@ -26,6 +26,8 @@ const (
 	// times as long as another replica's. So a node that has always been far away is not taken to be sick.
 	addedRoundTrip = 15 * time.Millisecond
 	roundTripRatio = 2
+	// Full cores delay pings too, and commits far more. Links are then to blame only if a commit takes fewer than starvedTrips round trips.
+	starvedTrips = 3
 	// One cut link has two ends, and nothing tells which is to blame. A node with manyDetours is the likelier.
 	manyDetours = 2
 )
@@ -44,15 +46,15 @@ func (v verdict) ailment() *api.Ailment {
 	return &api.Ailment{Kind: v.kind, Detail: v.detail}
 }
 
-// judge compares a replica, whose commits took usualCommit at their best, with the one on another node.
-func judge(own *nodepb.Measurement, usualCommit time.Duration, node uint32, other *nodepb.Measurement) verdict {
+// judge compares a replica with the one on another node. A round trip up to harmless is not held against it.
+func judge(own *nodepb.Measurement, harmless time.Duration, node uint32, other *nodepb.Measurement) verdict {
 	ownTrip, otherTrip := micros(own.RoundTripUs), micros(other.RoundTripUs)
 	ownSync, otherSync := micros(own.BestSyncUs), micros(other.WorstSyncUs)
 	switch {
 	case otherTrip == 0:
 	case own.Detours >= manyDetours && own.Detours > 2*other.Detours:
 		return verdict{cutLinks, fmt.Sprintf("it has no link to %d nodes, against %d for node %d", own.Detours, other.Detours, node), true}
-	case ownTrip > usualCommit+addedRoundTrip && ownTrip > roundTripRatio*otherTrip:
+	case ownTrip > harmless && ownTrip > roundTripRatio*otherTrip:
 		return verdict{slowLinks, fmt.Sprintf("its links are slow: a round trip takes %s, against %s on node %d", ms(ownTrip), ms(otherTrip), node), true}
 	case otherSync != 0 && ownSync >= slowSync && ownSync > syncRatio*otherSync:
 		detail := fmt.Sprintf("its disk is slow: a sync takes %s, against %s on node %d", ms(ownSync), ms(otherSync), node)

@@ -27,8 +27,8 @@ type timings struct {
 	syncedAt time.Time
 	// All commits of the last sample took longer than commitFloor. usualCommit is the lowest mean of any sample, or never.
 	commitFloor, usualCommit time.Duration
-	// commitMean is of the last sample.
-	commitMean time.Duration
+	// commitMean is of the last sample, and lateCommit of the last that had a commit.
+	commitMean, lateCommit time.Duration
 }
 
 // add takes histograms that count from the opening of the replica, and reports whether anything has happened.
@@ -41,7 +41,7 @@ func (t *timings) add(syncs, commits *latency.Histogram) bool {
 		t.syncs[0], t.syncedAt = syncMean, time.Now()
 	}
 	if commitMean > 0 {
-		t.usualCommit = min(t.usualCommit, commitMean)
+		t.usualCommit, t.lateCommit = min(t.usualCommit, commitMean), commitMean
 	}
 	return syncMean > 0 || commitMean > 0
 }

@@ -51,6 +51,7 @@ type Config struct {
 	Partition uint32
 	Network   Network
 	Leads     func() bool
+	CoresFull func() bool
 	HandOver  func(ctx context.Context, to uint32) error
 	Logger    *slog.Logger
 }
@@ -216,8 +217,11 @@ func (w *Watch) compare(ctx context.Context) (f finding) {
 	others := w.cfg.Network.MeasureOthers(ctx, w.cfg.Partition)
 	measuring.Wait()
 	w.mu.Lock()
-	usualCommit := w.timings.usualCommit
+	harmless, lateCommit := w.timings.usualCommit+addedRoundTrip, w.timings.lateCommit
 	w.mu.Unlock()
+	if w.cfg.CoresFull() {
+		harmless = max(harmless, lateCommit/starvedTrips)
+	}
 
 	// Those that are about as near come in any order, or one of them would get all of this node's leads.
 	nodes := slices.Collect(maps.Keys(others))
@@ -225,12 +229,12 @@ func (w *Watch) compare(ctx context.Context) (f finding) {
 	distance := func(node uint32) time.Duration { return micros(others[node].RoundTripUs).Truncate(sameDistance) }
 	slices.SortStableFunc(nodes, func(a, b uint32) int { return cmp.Compare(distance(a), distance(b)) })
 	for _, node := range nodes {
-		v := judge(own, usualCommit, node, others[node])
+		v := judge(own, harmless, node, others[node])
 		if f.kind == "" || v.costly && !f.costly {
 			f.verdict = v
 		}
 		// A successor must not be costly in some other way, or the two would only trade ailments.
-		if v.costly && !others[node].Yielded && !judge(others[node], 0, 0, own).costly {
+		if v.costly && !others[node].Yielded && !judge(others[node], addedRoundTrip, 0, own).costly {
 			f.successors = append(f.successors, node)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 type machine struct {
 	sync, roundTrip, queueing time.Duration
 	cutLinks                  int
+	coresFull                 bool
 }
 
 var sound = machine{sync: time.Millisecond, roundTrip: time.Millisecond}
@@ -44,6 +45,7 @@ func (p place) machine() machine {
 	return p.machines[p.node]
 }
 
+func (p place) coresFull() bool                                 { return p.machine().coresFull }
 func (p place) CutLinks() int                                   { return p.machine().cutLinks }
 func (p place) RoundTrip(context.Context, uint32) time.Duration { return p.machine().roundTrip }
 
@@ -89,7 +91,7 @@ func newGroup(t *testing.T, first machine) *group {
 	g := &group{watches: map[uint32]*Watch{}, machines: map[uint32]machine{1: first, 2: sound, 3: sound}, leaders: []uint32{1}}
 	for node := range g.machines {
 		p := place{g, node}
-		g.watches[node] = New(Config{Network: p, Leads: p.leads, HandOver: p.handOver, Logger: slog.New(slog.DiscardHandler)})
+		g.watches[node] = New(Config{Network: p, Leads: p.leads, CoresFull: p.coresFull, HandOver: p.handOver, Logger: slog.New(slog.DiscardHandler)})
 	}
 	for node, w := range g.watches {
 		go w.Run(t.Context())
@@ -122,15 +124,18 @@ func TestTheLeadMovesOnlyWhereItIsMuchBetterOff(t *testing.T) {
 		ailment string
 		leaders []uint32
 	}{
-		"a disk that costs little": {map[uint32]machine{1: laggingDisk}, slowDisk, []uint32{1}},
-		"two bad disks":            {map[uint32]machine{1: badDisk, 2: badDisk}, slowDisk, []uint32{1, 3}},
-		"three bad disks":          {map[uint32]machine{1: badDisk, 2: badDisk, 3: badDisk}, "", []uint32{1}},
-		"slow links":               {map[uint32]machine{1: badLinks, 3: badDisk}, slowLinks, []uint32{1, 2}},
-		"slow links everywhere":    {map[uint32]machine{1: badLinks, 2: badLinks, 3: badLinks}, "", []uint32{1}},
-		"no sound successor":       {map[uint32]machine{1: badDisk, 2: badLinks, 3: badLinks}, slowDisk, []uint32{1}},
-		"one cut link":             {map[uint32]machine{1: {sync: milli, roundTrip: milli, cutLinks: 1}}, "", []uint32{1}},
-		"many cut links":           {map[uint32]machine{1: {sync: milli, roundTrip: milli, cutLinks: 5}, 2: badDisk}, cutLinks, []uint32{1, 3}},
-		"overload":                 {map[uint32]machine{1: {sync: milli, roundTrip: milli, queueing: time.Second}}, "", []uint32{1}},
+		"a disk that costs little":  {map[uint32]machine{1: laggingDisk}, slowDisk, []uint32{1}},
+		"two bad disks":             {map[uint32]machine{1: badDisk, 2: badDisk}, slowDisk, []uint32{1, 3}},
+		"three bad disks":           {map[uint32]machine{1: badDisk, 2: badDisk, 3: badDisk}, "", []uint32{1}},
+		"slow links":                {map[uint32]machine{1: badLinks, 3: badDisk}, slowLinks, []uint32{1, 2}},
+		"slow links everywhere":     {map[uint32]machine{1: badLinks, 2: badLinks, 3: badLinks}, "", []uint32{1}},
+		"no sound successor":        {map[uint32]machine{1: badDisk, 2: badLinks, 3: badLinks}, slowDisk, []uint32{1}},
+		"one cut link":              {map[uint32]machine{1: {sync: milli, roundTrip: milli, cutLinks: 1}}, "", []uint32{1}},
+		"many cut links":            {map[uint32]machine{1: {sync: milli, roundTrip: milli, cutLinks: 5}, 2: badDisk}, cutLinks, []uint32{1, 3}},
+		"pings that wait for cores": {map[uint32]machine{1: {sync: milli, roundTrip: 60 * milli, queueing: 400 * milli, coresFull: true}}, "", []uint32{1}},
+		"slow links and full cores": {map[uint32]machine{1: {sync: milli, roundTrip: 60 * milli, queueing: 60 * milli, coresFull: true}, 3: badDisk}, slowLinks, []uint32{1, 2}},
+		"slow links and a queue":    {map[uint32]machine{1: {sync: milli, roundTrip: 60 * milli, queueing: 400 * milli}, 3: badDisk}, slowLinks, []uint32{1, 2}},
+		"overload":                  {map[uint32]machine{1: {sync: milli, roundTrip: milli, queueing: time.Second}}, "", []uint32{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
