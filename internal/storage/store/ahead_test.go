@@ -72,10 +72,10 @@ func TestALoopThatOvertakesAFetchReadsItsRowsInBatches(t *testing.T) {
 }
 
 func TestAFetchedRowOutlastsThoseThatWereReadOrWantedEarlier(t *testing.T) {
-	const rowBytes, rows = 4000, 3 * maxAheadBytes / 4000
+	const rowBytes, rows = 4000, 3 * leastAheadBytes / 4000
 	for _, othersAreRead := range []bool{true, false} {
 		s := memory(t)
-		s.cache.budget = 1 << 30
+		s.cache.budget = generationShare * leastAheadBytes
 		for i := range rows {
 			s.Put(numbered(i), make([]byte, rowBytes))
 		}
@@ -183,3 +183,92 @@ func requireNoReadsAfterAFetch(t *testing.T, rowBytes int) {
 }
 
 func TestFetchedRowsOutlastTheBlockCache(t *testing.T) { requireNoReadsAfterAFetch(t, maxKeptRow) }
+
+// The runs of an entry's signals are wanted when it is logged. In a backlog, claims want thousands of others before it is applied.
+func TestRowsThatWereReadAheadOutlastABacklogsClaims(t *testing.T) {
+	const signaled, claimed = 500, 6000
+	s := memory(t)
+	s.cache.budget = 1 << 30
+	for i := range signaled + claimed {
+		s.Put(numbered(i), make([]byte, 600))
+	}
+	mustFlush(t, s)
+	for i := range signaled + claimed {
+		if s.Want(numbered(i)); i%100 == 99 {
+			finishFetches(s)
+		}
+	}
+	alone := 0
+	for i := range signaled {
+		before := s.ReadTime()
+		if s.Get(numbered(i)); s.ReadTime() != before {
+			alone++
+		}
+	}
+	if alone > 0 {
+		t.Errorf("with memory to spare, the loop read %d of the entry's %d rows one by one", alone, signaled)
+	}
+}
+
+func TestLargeFetchedRowsOutlastTheBlockCache(t *testing.T) {
+	requireNoReadsAfterAFetch(t, maxKeptRow+1)
+}
+
+func TestAnEntrysRowsStayUntilItIsAppliedWithinABudget(t *testing.T) {
+	const named, others, rowBytes = 500, 12_000, 600
+	s := memory(t)
+	s.cache.budget = 1 << 20
+	for i := range named + others {
+		s.Put(numbered(i), make([]byte, rowBytes))
+	}
+	mustFlush(t, s)
+	want := func(entry uint64, from, to int) {
+		for i := from; i < to; i++ {
+			if s.AwaitingFor(entry, func() { s.Want(numbered(i)) }); i%100 == 99 {
+				finishFetches(s)
+			}
+		}
+	}
+	held := func() (rows int) {
+		for i := range named {
+			if s.ahead.find(numbered(i)) != nil {
+				rows++
+			}
+		}
+		return rows
+	}
+	want(7, 0, named)
+	for _, entry := range []uint64{0, 8} {
+		if want(entry, named, named+others); held() != named {
+			t.Errorf("entry 7 has %d rows left after those of entry %d", held(), entry)
+		}
+		if rows := len(s.ahead.young) + len(s.ahead.old); rows*(rowBytes+aheadOverhead) > 3*leastAheadBytes+100*rowBytes {
+			t.Errorf("it holds %d rows", rows)
+		}
+	}
+	s.Pass(7)
+	if want(0, named, named+others); held() > 0 {
+		t.Errorf("%d rows outlast their entry", held())
+	}
+}
+
+func TestLargeFetchedRowsKeepToABudget(t *testing.T) {
+	const rows, rowBytes = 200, 64 << 10
+	s := memory(t)
+	s.cache.budget = 1 << 20
+	for i := range rows {
+		s.Put(numbered(i), make([]byte, rowBytes))
+	}
+	mustFlush(t, s)
+	for i := range rows {
+		s.Want(numbered(i))
+	}
+	finishFetches(s)
+	held := 0
+	for i := range rows {
+		held += len(s.ahead.find(numbered(i)).value)
+	}
+	if held < leastAheadBytes || held > leastAheadBytes+rowBytes {
+		t.Errorf("it holds %d bytes", held)
+	}
+}
