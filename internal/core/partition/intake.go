@@ -174,7 +174,7 @@ func (l *leader) creditTakers(b *batch, replies [][]byte, now time.Duration) {
 			continue
 		}
 		if at < 0 {
-			depth := l.views.EstimateWork(r.command)
+			depth := l.workAheadOfNew(r.command)
 			l.noteBacklog(r.command, depth)
 			at, looks = len(looks), append(looks, look{r, depth, len(in.pacedUntil) > 0 && slices.ContainsFunc(sourcesOf(r.command), in.paces)})
 		}

@@ -44,6 +44,8 @@ type Request struct {
 	// fetch brings the rows that the last of its attempts at an answer lacked.
 	fetch    store.Wait
 	attempts int
+	// unfinishedAt is when a claim's reply began to wait for the disk.
+	unfinishedAt time.Duration
 	// arrivals are those of a relay batch, and reply is that of a step or a claim, while it is held back.
 	arrivals []view.Arrival
 	reply    []byte

@@ -37,6 +37,8 @@ func (frozenViews) UseWatches(*state.Watches) {}
 
 func (frozenViews) CountWoken(*api.Command) int { return 0 }
 
+func (frozenViews) CountWave(*api.Command, uint32) (all, rationed int) { return 0, 0 }
+
 func (v frozenViews) HasReadyJob(poll *api.Command) bool {
 	return !v.Sweeping() && v.EstimateWork(poll) > 0
 }

@@ -43,6 +43,7 @@ type StateMachine interface {
 	EstimateWork(poll *api.Command) int
 	HasReadyJob(poll *api.Command) bool
 	CountWoken(poll *api.Command) int
+	CountWave(poll *api.Command, ration uint32) (all, rationed int)
 	HasUnseenBlocked(poll *api.Command) (unseen, some bool)
 	InCrew(namespace string, lease, crew uint64) (belongs, dozes bool)
 	Unsent(after uint64, yield func(*viewpb.RelayMessage) bool)

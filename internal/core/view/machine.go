@@ -80,8 +80,10 @@ type Applied struct {
 	// Unfinished says that the first of the commands that were not applied has used up the budget itself. It has only come some
 	// way through rows of the other half of a split, or through jobs that a new limit holds back, and goes on from there when it is logged again.
 	Unfinished bool
-	// Behind says that it left deadlines that were due.
+	// Behind says that its ration left deadlines that were due, or runs that a wave of them has woken.
 	Behind bool
+	// WaveInLine says that a claim has left such runs, for whatever reason.
+	WaveInLine bool
 	// Split says that the partition has given up some of its slots.
 	Split bool
 	Tally state.Tally
@@ -216,6 +218,8 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		tx.Enter("")
 		relay.Delivered(tx, number)
 	}
+	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
+	tx.RationWaves(ration)
 	tx.BeginPacedPhase()
 	for i := range entry.Commands {
 		if tx.PhaseSpent() {
@@ -231,7 +235,6 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		out.Awaited = append(out.Awaited, tx.Awaited)
 	}
 	inserted := tx.Inserted()
-	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
 	tx.RunDue(state.LeaseEnds, ration, m.handleDue)
 	tx.RunDeadlines(ration, goesOnWithoutRoom, goesOnInTurn, m.handleDue)
 	out.Behind = m.nextDeadline() <= tx.Now
@@ -248,6 +251,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		}
 		out.Polls = append(out.Polls, reply)
 	}
+	out.Behind, out.WaveInLine = out.Behind || tx.Waves.Rationed, tx.Waves.Left
 	m.sessions.Settle()
 	m.followSplit(entry)
 	out.Woken, out.Tally, out.Contended = tx.End(), tx.Tally, tx.Contended

@@ -76,6 +76,12 @@ func (m *Machine) CountWoken(poll *api.Command) int {
 	return workflow.CountWoken(m.tx, poll.Effects[0].GetClaim())
 }
 
+// CountWave tells how many of them a wave has woken, and about how many of those an entry with a ration of so many rows gives out.
+func (m *Machine) CountWave(poll *api.Command, ration uint32) (all, rationed int) {
+	m.tx.Enter(poll.Namespace)
+	return workflow.CountWave(m.tx, poll.Effects[0].GetClaim(), int(ration))
+}
+
 // abandon is for the abandoned copy of a pop, and takes the pop's stored reply. It gives back the jobs that
 // an earlier copy has leased, and returns the reply for this copy.
 func abandon(tx *state.Tx, stored []byte) []byte {
