@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/invariant"
@@ -51,7 +52,9 @@ func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string)
 	defer s.run.worker.calls.give(s.name)
 	defer s.endCall()
 	defer s.keepJobs()()
+	began := time.Now()
 	attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, s.key) })
+	s.run.worker.appetite.noteCall(began, time.Now())
 	return s.commandFor(policy, attempt)
 }
 

@@ -29,6 +29,7 @@ func (l *lease) keepClaiming(most int, extra bool) {
 			Lease: l.id, Sources: l.Sources, Limit: uint32(limit), Prefetch: *l.prefetcher.asked.Load(),
 			Busy: l.Driver.Zone() != "" && l.calls.areScarce(), OpensCalls: l.Driver.HasFormat(openedCallsSince),
 		}
+		claim.Warmth, claim.Appetite = l.warmth()
 		wait := l.untilOwnMoment(dozeTime, claimLag)
 		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, wait)
 		if err != nil {
@@ -43,7 +44,8 @@ func (l *lease) keepClaiming(most int, extra bool) {
 		if len(activations) > 0 {
 			l.noteRoused(result.GetClaim().GetRenewal())
 			nudge(l.gotRuns)
-			l.claimMore(activations, full)
+			l.appetite.noteRuns(&l.runRate, len(activations), time.Now())
+			l.claimMore(activations, full, claim.Warmth > 0)
 		}
 		keys, claimed := l.Driver.ReceivePrefetched(l.Namespace, result.GetClaim()), time.Now()
 		for _, activation := range activations {
@@ -58,11 +60,11 @@ func (l *lease) keepClaiming(most int, extra bool) {
 }
 
 // claimMore starts one more loop after a claim that has come back full, so that round trips do not limit how fast a backlog goes.
-// It also starts one if the leader prefers this worker: for its zone, or because it keeps the turn on a busy key.
+// It also starts one if the leader prefers this worker: for its zone, for its warmth, or because it keeps the turn on a busy key.
 // The leader keeps no work back for such a worker, which therefore needs a claim for each entry that is on its way.
-func (l *lease) claimMore(claimed []*api.Activation, full bool) {
+func (l *lease) claimMore(claimed []*api.Activation, full, warm bool) {
 	n := l.extraClaims.Load()
-	if n < maxExtraClaims && l.credit.plenty() && (full || l.isNear(l.partition) || keepsTurn(claimed)) && l.extraClaims.CompareAndSwap(n, n+1) {
+	if n < maxExtraClaims && l.credit.plenty() && (full || warm || l.isNear(l.partition) || keepsTurn(claimed)) && l.extraClaims.CompareAndSwap(n, n+1) {
 		most := extraClaimLimit
 		if full {
 			most = claimLimit

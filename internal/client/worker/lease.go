@@ -54,6 +54,8 @@ type lease struct {
 
 	credit credit
 	runs   runCount
+	// runRate belongs to the worker's appetite.
+	runRate runRate
 	// claims are the loops of keepClaiming, of which extraClaims are beyond parkedClaims.
 	claims      sync.WaitGroup
 	extraClaims atomic.Int32

@@ -143,15 +143,21 @@ const (
 	remoteStepPatience = 250 * time.Millisecond
 
 	// A near worker may always take leastClaimPatience to follow an answer with a new claim. The leader remembers up to
-	// maxUnfollowed such answers for each of maxZonedWorkers, for forgetUnfollowed, which is longer than the lease of a
+	// maxUnfollowed such answers for each of maxClaimants, for forgetUnfollowed, which is longer than the lease of a
 	// worker that has frozen. See nearby.go.
 	leastClaimPatience = 2 * time.Millisecond
 	maxUnfollowed      = 16
-	maxZonedWorkers    = 4096
+	maxClaimants       = 4096
 	forgetUnfollowed   = 5 * time.Second
 
 	// farTurn is how long a worker that is far, busy or behind is passed over while the window holds claims back.
 	farTurn = 750 * time.Millisecond
+
+	// What a claim says of its worker's warmth holds for warmthLife. A warm worker may take at once what it has an appetite for in
+	// appetiteBurst. While some are warm, any other still goes first once in coldTurn. See warm.go.
+	warmthLife    = time.Second
+	appetiteBurst = 100 * time.Millisecond
+	coldTurn      = 3 * time.Second
 
 	// After a late claim it stays behind for lateFactor * lateness² / patience, and longestBehind at most.
 	lateFactor    = 4

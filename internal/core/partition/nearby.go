@@ -32,9 +32,11 @@ const (
 	rankBehind
 )
 
-// zonedWorker is what the leader knows about the holder of a lease who names its zone.
-type zonedWorker struct {
-	busy bool
+// claimant is what the leader knows about the holder of a lease.
+type claimant struct {
+	// zoned says that both it and the leader name their zones.
+	zoned, busy bool
+	warmth
 	// servedAt is when it was first heard of, or one of its claims last went into an entry.
 	servedAt time.Duration
 	// answered has the times of the answers that no new claim has followed yet, oldest first.
@@ -50,25 +52,24 @@ type leaseOnTopic struct {
 
 // locate is for a poll that has just arrived.
 func (l *leader) locate(r *Request) {
-	if l.zone == "" || r.command.Zone == "" {
-		return
-	}
-	r.far = r.command.Zone != l.zone
+	zoned := l.zone != "" && r.command.Zone != ""
+	r.far = zoned && r.command.Zone != l.zone
 	claim := r.command.Effects[0].GetClaim()
 	if claim == nil {
 		return
 	}
-	key := leaseOnTopic{r.topic, claim.Lease}
-	w := l.zonedWorkers[key]
+	key, now := leaseOnTopic{r.topic, claim.Lease}, l.host.Mono()
+	w := l.claimants[key]
 	if w == nil {
-		if len(l.zonedWorkers) == maxZonedWorkers {
-			clear(l.zonedWorkers) // Most are of leases that have ended, and the others come back with their next claims.
+		if len(l.claimants) == maxClaimants {
+			clear(l.claimants) // Most are of leases that have ended, and the others come back with their next claims.
 		}
-		w = &zonedWorker{servedAt: l.host.Mono()}
-		l.zonedWorkers[key] = w
+		w = &claimant{servedAt: now}
+		l.claimants[key] = w
 	}
-	r.worker, w.busy = w, claim.Busy
-	w.noteClaim(l.host.Mono(), l.claimPatience())
+	r.worker, w.zoned, w.busy = w, zoned, zoned && claim.Busy
+	w.noteClaim(now, l.claimPatience())
+	l.noteWarmth(w, claim, now)
 }
 
 // claimPatience is how long a near worker may take over its next claim: as long as a commit takes. With replicas in
@@ -85,7 +86,7 @@ func (l *leader) claimPatience() time.Duration {
 // noteClaim keeps a worker behind for a while if it was late. One that is short of CPU runs in bursts, and sends all
 // of its claims in each. If that made it near again, it would get work just before every stall. The time grows with
 // the square of the lateness, because a healthy worker is often late by a little.
-func (w *zonedWorker) noteClaim(now, patience time.Duration) {
+func (w *claimant) noteClaim(now, patience time.Duration) {
 	if late := w.lateness(now, patience); late > 0 {
 		behind := time.Duration(lateFactor * float64(late) * float64(late) / float64(patience))
 		w.behindUntil = max(w.behindUntil, now+min(behind, longestBehind))
@@ -93,13 +94,13 @@ func (w *zonedWorker) noteClaim(now, patience time.Duration) {
 	w.dropOldest()
 }
 
-func (w *zonedWorker) noteAnswer(now time.Duration) {
+func (w *claimant) noteAnswer(now time.Duration) {
 	if len(w.answered) < maxUnfollowed {
 		w.answered = append(w.answered, now)
 	}
 }
 
-func (w *zonedWorker) dropOldest() {
+func (w *claimant) dropOldest() {
 	if len(w.answered) > 0 {
 		w.answered = w.answered[:copy(w.answered, w.answered[1:])]
 	}
@@ -107,7 +108,7 @@ func (w *zonedWorker) dropOldest() {
 
 // lateness is by how much an answer has gone without a new claim for longer than patience. An old one is
 // forgotten, since both copies of a claim that was sent twice are answered, and only one claim follows.
-func (w *zonedWorker) lateness(now, patience time.Duration) time.Duration {
+func (w *claimant) lateness(now, patience time.Duration) time.Duration {
 	for len(w.answered) > 0 && now-w.answered[0] > forgetUnfollowed {
 		w.dropOldest()
 	}
@@ -117,15 +118,22 @@ func (w *zonedWorker) lateness(now, patience time.Duration) time.Duration {
 	return max(now-w.answered[0]-patience, 0)
 }
 
-// sortPolls puts a line in the order of its ranks, and keeps the order within each.
+// isBehind is only ever true of a worker that would otherwise be preferred.
+func (w *claimant) isBehind(now, patience time.Duration) bool {
+	return (w.zoned || w.isWarm(now)) && (now < w.behindUntil || w.lateness(now, patience) > 0)
+}
+
+// sortPolls puts a line in the order of its ranks, and each rank in that of warm.go. Equals keep their order.
 func (l *leader) sortPolls(topic state.Topic) {
-	if l.zone == "" || !l.polls.mayOrder(topic, l.host.Mono()) {
+	now := l.host.Mono()
+	someAreWarm := now < l.warmUntil
+	if l.zone == "" && !someAreWarm || !l.polls.mayOrder(topic, now) {
 		return
 	}
-	now, patience, crowded := l.host.Mono(), l.claimPatience(), slices.Contains(l.held, topic)
+	patience, crowded := l.claimPatience(), slices.Contains(l.held, topic)
 	rank := func(r *Request) pollRank {
 		w := r.worker
-		behind := w != nil && !r.far && (now < w.behindUntil || w.lateness(now, patience) > 0)
+		behind := w != nil && !r.far && w.isBehind(now, patience)
 		switch {
 		case !behind && !r.far && (w == nil || !w.busy):
 			return rankNear
@@ -136,9 +144,11 @@ func (l *leader) sortPolls(topic state.Topic) {
 		}
 		return rankFar
 	}
-	l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) <= rankFar })
-	l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) <= rankNear })
-	if crowded {
-		l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) == rankPassedOver })
-	}
+	l.polls.sort(topic, func(r *Request) uint64 {
+		place := uint64(rank(r)) << 32
+		if someAreWarm && r.worker != nil {
+			place |= uint64(r.worker.placeByWarmth(now))
+		}
+		return place
+	})
 }

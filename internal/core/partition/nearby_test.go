@@ -24,6 +24,8 @@ type claimant struct {
 	busy   bool
 	lease  uint64
 	claims []uint64
+
+	warmth, appetite uint32
 }
 
 func (d *desk) claimant(zone string, claims int) *claimant {
@@ -38,6 +40,7 @@ func (d *desk) claimant(zone string, claims int) *claimant {
 func (c *claimant) claim() {
 	cmd := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{
 		Lease: c.lease, Limit: 1, Busy: c.busy, Sources: []*api.Claim_Source{{Workflow: "w", Queue: "q"}},
+		Warmth: c.warmth, Appetite: c.appetite,
 	}}})
 	cmd.WaitMs, cmd.Zone = uint32(api.MaxWait.Milliseconds()), c.zone
 	c.claims = append(c.claims, c.d.send(cmd))

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -20,7 +21,9 @@ type parkingLot struct {
 	// shares is nil unless the lot is for requests that wait as long as their clients like.
 	shares *shares
 	crowd  crowd
-	// walked counts the requests that moveToFront has gone past, and judged those that takeWhile has. Tests check with it that this work is not quadratic.
+	// placed is memory for sort.
+	placed []placedRequest
+	// walked counts the requests that moveToFront and sort have gone past, and judged those that takeWhile has. Tests check with it that this work is not quadratic.
 	walked, judged int
 }
 
@@ -122,6 +125,29 @@ func (l *parkingLot) moveToFront(topic state.Topic, pick func(*Request) bool) {
 			line.pushFront(r)
 		}
 	}
+}
+
+// sort puts the requests of a topic, which must have some, in the order of their places. Equals keep their order.
+func (l *parkingLot) sort(topic state.Topic, placeOf func(*Request) uint64) {
+	line, placed := l.lines[topic], l.placed[:0]
+	l.walked += line.len
+	for r := line.front; r != nil; r = r.behind {
+		placed = append(placed, placedRequest{placeOf(r), r})
+	}
+	slices.SortStableFunc(placed, func(a, b placedRequest) int { return cmp.Compare(a.place, b.place) })
+	var ahead *Request
+	for _, p := range placed {
+		line.link(ahead, p.request)
+		ahead = p.request
+	}
+	line.link(ahead, nil)
+	clear(placed)
+	l.placed = placed
+}
+
+type placedRequest struct {
+	place   uint64
+	request *Request
 }
 
 // takeFirst takes the first request of a topic, which must have one.

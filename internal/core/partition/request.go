@@ -90,7 +90,7 @@ type Request struct {
 	withdrawn bool
 	// far is set for a poll from another zone than the leader's, and worker for a claim from any.
 	far    bool
-	worker *zonedWorker
+	worker *claimant
 }
 
 // Command is nil unless the request is a command that has passed its checks. It must not be changed.
