@@ -121,6 +121,46 @@ func TestTheOtherFollowerExecutesOnceTheCheckerIsGoneOrFarBehind(t *testing.T) {
 	}
 }
 
+// A node that checked all groups but its own would have five times the work of one that took all their rows.
+func TestTheCheckerIsOnTheNodeAfterTheLeadersWhoeverAskedFirst(t *testing.T) {
+	for first := range uint32(2) {
+		g := newGroup(t, 1, 3, func(cfg *replica.Config) { cfg.Rows.Build = 1 })
+		leader := g.awaitLeader(g.ids...)
+		stop := g.load(2 * time.Millisecond)
+		g.askForRows(leader, (leader+first)%3+1)
+		g.Run(time.Second)
+		g.askForRows(g.ids...)
+		g.Run(time.Second)
+		next, other := leader%3+1, (leader+1)%3+1
+		checked, taken := g.status(next).Rows.Taken, g.status(other).Rows.Taken
+		g.Run(time.Second)
+		if g.status(next).Rows.Taken > checked || g.status(other).Rows.Taken == taken {
+			t.Errorf("node %d leads, node %d has %+v, and node %d %+v", leader, next, g.status(next).Rows, other, g.status(other).Rows)
+		}
+		stop()
+		g.settle()
+		g.requireAllExecutedTwice()
+		g.kill(g.ids...)
+	}
+}
+
+func TestACheckerThatTrailsIsRelievedWhileItHasRoomForRows(t *testing.T) {
+	g, leader, stop := checkedGroup(t, 1, 3, func(cfg *replica.Config) { cfg.FlushBytes = 1 << 20 })
+	checkers, _ := g.splitByRows(leader)
+	p := g.procs[checkers[0]]
+	g.padding, p.holdFlushes = 8<<10, true
+	g.Run(3 * time.Second)
+	behind, executed := len(g.history)-p.count, p.executed
+	g.padding, p.holdFlushes = 0, false
+	g.Run(time.Second)
+	if behind < 800 || p.executed-executed > 400 {
+		t.Errorf("it was %d entries behind, and has executed %d", behind, p.executed-executed)
+	}
+	stop()
+	g.settle()
+	g.requireAllExecutedTwice()
+}
+
 // The leader gets one entry wrong, in a stretch whose rows it gives.
 func TestAWrongRowOfABusyLeaderIsFoundAndASoundCopyRemains(t *testing.T) {
 	for _, size := range []int{3, 5} {

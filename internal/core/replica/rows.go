@@ -39,6 +39,8 @@ const (
 	heldStretchBytes = 256
 	// A follower that has been seen to lag counts as a laggard for laggardTicks.
 	laggardTicks = 10 * second
+	// A checker that trails by checkerLagBytes changes places with a follower that does not.
+	checkerLagBytes = behindBytes
 	// A checker may trail by so much log, or by half of what is kept. What it has yet to execute would stay unchecked if it were lost.
 	maxUncheckedBytes = 32 << 20
 )

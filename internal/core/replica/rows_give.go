@@ -27,6 +27,7 @@ type asker struct {
 	asks         bool
 	takes        bool  // the open stretch is for it
 	laggardUntil int64 // a tick
+	sparedUntil  int64 // laggardTicks after it last trailed too far for a checker
 }
 
 // Recapping tells the Machine, within Apply, that Recap should tell of this entry.
@@ -59,20 +60,30 @@ func (r *Replica) chooseTakers() (chosen bool) {
 	return chosen
 }
 
-// chooseChecker prefers a voter that executes anyway, and then the one that it had. Groups differ in their first choice, so that
-// a node's followers are not all checkers. It gives nil if no voter may check.
+// chooseChecker gives nil if no voter may check.
+//
+// One that has begun to trail comes last, while it still has room for the rows that come until it has caught up. So followers
+// that cannot keep up alone take turns, and no leader waits for them. Of the others, one that executes anyway comes first. Then it is
+// the one on the next node, so that each node checks as many groups as another leads, unless that has lately trailed.
 func (r *Replica) chooseChecker() (best *peer) {
 	rank := func(p *peer) int {
-		switch {
+		switch isLast := p.id == r.giver.checker; {
+		case r.trailsBy(p) > checkerLagBytes && isLast: // If all trail, the others catch up by rows.
+			return 4
+		case r.trailsBy(p) > checkerLagBytes:
+			return 5
 		case !r.wouldGive(p):
 			return 0
-		case p.id == r.giver.checker:
+		case r.ticks >= p.rows.sparedUntil:
 			return 1
+		case isLast:
+			return 2
 		}
-		return 2
+		return 3
 	}
+	after := func(p *peer) NodeID { return nodeOf(p.id) - r.cfg.Node } // It wraps around.
 	for _, p := range r.peers {
-		if r.mayCheck(p) && (best == nil || rank(p) < rank(best) || rank(p) == rank(best) && standsBefore(r.cfg.Group, p.id, best.id)) {
+		if r.mayCheck(p) && (best == nil || cmp.Or(cmp.Compare(rank(p), rank(best)), cmp.Compare(after(p), after(best))) < 0) {
 			best = p
 		}
 	}
@@ -99,6 +110,9 @@ func (r *Replica) tickGiving() {
 	for _, p := range r.peers {
 		if r.leader.leading && p.rows.asks && r.trailsBy(p) > 2*behindBytes {
 			p.rows.laggardUntil = r.ticks + laggardTicks
+		}
+		if r.leader.leading && p.applied != 0 && r.trailsBy(p) > checkerLagBytes {
+			p.rows.sparedUntil = r.ticks + laggardTicks
 		}
 	}
 	if g := &r.giver; g.open == nil && r.host.Mono()-g.began > spareLife {
