@@ -1,0 +1,58 @@
+package collector
+
+import (
+	"runtime/metrics"
+	"sync/atomic"
+
+	"keelson.dev/keelson/internal/node/resources"
+)
+
+const (
+	// The heap should leave the memory divided by roomShare for garbage. The collector's cost is the inverse of that room.
+	roomShare = 4
+	// What has been given is taken back over about regrowCycles.
+	regrowCycles = 8
+	// askStep is more than a cache rounds off.
+	askStep = 4 << 20
+)
+
+// Giver does without about so many bytes from now on, and tells how many that will be.
+type Giver func(bytes int64) (given int64)
+
+var giver atomic.Pointer[Giver]
+
+// MakeRoomWith names the cache that gives way when live data leaves too little room below the runtime's limit. It may be nil.
+// So it makes up for whatever grows with a backlog, whether a budget counts that or not.
+func MakeRoomWith(g Giver) { giver.Store(&g) }
+
+// room keeps the garbage's room, as far as the Giver can.
+type room struct{ wanted, asked int64 }
+
+func roomOf(memory resources.Memory) *room { return &room{wanted: int64(memory) / roomShare} }
+
+// follow is called once after each cycle.
+func (r *room) follow() {
+	give := giver.Load()
+	if give == nil || *give == nil || r.wanted == 0 {
+		return
+	}
+	lack := r.wanted - roomLeft()
+	if lack < 0 {
+		lack /= regrowCycles
+	}
+	if r.asked = max(r.asked+lack, 0); r.asked > 0 || lack < 0 {
+		r.asked = min(r.asked, (*give)(r.asked)+askStep)
+	}
+}
+
+// roomLeft is what the limit leaves beside the live data, and beside all that is not the heap.
+func roomLeft() int64 {
+	samples := []metrics.Sample{
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	of := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	besides := of(4) - of(1) - of(2) - of(3)
+	return of(0) - besides - of(5)
+}
