@@ -40,6 +40,7 @@ type lateSyncs struct {
 	durable.Batch
 	// flush is the one that is being written, or nil.
 	flush atomic.Pointer[Flush]
+	turns *Turns
 	// checkpoint is the folder of one that is being made, or nil. All of it is synced when it is finished.
 	checkpoint atomic.Pointer[string]
 	// clone is set while a Clone's checkpoint is being made, which may be at the same time. Its owner syncs it.
@@ -72,8 +73,14 @@ func (fs guardedFS) ofClone(dir string) *durable.Batch {
 }
 
 // takesTables is true while tables and blob files take part. They are synced before the manifest is next written,
-// which is the only thing that can refer to them.
-func (l *lateSyncs) takesTables() bool { return l.flush.Load().isUrgent() }
+// which is the only thing that can refer to them. It presses a flush whose turn another is waiting for.
+func (l *lateSyncs) takesTables() bool {
+	f := l.flush.Load()
+	if f != nil && l.turns.holdUpFlush() {
+		f.pressed.Store(true)
+	}
+	return f.isUrgent()
+}
 
 func (l *lateSyncs) inCheckpoint(dir string) bool {
 	checkpoint := l.checkpoint.Load()
