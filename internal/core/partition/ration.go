@@ -31,7 +31,7 @@ type deadlineRation struct {
 	at        time.Duration // when the last was applied
 	// Until inLineUntil, a wave's runs count as waiting for claims. Its cost may then cut a ration that it has not used up.
 	inLineUntil time.Duration
-	// unanswered is how long the oldest claim has waited for its runs' inputs and histories. A new run's claim would wait as long.
+	// unanswered is how long a claim's reply has waited behind those that read large runs from the disk. A new run's would wait as long.
 	unanswered time.Duration
 }
 
@@ -78,7 +78,9 @@ func (l *leader) reviewRation(b *batch, applied *view.Applied, now time.Duration
 	}
 	d.unanswered = 0
 	for _, r := range l.unfinished {
-		d.unanswered = max(d.unanswered, now-r.unfinishedAt)
+		if r.attempts == 0 {
+			d.unanswered = max(d.unanswered, now-r.unfinishedAt)
+		}
 	}
 	d.observe(b.proposedAt, now, l.lateness(applied.Behind))
 }
