@@ -82,6 +82,8 @@ type Request struct {
 	limit                int
 	sourceHash, bodyHash uint64
 	takers               *takers
+	// expectedRuns is how many a claim should take in the entry that it was last put in.
+	expectedRuns int
 	// wantedRows is how many rows the last attempt at a claim's reply has wanted from the disk.
 	wantedRows int
 	// wasCommand is set for a claim that was logged as a plain command. It may be a repeat, so it gets no keys or turns with its runs.

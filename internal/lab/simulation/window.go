@@ -19,6 +19,7 @@ func windowOf(seed uint64) *partition.Window {
 		Doubling: time.Duration(of(0, 10, 100)) * time.Millisecond, Memory: time.Duration(of(2, 50, 500)) * time.Millisecond,
 	}
 	w.BulkPatience = w.Patience
+	w.Company, w.NarrowsAfter = of(0, 1), time.Duration(of(1, 5, 50))*time.Millisecond
 	return w
 }
 

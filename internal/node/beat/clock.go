@@ -66,7 +66,7 @@ func (c *Clock) run() {
 	var strikes []func()
 	c.restart()
 	for at := time.Now(); ; {
-		interval := c.next()
+		interval := c.next(len(strikes))
 		c.Rounds.slower.Store(int64(interval - Interval))
 		at = at.Add(time.Since(at).Truncate(interval) + interval)
 		nap.Sleep(time.Until(at))

@@ -15,10 +15,10 @@ const (
 	entryTime      = 250 * time.Microsecond
 	budgetInterval = 2 * Interval
 	// While its cores are full they slow down further, to waitFactor times what the turns for one entry wait for a core.
-	// The limits are fullEntryTime for each entry, and a tick, since beats bring the leaders their ticks.
-	waitFactor    = 3
-	fullEntryTime = 1500 * time.Microsecond
-	maxInterval   = replica.TickInterval
+	// The limits are leaderTime for each leader, and a tick, since beats bring the leaders their ticks.
+	waitFactor  = 3
+	leaderTime  = 1500 * time.Microsecond
+	maxInterval = replica.TickInterval
 	// intervalMemory is about how many beats all that is judged by.
 	intervalMemory = 8
 )
@@ -56,11 +56,11 @@ func (t *tempo) restart() {
 	t.meanEntries, t.meanWaited = 0, 0
 }
 
-// next is called once for each beat.
-func (t *tempo) next() time.Duration {
+// next is called once for each beat, with the number of leaders that follow the clock.
+func (t *tempo) next(leaders int) time.Duration {
 	t.meanEntries += (float64(t.entries.Swap(0)) - t.meanEntries) / intervalMemory
 	t.meanWaited += (float64(t.waited.Swap(0)) - t.meanWaited) / intervalMemory
 	budgeted := min(time.Duration(t.meanEntries*float64(entryTime)), budgetInterval)
-	relieving := time.Duration(min(waitFactor*t.meanWaited/max(t.meanEntries, 1), t.meanEntries*float64(fullEntryTime)))
+	relieving := min(time.Duration(waitFactor*t.meanWaited/max(t.meanEntries, 1)), time.Duration(leaders)*leaderTime)
 	return min(max(Interval, budgeted, relieving), maxInterval)
 }

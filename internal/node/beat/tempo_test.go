@@ -15,7 +15,7 @@ func (t *tempo) settle(leaders int, waited time.Duration) (interval time.Duratio
 			t.NoteEntry()
 			t.NoteWait(waited)
 		}
-		interval = t.next()
+		interval = t.next(leaders)
 	}
 	return interval
 }
@@ -30,7 +30,7 @@ func TestBeatsSlowDownWhileManyLeadersWaitForFullCores(t *testing.T) {
 		"short waits":      {30, true, time.Millisecond, budgetInterval},
 		"longer waits":     {30, true, 4 * time.Millisecond, waitFactor * 4 * time.Millisecond},
 		"endless waits":    {30, true, time.Hour, maxInterval},
-		"several leaders":  {6, true, time.Hour, 6 * fullEntryTime},
+		"several leaders":  {6, true, time.Hour, 6 * leaderTime},
 		"only two leaders": {2, true, time.Hour, Interval},
 	} {
 		var tempo tempo
@@ -64,15 +64,18 @@ func TestRoundsGatherForLongerOnlyWhileBeatsAreSlow(t *testing.T) {
 			return len(batches())
 		}
 		clock.SetCoresFull(true)
-		clock.Follow(1, func() {
-			for range 30 {
+		const leaders = uint32(30)
+		for partition := range leaders {
+			clock.Follow(partition, func() {
 				clock.NoteEntry()
 				clock.NoteWait(time.Second)
-			}
-		})
+			})
+		}
 		time.Sleep(intervalMemory * maxInterval)
 		slow := writes()
-		clock.Leave(1)
+		for partition := range leaders {
+			clock.Leave(partition)
+		}
 		time.Sleep(2 * maxInterval)
 		if usual := writes(); usual < 4*slow || clock.Interval() != Interval {
 			t.Errorf("there were %d writes with slow beats, and %d once they had stopped at %v apart", slow, usual, clock.Interval())

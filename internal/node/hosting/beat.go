@@ -3,7 +3,7 @@ package hosting
 import "time"
 
 // A node becomes crowded when its other replicas make crowdedWrites log writes in a beat, on average over crowdingTime.
-// It stays so down to uncrowdedWrites, since the beat makes them fewer.
+// It stays so down to uncrowdedWrites, since the beat makes them fewer, and while many replicas are short of cores, which does so too.
 const (
 	crowdedWrites   = 2.5
 	uncrowdedWrites = 1.5
@@ -24,11 +24,11 @@ func (l *loop) judgeCrowding(now time.Duration) {
 	}
 	others := l.cfg.Waiting.logWrites.Load() - l.logWrites.own
 	perBeat := float64(others-c.others) * float64(l.clock.Interval()) / float64(now-c.at)
-	*c = crowding{crowded: perBeat >= crowdedWrites || c.crowded && perBeat >= uncrowdedWrites, others: others, at: now}
+	tight := c.crowded && l.leading && l.partition.HasCompany() && l.cfg.Need.hasTightCores()
+	*c = crowding{crowded: perBeat >= crowdedWrites || c.crowded && perBeat >= uncrowdedWrites || tight, others: others, at: now}
 	l.partition.SetCrowded(c.crowded)
-	if need := l.cfg.Need; need != nil && l.onBeat.Load() {
-		need.readIfDue()
-		l.clock.SetCoresFull(need.coresTight.Load())
+	if l.onBeat.Load() {
+		l.clock.SetCoresFull(l.cfg.Need.hasTightCores())
 	}
 	l.partition.SetAmongMany(l.cfg.Mesh.HasManyPartitions())
 }
