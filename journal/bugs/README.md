@@ -772,8 +772,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [wake-ups-under-test](wake-ups-under-test.md) | Consumers, watches, crowds and staying parents on real processes, and listings that were in no budget |
 | [zones-under-test](zones-under-test.md) | Time zones that were a year old, and two options that took bad values |
 | [a-bad-read-after-a-reboot](a-bad-read-after-a-reboot.md) | A damaged inbox ended its whole node when peers asked about it |
-| [a-power-cut-waits-for-the-slowest-follower](a-power-cut-waits-for-the-slowest-follower.md) | Open: after a power cut of all nodes, a sound majority waits until a slow follower has applied its log |
-| [a-stalled-nodes-leads-pile-up](a-stalled-nodes-leads-pile-up.md) | Open: a node whose disk stalls hands all its leads to one peer |
+| [a-power-cut-waits-for-the-slowest-follower](a-power-cut-waits-for-the-slowest-follower.md) | After a power cut of all nodes, a sound majority waited until a slow follower had applied its log. Open after a split or a move |
+| [a-stalled-nodes-leads-pile-up](a-stalled-nodes-leads-pile-up.md) | A stall or a power cut left one node with all leads |
+| [full-cores-pass-for-slow-links](full-cores-pass-for-slow-links.md) | Leaders on full cores blamed their links, and handed over |
 | [window-under-test](window-under-test.md) | A backlog of large sleepers deposed its leaders, and what the wider window costs a hog's neighbours |
 | [readers-keep-large-values](readers-keep-large-values.md) | Open: reads of large values on many partitions take a node far past its memory |
 | [reused-memory-under-test](reused-memory-under-test.md) | Reused buffers, the collector and the free list under faults, floods and the race detector |

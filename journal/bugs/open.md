@@ -47,9 +47,7 @@ sentence of its line.
 - In a backlog, claims push the rows of signals out before their entry is applied. So a cold partition that is [far behind](../design/behind.md) can stall for 1 to 3 s after a split
 - A leader turns away a visitor whose code has not tried its blocked runs. So among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees those more slowly than in `c0b31c01`
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`
-- After a power cut of all nodes, a group [waits until its slowest follower has applied its log](a-power-cut-waits-for-the-slowest-follower.md). A fix would change the proof for old disks
-- A replica that is behind and has no leader [reads its unapplied log again at each campaign](a-power-cut-waits-for-the-slowest-follower.md)
-- A node whose disk stalls [hands all its leads to one peer](a-stalled-nodes-leads-pile-up.md). After a power cut, too, one node can win them all
+- After a power cut of all nodes, a group can still [wait for a follower that has not applied a split or a move](a-power-cut-waits-for-the-slowest-follower.md#open-a-split-or-a-move-that-the-laggard-has-not-applied)
 - A row of over 8 KiB is fetched only into the block cache, so the loop may read it again. On starved cores, [a backlog of large sleepers](window-under-test.md) can still depose leaders
 - Idle iterators [keep the large values that they have read](readers-keep-large-values.md) until a flush ends. With many partitions that takes a node far past its memory
 - Nothing paces a Go worker's code while no two pieces overlap. So a backlog of [commits that compute for under 10 ms](ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md#open-code-that-is-shorter-than-a-time-slice) can cost it its leases

@@ -8,6 +8,7 @@
 | [The log's files](log-files.md) | Our own log, in files that are written beforehand, with a manifest. That halves the time of a synced append. |
 | [Snapshots](snapshots.md) | A follower pulls a checkpoint's files beside Raft, and installs them by the code of a restart. |
 | [Log time](log-time.md) | Each entry carries two clocks: one that follows a majority, for timers, and one that never runs fast, for leases. Retention counts on a third, made from both. |
+| [After a power cut](after-a-power-cut.md) | A laggard reports without applying its log, leads that pile up are spread within seconds, and full cores do not pass for slow links. |
 | [Old and empty disks](old-disks.md) | A note in shared memory proves a disk current. Without it, a replica must hear from every peer before it votes. |
 | [Scrubbing](scrubbing.md) | Each replica reads its files daily. One that finds damage serves on until its leader is known to be whole. |
 | [Room for snapshots](room-for-snapshots.md) | No sound state is deleted for room. A damaged one makes way, and a replica that cannot mend moves to a spare node. |

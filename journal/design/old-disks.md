@@ -85,7 +85,7 @@ Deleting a folder that the group has left is no loss. The rule gains four parts.
 
 1. Roll calls and reports carry the newest committed table that their sender has heard of. The **roll** is the nodes of the newest of all, T.
    A newer table starts a new round. If T lacks C's member, C never resumes. So a wait for a dead node ends when that is replaced.
-2. A report counts only once its node has applied what it knew to be committed at its first answer in the round.
+2. A report counts only once its node has [found every table](#a-report-without-applying) in what it knew to be committed at its first answer in the round. It need not have applied any.
 3. Whoever has heard of a table ignores the members that it has removed, and their logs make no floor. The floor is at least T's own entry.
 4. If a voter of T may have deleted its folder, or C is T's only voter, the roll also has all nodes of the newest placement that C or any report
    knows, those that are leaving too, unless T has reached that placement. A node saves its layout before it deletes a folder. What
@@ -112,6 +112,46 @@ If it starts all the same, it has a history of its own, in terms that the group 
 its group's next table. So when it hears of a newer one, or from a member that a newer one added, it knows that it has strayed. It is then rebuilt, and its folder is kept for an operator.
 
 `olddisk_move_test.go` has a story for each part, and one of them fails when any part is taken out.
+
+## A report without applying
+
+Part 2 used to ask that the reporter had *applied* what it knew to be committed, which [can take minutes](../bugs/a-power-cut-waits-for-the-slowest-follower.md).
+The proof uses part 2 once, in "T is recent enough", and needs only this of it.
+
+**Claim.** Let R be intact, and have synced a table T″ before τ. Let T′ be the table before that. Then any report of R that counts carries T′ or a newer table, and every table that R reports is committed.
+
+R keeps an index, *searched* (`replica/tables.go`). Let *k* be the greater of that and its applied index. Unless R leads, it sends *k* in the field `applied` of a report.
+
+| step | why it holds | where to look |
+|---|---|---|
+| 1. R has synced a commit index at or above T′. | A leader proposes T″ only once it has applied T′. So the append that brings T″ says that T′ is committed, and one write has both. | `sendAppends`, `stage` |
+| 2. R's first report in the round has a commit index *c* at or above T′. | That report was made after τ, and R has forgotten nothing. A fenced replica reports no commit index, and is not intact. | `report` |
+| 3. A report counts only if its *k* is at least *c*. | The caller keeps *c* as `mustKnow`. A new process of R begins a new round. | `receiveReport`, `unheard` |
+| 4. Every entry up to *k* was applied or examined. | *searched* moves only from *k* to *k* + 1, and stops before a table that it cannot read. A start or a snapshot sets it to 0. | `findTables`, `start` |
+| 5. Each table among those was given to `hearOf` before *k* passed it. | Applying and examining both do so, with the entry's own position. A snapshot brings the newest table of what it replaces. | `applyMembers`, `findTables`, `loadState` |
+| 6. From then on R's newest table is no older than that one. | `hearOf` refuses a newer table only if it is void, and the newest goes back only if it is void, to the applied one. A void table is of an earlier era than R's applied entry. A table that R has yet to apply is of that era or a later one, so it is not void, and is newer than any that is. | `hearOf`, `dropVoidTable`, `compareTables` |
+| 7. So the report carries T′ or a newer one. | By 2 and 3, T′ lies at or below *k*. Then 4 to 6 apply, and *k* and the table are read in one turn of the loop. | `report` |
+| 8. An examined table is committed, and on R's disk. | The search ends at the lesser of the commit index and what is synced. Those are the conditions for applying a table. | `searchTables`, `mayApplyEntry` |
+
+If the intact voter is C itself, C has forgotten nothing, as before. A table that R finds has the same effects as one that it hears of from a peer, which was always possible before applying.
+
+**What else a caller takes from a report.** Each of these might have leaned on the old wait.
+
+| what | why it does not |
+|---|---|
+| The term, the last entry, the commit index and the lineage | They are of the log, and applying changes none. |
+| Incarnations in tables, for readmission | `hearOf` takes them up, at R and at the caller. |
+| `anew` | Applying only clears it. While it is set, the roll is longer. |
+| `applied`, for readmission and for [acceptance](#when-a-proven-folder-may-answer) | Both read it only from a leader, which still sends its applied index, or 0 until it is confirmed. |
+| *Lives*, for a refusal | They may rise sooner. A bound counts only if no peer has more, and a left-behind folder finds no table that its peers lack. |
+| The counter of the best log's holder, when homes are asked about a later leader | One that has applied less is lower. More messages then count as overtaking it, and the question is repeated until none does. |
+| The same counter, when `vouch --all` checks the clocks | This did lean on it. So `waitingGroup` now waits for applying by itself. |
+
+**Raft's own rule stays.** A member does not campaign while a committed table waits to be applied. Raft's look for one is answered from the search, by steps 4 and 5, and with "there is one" where much is unsearched.
+
+**Other releases.** No message has changed. A caller of an earlier release makes the comparison of step 3 too, so it gains from a new reporter. An earlier reporter sends its applied index, for which steps 4 to 7 hold as well, and is waited for as before.
+
+The mutants `search-passes-over-a-table` and `report-skips-the-search` break steps 5 and 4, and `laggard-stands-by-an-old-table` breaks Raft's rule.
 
 ## When a proven folder may answer
 

@@ -341,7 +341,7 @@ func TestPowerCutDoesNotBringBackTheWaitForARemovedNode(t *testing.T) {
 	})
 }
 
-// Node 3 has the new tables in its log, and is slow to apply them. The table that it reports is not its newest.
+// Node 3 has the new tables in its log, and is slow to find them. The table that it reports is not its newest.
 // A readmission would end the wait without that report.
 func TestReportCountsOnlyOnceItsNodeHasAppliedWhatItKnows(t *testing.T) {
 	g := newRollCallGroup(t, 1, 3)
