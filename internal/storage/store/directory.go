@@ -204,10 +204,15 @@ func (b *blockReader) read(file vfs.File, at block.Handle) ([]byte, error) {
 	if _, err := file.ReadAt(b.stored, int64(at.Offset)); err != nil {
 		return nil, err
 	}
-	if err := block.ValidateChecksum(shelfChecksum, b.stored, at); err != nil {
+	return b.open(b.stored, at)
+}
+
+// open checks a block as it is stored, and decompresses it.
+func (b *blockReader) open(stored []byte, at block.Handle) ([]byte, error) {
+	if err := block.ValidateChecksum(shelfChecksum, stored, at); err != nil {
 		return nil, err
 	}
-	data, compression := b.stored[:at.Length], block.CompressionIndicator(b.stored[at.Length])
+	data, compression := stored[:at.Length], block.CompressionIndicator(stored[at.Length])
 	if compression == block.NoCompressionIndicator {
 		return data, nil
 	}
