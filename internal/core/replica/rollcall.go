@@ -15,9 +15,9 @@ import (
 type report struct {
 	*replicapb.Report
 	mustKnow uint64
-	firstEnd  uint64 // the last index of its log at that first answer
-	heardAt   int64  // tick; once there is a claim, only reports that have saved it move this
-	unplaced  bool   // its process was not known to be the one at its node's address
+	firstEnd uint64 // the last index of its log at that first answer
+	heardAt  int64  // tick; once there is a claim, only reports that have saved it move this
+	unplaced bool   // its process was not known to be the one at its node's address
 }
 
 func (r *Replica) startRound() {
