@@ -3,8 +3,6 @@ package collector
 import (
 	"runtime/metrics"
 	"sync/atomic"
-
-	"keelson.dev/keelson/internal/node/resources"
 )
 
 const (
@@ -28,20 +26,21 @@ func MakeRoomWith(g Giver) { giver.Store(&g) }
 // room keeps the garbage's room, as far as the Giver can.
 type room struct{ wanted, asked int64 }
 
-func roomOf(memory resources.Memory) *room { return &room{wanted: int64(memory) / roomShare} }
-
 // follow is called once after each cycle.
 func (r *room) follow() {
-	give := giver.Load()
-	if give == nil || *give == nil || r.wanted == 0 {
-		return
+	if give := giver.Load(); give != nil && *give != nil && r.wanted > 0 {
+		r.ask(*give, roomLeft())
 	}
-	lack := r.wanted - roomLeft()
+}
+
+// ask asks for hardly more than can be given, so the cache grows again as soon as there is room.
+func (r *room) ask(give Giver, left int64) {
+	lack := r.wanted - left
 	if lack < 0 {
 		lack /= regrowCycles
 	}
 	if r.asked = max(r.asked+lack, 0); r.asked > 0 || lack < 0 {
-		r.asked = min(r.asked, (*give)(r.asked)+askStep)
+		r.asked = min(r.asked, give(r.asked)+askStep)
 	}
 }
 

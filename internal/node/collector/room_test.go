@@ -1,0 +1,34 @@
+package collector
+
+import "testing"
+
+func TestACacheGivesWayToABacklogAndGrowsAgain(t *testing.T) {
+	const mib, cache = 1 << 20, 100 << 20
+	r, given := room{wanted: shareOf(1024 * mib).room}, int64(0)
+	give := func(bytes int64) int64 {
+		given = min(bytes, cache)
+		return given
+	}
+	for _, c := range []struct{ leftBesideAll, cycles, least, most int64 }{
+		{300, 5, 0, 0}, {200, 1, 56, 56}, {200, 20, 56, 56}, {50, 100, 100, 100}, {300, 1, 70, 95}, {300, 15, 0, 0},
+	} {
+		for range c.cycles {
+			r.ask(give, c.leftBesideAll*mib+given)
+		}
+		if given < c.least*mib || given > c.most*mib {
+			t.Errorf("%+v: the cache does without %d MiB", c, given/mib)
+		}
+	}
+}
+
+func TestATightGoalLeavesTheRoomOnlyBelowALimit(t *testing.T) {
+	const live = 3 << 30
+	if percent := shareOf(0).tightPercent(live); percent != tightPercent {
+		t.Errorf("without a limit, the goal is %d%%", percent)
+	}
+	const small = 200 << 20
+	// The runtime may begin a cycle at 70% of the way to its goal.
+	if garbage := int64(shareOf(512<<20).tightPercent(small)) * (small + minGarbage) / 100 * 7 / 10; garbage < minGarbage {
+		t.Errorf("a small node has room for %d MiB", garbage>>20)
+	}
+}
