@@ -35,6 +35,8 @@ const (
 	// A backlog is remembered for backlogMemory, and for at least backlogEntries.
 	backlogMemory  = 500 * time.Millisecond
 	backlogEntries = 16
+	// While claims are held back it is remembered heldMemories times as long, which outlasts the window's patience.
+	heldMemories = 4
 	// A backlog that its takers could work off within drainTime is drained: for what they take, as little as leastIntake
 	// eighths are let in. One that is deeper may be meant to be, and gets deepIntake eighths.
 	drainTime               = 10 * time.Second
@@ -68,7 +70,7 @@ type intake struct {
 	takenAt time.Duration
 	// woken is how many woken runs the last look has found in a deep backlog.
 	woken int
-	// served is the time in which polls could have shown a backlog. It leaves out stalls, and the time for which claims are held back.
+	// served is the time in which polls could have shown a backlog. It leaves out stalls, and most of the time for which claims are held back.
 	// Otherwise each of those would end the pacing, and let in all that clients have.
 	served, reviewedAt time.Duration
 	// pacedUntil has the backlogs that are deep, by served.
@@ -136,9 +138,11 @@ func (l *leader) reviewIntake(b *batch, replies [][]byte, now time.Duration) {
 	in := &l.intake
 	// One stall must not pass for saturation.
 	in.delay += (min(now-b.proposedAt-l.pacer.quickest, 4*usualPacing.Delay) - in.delay) / pacerMemory
-	if len(l.held) == 0 {
-		in.served += min(now-in.reviewedAt, backlogMemory/backlogEntries)
+	passed := min(now-in.reviewedAt, backlogMemory/backlogEntries)
+	if len(l.held) > 0 {
+		passed /= heldMemories
 	}
+	in.served += passed
 	if in.reviewedAt = now; in.delay >= l.pacing.Delay {
 		l.creditTakers(b, replies, now)
 	}

@@ -120,3 +120,34 @@ func TestASaturatedPartitionDrainsOnlyABacklogThatWouldSoonBeGone(t *testing.T) 
 		t.Errorf("a deep queue: %d pushes for 100 pops", taken)
 	}
 }
+
+func TestAStallDoesNotLetInAllThatClientsHave(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.offer(func() { d.send(popMany(1)) }, d.commit)
+	for range 20 {
+		d.send(popMany(1))
+		d.slowEntry()
+	}
+	elsewhere := only(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "other"}}})
+	d.commit()
+	d.send(elsewhere)
+	d.advance()
+	d.now += 2 * time.Second
+	d.commit()
+	for range 1000 {
+		d.send(push())
+	}
+	if held, _ := d.p.Paced(); held < 900 {
+		t.Errorf("%d of 1,000 pushes are paced", held)
+	}
+	// A backlog that nobody takes from any more is forgotten.
+	for range 20 {
+		d.send(elsewhere)
+		d.slowEntry()
+	}
+	d.commit()
+	d.send(push())
+	held, _ := d.p.Paced()
+	want(t, "pushes that are paced in the end", held, 0)
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -44,6 +45,28 @@ func TestAScrubFindsAFlippedBitInATableOrABlobFile(t *testing.T) {
 	if len(found) != 2 {
 		t.Fatalf("only these kinds of file were checked: %v", found)
 	}
+}
+
+func TestCheckingATableMakesLittleGarbage(t *testing.T) {
+	s, err := Open(vfs.Default, t.TempDir(), Options{})
+	succeed(t, err)
+	defer s.Close()
+	for n := range 60_000 {
+		s.Put(numbered(n), noise(n, 100))
+	}
+	succeed(t, flush(s))
+	for _, part := range s.Parts() {
+		if info, err := os.Stat(part.Name); err == nil && filepath.Ext(part.Name) == tableSuffix && info.Size() > 1<<20 {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			succeed(t, VerifyAlone(vfs.Default, part.Name))
+			if runtime.ReadMemStats(&after); int64(after.TotalAlloc-before.TotalAlloc) > info.Size()/2 {
+				t.Errorf("it has allocated %d bytes for a file of %d", after.TotalAlloc-before.TotalAlloc, info.Size())
+			}
+			return
+		}
+	}
+	t.Error("there is no large table")
 }
 
 // haltingFS calls halt before each write to a manifest that begins at the end of its first block.

@@ -146,3 +146,59 @@ func TestALongCompactionSlowsFlushesAndStopsNone(t *testing.T) {
 		}
 	})
 }
+
+// slowSyncs takes time for each sync of a table.
+type slowSyncs struct{ vfs.FS }
+
+type slowSync struct{ vfs.File }
+
+func (fs slowSyncs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err == nil && strings.HasSuffix(name, tableSuffix) {
+		f = slowSync{f}
+	}
+	return f, err
+}
+
+func (f slowSync) Sync() error {
+	time.Sleep(maxFlushWait / 20)
+	return f.File.Sync()
+}
+
+// Fd keeps it from passing for a file in memory, whose syncs are never made side by side.
+func (slowSync) Fd() uintptr { return 0 }
+
+func (f slowSync) SyncData() error { return f.Sync() }
+
+func TestAFlushThatIsWaitedForSyncsItsFilesSideBySide(t *testing.T) {
+	t.Parallel()
+	const tables = 12
+	for _, waiter := range []string{"nobody", "its own store", "another store"} {
+		synctest.Test(t, func(t *testing.T) {
+			turns := NewTurns(1, 1)
+			s, err := Open(slowSyncs{vfs.NewMem()}, dir, Options{Turns: turns})
+			succeed(t, err)
+			defer s.Close()
+			for table := range byte(tables) {
+				s.Put([]byte{1 + table, 0, 0, 0}, noise(0, 10))
+			}
+			f, began := s.Freeze(), time.Now()
+			var other sync.WaitGroup
+			defer other.Wait()
+			switch waiter {
+			case "its own store":
+				s.Press()
+			case "another store":
+				other.Go(func() {
+					time.Sleep(time.Millisecond)
+					turns.awaitFlush()()
+				})
+			}
+			succeed(t, f.Write())
+			s.Finish(f)
+			if syncs := time.Since(began) / (maxFlushWait / 20); (syncs >= tables) != (waiter == "nobody") {
+				t.Errorf("with %s waiting, it took as long as %d syncs", waiter, syncs)
+			}
+		})
+	}
+}
