@@ -14,6 +14,7 @@ The parts keep no statistics. Every 10 ms they send the benchmark plain observat
 was acknowledged, at this time. It keeps 112 bytes for each booking, without pointers. Figures are computed after the audit,
 when it is known how each booking ended. Histograms in each worker would be cheaper, but a step can be begun by one worker
 and finished by another, and a run that is replayed would be counted twice.
+Eight or more workers [report less often](warm-workers.md#the-benchmarks-reports), unless the run may kill them.
 
 | figure | from | to |
 |---|---|---|

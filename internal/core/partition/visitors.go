@@ -18,8 +18,8 @@ import (
 const (
 	// crowdSize workers take up a burst, while more come by.
 	crowdSize = 8
-	// A crowd gets a new member every busyVisitorEvery, so that work spreads. If so many hold no run, it gets one only
-	// every idleVisitorEvery, so that new code still comes to the runs that are blocked.
+	// A crowd gets a new member every busyVisitorEvery, so that work spreads. If so many hold no run, and none is warm,
+	// it gets one only every idleVisitorEvery, so that new code still comes to the runs that are blocked.
 	busyVisitorEvery, idleVisitorEvery = time.Second, 30 * time.Second
 	// maxClaimsSeen bounds the search for a crew. One that is not found is left to the log.
 	maxClaimsSeen = 256
@@ -73,7 +73,7 @@ func (l *leader) countCrew(of crewName) (claiming, idle int) {
 // letsVisitorIn is for a crowd, of which so many are idle.
 func (l *leader) letsVisitorIn(crew crewName, idle int) bool {
 	now, every := l.host.Mono(), busyVisitorEvery
-	if idle >= crowdSize {
+	if idle >= crowdSize && now >= l.warmUntil {
 		every = idleVisitorEvery
 	}
 	if last, had := l.lastVisitor[crew]; had && now < last+every {

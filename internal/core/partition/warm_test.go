@@ -3,6 +3,8 @@ package partition_test
 import (
 	"testing"
 	"time"
+
+	"keelson.dev/keelson/api"
 )
 
 const hearty = 1 << 20
@@ -81,4 +83,12 @@ func TestWhatAClaimSaysOfWarmthIsSoonOld(t *testing.T) {
 	warm := d.warmClaimant("", 100, hearty)
 	d.pushJobs(1)
 	want(t, "runs of the worker that is warm now", warm.runs(), 1)
+}
+
+func TestACrowdThatIsIdleBesideAWarmWorkerHasAVisitorEachSecond(t *testing.T) {
+	d, _ := withIdleCrew(t, crowd, 2)
+	d.pass(time.Second)
+	d.warmClaimant("", 100, hearty)
+	d.commit()
+	d.wantAdmitted("the next second's visitor", &api.Renew{Crew: 1, Visit: true})
 }
