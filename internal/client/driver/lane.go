@@ -90,7 +90,7 @@ func (l *lane) beginAttempt(c *call, on *link) {
 	l.attempts++
 	c.wire.Tag = l.attempts<<laneBits | uint64(l.partition)
 	c.link, c.lane = on, l
-	c.swept, c.moved = false, false
+	c.swept, c.moved = 0, false
 	c.place.Store(math.MaxUint64)
 	c.sweepsLeft = int64((c.wait + c.patience) / sweepEvery)
 	l.pending[c.wire.Tag] = c
@@ -101,11 +101,14 @@ func (l *lane) endAttempt(tag uint64, a answer) bool {
 	l.mu.Lock()
 	c := l.pending[tag]
 	delete(l.pending, tag)
-	if c != nil && a.leader != 0 && !c.renews && (c.wait == 0 || !c.swept) {
+	if c != nil && a.leader != 0 && !c.renews && (c.wait == 0 || c.swept == 0) {
 		l.prompt++
 	}
 	if c != nil && a.index != 0 && c.wait == 0 && (l.servedOn == nil || c.place.Load() < l.served) {
 		l.served, l.servedOn = c.place.Load(), c.link
+	}
+	if c != nil && a.index != 0 && c.wait == 0 && !a.resent { // One that was resent has waited for a failover.
+		c.link.slowness.note(c.swept)
 	}
 	l.mu.Unlock()
 	if c != nil {
@@ -153,12 +156,12 @@ func (l *lane) sweep(sweeps int64) (prompt int, urgent bool) {
 		}
 		// An attempt behind one that has just been served stands in a line that moves. A copy would only lengthen that.
 		inLine := c.link == servedOn && c.place.Load() > served
-		if c.swept && !c.link.arriving && !inLine {
+		if c.swept > 0 && !c.link.arriving && !inLine {
 			c.sweepsLeft -= sweeps
 		}
-		c.swept = true
+		c.swept++
 		urgent = urgent || c.sweepsLeft < napSweeps
-		return c.sweepsLeft <= 0
+		return c.sweepsLeft+c.link.slowness.allowance <= 0
 	})
 	return prompt, urgent
 }

@@ -24,6 +24,8 @@ type link struct {
 	// version is that of the last layout that its node has sent.
 	version atomic.Uint64
 	trouble streak
+	// slowness lengthens the patience with it, and with its attempts.
+	slowness slowness
 	// worked is set by a success and cleared by a sweep, and retired once no more attempts are to begin on it.
 	worked, retired atomic.Bool
 	// refused is set from when its node has sent a direct call away until its next success.

@@ -52,7 +52,7 @@ func TestAnAnswerThatComesDuringASweepLeavesNoTrouble(t *testing.T) {
 		lane.beginAttempt(c, sound)
 		go func() { swept <- s.sweep(1) }()
 		for len(c.ended) == 0 {
-			lane.abortAttempts(func(c *call) bool { return c.swept })
+			lane.abortAttempts(func(c *call) bool { return c.swept > 0 })
 		}
 		sound.noteOutcome(lane, true)
 		if <-swept; sound.trouble.tick() > 0 {

@@ -73,6 +73,7 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 	for _, l := range s.links {
 		l.arriving = l.trickled.Swap(false) || l.conn.InSlowMessage()
 		l.pending, l.awaited, l.excused = false, false, l.arriving
+		l.slowness.sweep(s.now)
 		busy = busy || l.arriving
 	}
 	if !busy {
@@ -100,7 +101,7 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 		if l.excused {
 			l.trouble.end()
 		}
-		trouble := l.trouble.tick()
+		trouble := l.trouble.tick() - l.slowness.extra()
 		if l != s.main {
 			return trouble > nodePatience || routes.layout.Removed(l.node)
 		}
@@ -177,6 +178,7 @@ func (s *supervisor) replaceMain() {
 		next, err = s.dial(s.life, addrs)
 	}
 	if next != nil {
+		next.slowness.inherit(&old.slowness)
 		s.main = next
 		s.add(next)
 	} else if isBadToken(err) { // or else the Driver has been closed
@@ -194,6 +196,9 @@ func (s *supervisor) isProven(l *link) bool {
 // add takes a new link into use.
 func (s *supervisor) add(l *link) {
 	l.openedAt, l.workedAt, l.neededAt = s.now, s.now, s.now
+	if s.main != nil {
+		l.slowness.inherit(&s.main.slowness)
+	}
 	s.links = append(s.links, l)
 	s.adoptLayout(l.greeting.Layout)
 	s.publish()

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -54,11 +55,20 @@ func (s *step) isCleared() bool {
 		(s.kind != api.StepKind_STEP_KIND_CALL || s.cancellation() == nil && driver.Until(s.heardUntil) > 0)
 }
 
-// askHome asks whether the run is canceled, and leaves it if it was paused or terminated. It gives up once the lease may have ended.
+// askHome asks whether the run is canceled, and leaves it if it was paused or terminated.
+// A call that has a slot gives up once the lease may have ended. Any other would only have to ask again.
 func (s *step) askHome() {
-	r, sent := s.run, time.Now()
-	ctx, cancel := context.WithTimeout(r.ctx, r.lease.timeLeft())
+	r, sent := s.run, s.beforeRequest()
+	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
+	if s.calling {
+		go func() {
+			defer cancel()
+			for ctx.Err() == nil && r.lease.timeLeft() > 0 {
+				sleep(ctx, r.lease.timeLeft())
+			}
+		}()
+	}
 	question := &api.AwaitStep{Hold: r.Hold, Place: &s.place, Early: true} // That may be asked of a place that is not open.
 	reply, err := r.worker.Driver.Ask(ctx, &api.Query{Namespace: r.worker.Namespace, Kind: &api.Query_AwaitStep{AwaitStep: question}})
 	if err == nil {
@@ -68,14 +78,61 @@ func (s *step) askHome() {
 	}
 }
 
-// hear takes what home has answered at once. After an answer that came too late to be of use, the next holds four times as long.
-// Otherwise no call would ever begin over a slow link.
+// lifeAfter is how long home's word holds after so many answers in a row that came too late to be of use. Without that growth,
+// no call would ever begin over a slow link.
+func lifeAfter(lateAnswers uint8) time.Duration { return newsLife << (2 * lateAnswers) }
+
+// lateness is what the last answer to any of a lease's calls has shown. Without it, each call would find out for itself that its
+// home is slow, by questions that make it slower.
+type lateness struct {
+	// answers is the least count whose life that answer needed, and at is when it came.
+	answers uint8
+	at      time.Time
+}
+
+// latenessMemory is how long that stands for the present.
+const latenessMemory = renewEvery
+
+type sharedLateness struct{ last atomic.Pointer[lateness] }
+
+func (l *sharedLateness) get() uint8 {
+	if last := l.last.Load(); last != nil && driver.Since(last.at) < latenessMemory {
+		return last.answers
+	}
+	return 0
+}
+
+func (l *sharedLateness) set(answers uint8) {
+	if answers > 0 {
+		l.last.Store(&lateness{answers, time.Now()})
+	} else if l.last.Load() != nil {
+		l.last.Store(nil)
+	}
+}
+
+// beforeRequest gives the time for hear. Only the late answers that have come by then count for the request.
+func (s *step) beforeRequest() time.Time {
+	if s.kind == api.StepKind_STEP_KIND_CALL {
+		s.lateForOthers = s.run.lease.lateness.get()
+	}
+	return time.Now()
+}
+
+// hear takes what home has answered at once. The lateness of other calls excuses only the answer's time on its way.
 func (s *step) hear(outcome *api.StepOutcome, sent time.Time) {
 	s.run.noteNews(outcome)
-	s.heardUntil = sent.Add(newsLife << (2 * s.lateAnswers))
-	if driver.Since(sent) < newsLife {
-		s.lateAnswers = 0
-	} else if driver.Until(s.heardUntil) <= 0 {
-		s.lateAnswers = min(s.lateAnswers+1, maxLateAnswers)
+	if s.kind != api.StepKind_STEP_KIND_CALL {
+		return
+	}
+	took := driver.Since(sent)
+	s.heardUntil = sent.Add(max(lifeAfter(s.lateAnswers), min(lifeAfter(s.lateForOthers), took+newsLife)))
+	// However many answers a single stall holds up, they count as one.
+	var needed uint8
+	for needed < min(max(s.lateAnswers, s.lateForOthers)+1, maxLateAnswers) && took >= lifeAfter(needed) {
+		needed++
+	}
+	s.run.lease.lateness.set(needed)
+	if needed == 0 || needed > s.lateAnswers {
+		s.lateAnswers = needed
 	}
 }

@@ -52,6 +52,8 @@ type lease struct {
 	// renewed is closed and replaced at each renewal.
 	renewed atomic.Pointer[chan struct{}]
 
+	lateness sharedLateness
+
 	credit credit
 	runs   runCount
 	// runRate belongs to the worker's appetite.
@@ -214,8 +216,13 @@ func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, 
 	return result, err
 }
 
+// countOn may be told of renewals in any order.
 func (l *lease) countOn(until time.Time) {
-	l.liveUntil.Store(&until)
+	for known := l.liveUntil.Load(); known == nil || driver.Until(*known) < driver.Until(until); known = l.liveUntil.Load() {
+		if l.liveUntil.CompareAndSwap(known, &until) {
+			break
+		}
+	}
 	close(*l.renewed.Swap(new(make(chan struct{}))))
 }
 
@@ -240,10 +247,31 @@ func (l *lease) keepRenewing(canSpare func() bool) error {
 		if idle >= dozeAfter || idle > 0 && l.dozesByItself() {
 			l.askForDoze(renew)
 		}
-		if _, err := l.renew(l.ctx, renew); err != nil {
+		if err := l.renewOnTime(renew); err != nil {
 			return err
 		}
 	}
+}
+
+// maxRenewalsBeside bounds those that follow one which has no answer.
+const maxRenewalsBeside = 4
+
+// renewOnTime is renew, but a lease with runs does not wait for a late answer: it is renewed each second all the same.
+// However long they take, its renewals then reach the log a second apart.
+func (l *lease) renewOnTime(renew *api.Renew) error {
+	answered := make(chan struct{})
+	defer close(answered)
+	late := time.AfterFunc(renewEvery, l.contained(func() {
+		for sent := 0; sent < maxRenewalsBeside && !isClosed(answered); sleep(l.ctx, renewEvery) {
+			if !isClosed(l.runs.none()) {
+				sent++
+				go l.contained(func() { _, _ = l.renew(l.ctx, &api.Renew{Lease: l.id}) })() // keepRenewing will meet any error too.
+			}
+		}
+	}))
+	defer late.Stop()
+	_, err := l.renew(l.ctx, renew)
+	return err
 }
 
 // keepHalfAlive renews a split lease in the partition that owns slot, and starts a loop like itself for any other

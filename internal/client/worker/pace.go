@@ -46,6 +46,9 @@ type pace struct {
 	// line is served from its end, since those who have just come need not ask their home again. So it must often be empty.
 	line      []chan struct{}
 	measuring bool
+	// probedAt is when the last measurement began that no line had asked for. probing is set until that has ended.
+	probedAt time.Time
+	probing  bool
 	// behindFor is how long the measurements since code was last let in have taken.
 	behindFor time.Duration
 	// singles has the turns of the code that has begun singly since the last batch, and not returned.
@@ -78,10 +81,18 @@ func (p *pace) begin(stopped, stopping <-chan struct{}) (turn chan struct{}, ok 
 }
 
 // join gives nil if there is no need to wait.
+//
+// Code that returns within Go's time slice never overlaps, and so fills no batch: its backlog stands in Go's own queue, with the
+// renewals. So the delay is also measured while no line stands, and once that measurement is itself dangerously late, all code waits.
 func (p *pace) join() (admitted chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.recent < p.batch {
+	since := time.Since(p.probedAt)
+	if !p.measuring && since > maxSchedulingDelay {
+		p.measuring, p.probing, p.probedAt, since = true, true, time.Now(), 0
+		go p.measure()
+	}
+	if p.recent < p.batch && (!p.probing || since < dangerousDelay) {
 		p.running, p.recent = p.running+1, p.recent+1
 		return nil
 	}
@@ -142,7 +153,7 @@ func (p *pace) measure() {
 func (p *pace) noteDelay(delay time.Duration) (waiting bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.recent, p.behindFor = min(p.recent, p.running), p.behindFor+2*delay
+	p.recent, p.behindFor, p.probing = min(p.recent, p.running), p.behindFor+2*delay, false
 	if delay <= maxSchedulingDelay || delay <= dangerousDelay && p.behindFor >= slowBatchEvery {
 		p.recent, p.behindFor, p.singles = 0, 0, nil
 		p.batches.Add(1)

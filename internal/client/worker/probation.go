@@ -168,7 +168,7 @@ func (r *run) makeRoom(level api.ProbationTerms_Isolation) {
 func (r *run) tellOfProbation(news *api.Probation) {
 	news.Hold = r.Hold
 	impatience := time.AfterFunc(leaseTime, func() {
-		if !news.GetSurvived() {
+		if !news.GetSurvived() && r.Probation.Isolation != api.ProbationTerms_ISOLATION_NONE {
 			r.stop(r.handBack())
 		}
 		r.endProbation()

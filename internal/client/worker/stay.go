@@ -41,6 +41,8 @@ type cacheTime struct {
 	stays bool
 	// besideCode says that it is kept while the code of an abandoned attempt runs.
 	besideCode bool
+	// forRemote says that it is kept for a step in another partition, which may only be slow.
+	forRemote bool
 	// until is set when the waiting begins.
 	until time.Time
 }
@@ -54,7 +56,7 @@ func (s *step) cacheTimeFor(step *api.Step) cacheTime {
 	case step.Retry != nil:
 		return s.cacheTimeOver(step.Retry.AfterMs)
 	case wait == nil:
-		return cacheTime{length: remotePatience}
+		return cacheTime{length: remotePatience, forRemote: true}
 	}
 	ms := msUntil(wait.GetUntilMs())
 	if wait.ForMs != nil {
@@ -72,7 +74,7 @@ func (s *step) cacheTimeFor(step *api.Step) cacheTime {
 // cacheTimeOnResuming is for a step that an earlier activation has left open.
 func (s *step) cacheTimeOnResuming() cacheTime {
 	if s.open.Remote {
-		return cacheTime{length: remotePatience}
+		return cacheTime{length: remotePatience, forRemote: true}
 	}
 	return s.cacheTimeOver(msUntil(s.open.WakeAtMs))
 }
@@ -117,6 +119,22 @@ func (s *step) stay(action *steps.Action, left time.Duration) (outcome *api.Step
 	}
 	s.leaveIfStopping()
 	return outcome, refusal
+}
+
+// awaitRemote is await for a step in another partition. To let the run go would cost a yield, a claim and a replay, and in a cluster
+// that is behind, that would befall every run. So it stays much longer, as long as it keeps no other out and the worker does not stop.
+// It reports false if the run is to have only the usual patience.
+func (s *step) awaitRemote(action *steps.Action) (outcome *api.StepOutcome, refusal *api.Error, answered bool) {
+	r := s.run
+	left := time.Until(s.inMemory.until) + slowRemotePatience - remotePatience
+	if left <= 0 || !r.lease.credit.plenty() || r.mustStandDown() || isClosed(r.lease.split) {
+		return nil, nil, false
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	defer context.AfterFunc(r.worker.life, cancel)()
+	outcome, refusal = s.poll(ctx, action.Query, left)
+	return outcome, refusal, refusal == nil || ctx.Err() == nil
 }
 
 // stayBesideCode is await for the back-off after an attempt whose code is still running. That code may yet kill the worker,

@@ -67,14 +67,15 @@ func lineOf(cmd *api.Command) lineName {
 	return lineName(cmd.Id.Session)
 }
 
-// hasRoom bounds a line by how long its first request has waited. Clients' lines also get equal
+// hasRoom bounds a client's line by how long its first request has waited. A shared line is bounded so only once it is very long:
+// its requests are for work that has begun, and each would only come again. Clients' lines also get equal
 // shares of half the queue, which keeps the rest free for newcomers and the shared lines.
 // A queue that is full still has some room for the relay's batches, and beyond that for renewals.
 // A queue may hold as much as all of its node's queues have left. Past that, it takes about an entry from each namespace.
 func (q *queue) hasRoom(r *Request, now time.Duration, nodeLeft int) bool {
 	l, shares := q.lines[r.line], 2*len(q.lines)
 	switch {
-	case l != nil && now-l.requests[0].since > queueDelay:
+	case l != nil && now-l.requests[0].since > queueDelay && (!l.name.isShared() || l.hasHalfOfQueue()):
 		return false
 	case r.line == renewalsLine:
 		return q.len < queuedRequests+2*entryRequests && q.bytes < queuedBytes+6*api.MaxCommandBytes
@@ -90,6 +91,10 @@ func (q *queue) hasRoom(r *Request, now time.Duration, nodeLeft int) bool {
 		return false
 	}
 	return q.len < queuedRequests && q.bytes < queuedBytes
+}
+
+func (l *line) hasHalfOfQueue() bool {
+	return 2*len(l.requests) >= queuedRequests || 2*l.bytes >= queuedBytes
 }
 
 // memory is about what the queued requests take.

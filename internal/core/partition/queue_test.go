@@ -214,3 +214,14 @@ func TestSmallCommandsGoOnWhileALargeOneWaitsForAdmission(t *testing.T) {
 	want(t, "the large one is answered once admitted", d.answers[large] != nil, true)
 	want(t, "namespaces with heavy commands at the end", len(d.p.HeavyQueued()), 0)
 }
+
+func TestWorkThatHasBegunIsNotRefusedForItsDelay(t *testing.T) {
+	d := newDesk(t)
+	d.jam()
+	for range 2 {
+		for _, cmd := range []*api.Command{renewal(), finish()} {
+			want(t, "refused", d.overloaded(d.send(cmd)), false)
+		}
+		d.now += 2 * time.Second
+	}
+}

@@ -19,12 +19,15 @@ const (
 	leastSleep = 4 * maxSkew
 	// A monotonic clock may gain or lose one part in driftParts, which is twice what Linux will slew it by.
 	driftParts = 1000
+	// stallTime is the most that the steady clock gains while a leader does not run, or applies none of the entries that it has made.
+	// Nobody could renew a lease meanwhile. It is far above any healthy commit, and leaves a worker most of its lease.
+	stallTime = 500 * time.Millisecond
 )
 
 // Stamp is the time of an entry. Neither of its clocks ever goes back.
 type Stamp struct {
 	Time   int64 // Unix microseconds; jumps only to a time that a majority's clocks have reached
-	Steady int64 // microseconds; never advances faster than real time, so leases count on it
+	Steady int64 // microseconds; never advances faster than real time, and stands while a leader is stalled, so leases count on it
 	Lag    int64 // microseconds by which Time may yet jump to catch up; a delay must allow for it
 	// Ceiling is no earlier than the true time, even where Lag falls short. A fast clock can put it far ahead.
 	Ceiling int64
@@ -67,6 +70,10 @@ type clock struct {
 
 	// told is the latest time that this replica has stamped or told in its present term as leader.
 	told int64
+	// stalledFrom is the monotonic time from which the steady clock stands, unless the leader has served again by then.
+	stalledFrom int64
+	// toldSteady is the latest steady time of this term. The allowance for drift must not take a clock back that stands.
+	toldSteady int64
 
 	round clockRound
 	late  clockRound // the round before, for as long as neither has a majority
@@ -109,7 +116,7 @@ func (c *clock) takeOver(mono time.Duration, term uint64) {
 		// Numbers are about to leap by log time. If that was ahead, the vouch has waited for the clocks to pass it, and it must not run on meanwhile.
 		passed = min(passed, max(now+c.reached-c.last.time, 0))
 	}
-	c.told = 0
+	c.told, c.toldSteady, c.stalledFrom = 0, c.last.steady, now+stallTime.Microseconds()
 	c.offset.steady = c.last.steady + passed - now
 	c.offset.time = max(c.last.time+passed-now, c.reached)
 }
@@ -126,7 +133,28 @@ func (c *clock) age(now int64) {
 
 func mostDrift(elapsed int64) int64 { return (elapsed + driftParts - 1) / driftParts }
 
+// leaveOutStall takes the time for which the leader has been stalled out of the steady clock, for good.
+func (c *clock) leaveOutStall(now int64) {
+	if now > c.stalledFrom {
+		c.offset.steady -= now - c.stalledFrom
+		c.stalledFrom = now
+	}
+}
+
+// watchForStall ends each Advance. A leader serves if that has applied an entry, or if none is left to apply.
+func (r *Replica) watchForStall(appliedBefore position) {
+	if !r.leader.leading {
+		return
+	}
+	c, now := &r.clock, r.host.Mono().Microseconds()
+	c.leaveOutStall(now)
+	if from := now + (r.Rest() + stallTime).Microseconds(); r.applied != appliedBefore || r.applied.index >= r.leader.proposed || from < c.stalledFrom {
+		c.stalledFrom = from
+	}
+}
+
 func (c *clock) stamp(wall, now int64) stamp {
+	c.leaveOutStall(now)
 	c.age(now)
 	// The monotonic clock stands still while a machine sleeps, and the ceiling must not. So it follows a jump
 	// of the wall clock, until the next round. An error that the last round has outvoted is left out.
@@ -134,11 +162,12 @@ func (c *clock) stamp(wall, now int64) stamp {
 	jump := wall - now - c.own
 	ceiling = max(ceiling, min(wall, ceiling+jump))
 	c.told = max(c.told, c.last.time, now+c.offset.time)
+	c.toldSteady = max(c.toldSteady, now+c.offset.steady)
 	lag := c.lag()
 	if jump > 2*maxSkew { // Any of the readings may have been right before it, and be out of date now.
 		lag = max(lag, ceiling-c.told)
 	}
-	return stamp{time: c.told, steady: now + c.offset.steady, lag: lag, ceiling: ceiling}
+	return stamp{time: c.told, steady: c.toldSteady, lag: lag, ceiling: ceiling}
 }
 
 // lag is how far log time may trail the true time. If a bare majority's clocks
