@@ -25,7 +25,7 @@ func TestLeadersThatShareANodeKeepFewerRunsAtWorkTheSlowerTheirEntries(t *testin
 	}{
 		"too little company": {time.Millisecond, 3, underWay, underWay + runsPerClaim},
 		"a short delay":      {time.Second, 2, underWay, underWay + runsPerClaim},
-		"a long delay":       {20 * time.Millisecond, 2, testWindow / 4, testWindow/2 + runsPerClaim},
+		"a long delay":       {10 * time.Millisecond, 2, testWindow / 4, testWindow / 2},
 		"an endless delay":   {time.Millisecond, 2, testWindow / 8, testWindow/8 + runsPerClaim},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -54,14 +54,13 @@ func TestAWindowDoesNotNarrowForDelaysThatLeaveTimeToSpare(t *testing.T) {
 	want(t, "runs claimed", f.runs, 300)
 }
 
-func TestABacklogPassesANarrowWindowLessOften(t *testing.T) {
+func TestAClaimIsCutToFitANarrowWindow(t *testing.T) {
 	d := newWindowDesk(t)
 	d.narrowAfter(time.Millisecond, 2)
-	const limit = 40
-	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: forEver, claimLimit: limit}, 5*limit)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: forEver, claimLimit: 100}, 200)
 	d.saturate()
-	for began := d.now; d.now < began+12*deskWindow.BulkPatience; d.now += 100 * time.Millisecond {
-		d.slowRounds(1, f)
+	d.slowRounds(10, f)
+	if f.runs == 0 || f.runs > testWindow/2 {
+		t.Errorf("%d runs were claimed", f.runs)
 	}
-	want(t, "runs claimed", f.runs, 2*limit)
 }

@@ -355,3 +355,20 @@ func TestSlowCommitsDoNotCutWhatEachEntryMayTake(t *testing.T) {
 	f.turn()
 	want(t, "runs of the four entries that were in flight", f.runs, 4*testWindow)
 }
+
+func TestClaimsWhoseWaitIsOverTakeNoBacklogPastTheWindow(t *testing.T) {
+	d := newWindowDesk(t)
+	const limit = 2 * testWindow
+	w := deskWindow
+	w.BulkPatience, w.Memory = time.Hour, time.Hour
+	d.p.SetWindow(w)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: forEver, claimLimit: limit}, 8*limit)
+	d.saturate()
+	d.slowRounds(8, f)
+	before := f.runs
+	d.now += api.MaxWait
+	d.slowRounds(4, f)
+	if taken := f.runs - before; taken == 0 || taken > parkedClaims {
+		t.Errorf("%d claims have ended, and have taken %d runs", parkedClaims, taken)
+	}
+}
