@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"math"
 	"runtime"
 	"sync"
@@ -10,7 +11,7 @@ import (
 // A worker that gets a few answers at a time spends more on waking than on its steps. So leaders serve the warmest first, and work
 // gathers on few (partition/warm.go). That must stop before steps wait for each other here while other workers are idle. A worker
 // therefore asks for only a little more than it has lately had, for no more than takes a small share of its processors, and for
-// nothing once its outside calls slow down, as they do behind a pool of connections. journal/design/warm-workers.md has the numbers.
+// less once its outside calls slow down, as they do behind a pool of connections. journal/design/warm-workers.md has the numbers.
 
 const (
 	// warmthSince is the first format with Claim.warmth and Claim.appetite.
@@ -20,12 +21,13 @@ const (
 	// Rates are over about warmthMemory. The appetite of a lease is at most appetiteGrowth times its rate, and warmRuns to begin with.
 	warmthMemory   = 250 * time.Millisecond
 	appetiteGrowth = 1.5
-	// Calls are timed callsTimed at a time. If they take callSlowdown times as long as the quickest such batch, and slowCallSlack more,
-	// the worker is not warm for coolTime.
-	callsTimed    = 64
-	callSlowdown  = 2
-	slowCallSlack = 5 * time.Millisecond
-	coolTime      = 3 * time.Second
+	// Calls have slowed down if about the last recentCalls take callSlowdown times as long as the quickest batch of callsTimed did, and
+	// slowCallSlack more. The worker then asks for half of its runs at most, and that ceiling doubles in each ceilingDoubling.
+	recentCalls     = 8
+	callsTimed      = 64
+	callSlowdown    = 2
+	slowCallSlack   = 5 * time.Millisecond
+	ceilingDoubling = 5 * time.Second
 )
 
 // warmCores is how many cores a process with so many processors may use, and still ask for more runs. Beyond one core, answers come
@@ -46,6 +48,23 @@ func (r *runRate) add(runs int, now time.Time) float64 {
 	return r.perSecond
 }
 
+// callTimes watches how long calls take.
+type callTimes struct {
+	recent time.Duration
+	// The batch that is being timed has count calls, which took sum. quickest is the least mean of a batch, or 0 before the first.
+	count         int
+	sum, quickest time.Duration
+}
+
+func (c *callTimes) slowDownWith(took time.Duration) bool {
+	c.recent, c.sum, c.count = c.recent+(took-c.recent)/recentCalls, c.sum+took, c.count+1
+	if c.count == callsTimed {
+		mean := c.sum / callsTimed
+		c.count, c.sum, c.quickest = 0, 0, min(cmp.Or(c.quickest, mean), mean)
+	}
+	return c.quickest != 0 && c.recent > callSlowdown*c.quickest+slowCallSlack
+}
+
 // appetite decides what a worker's claims say of its warmth. It has no timer, and costs an idle worker nothing.
 type appetite struct {
 	// cpu is what the process has used, and cores how many it may.
@@ -55,14 +74,14 @@ type appetite struct {
 	// mu also guards the runRate of each lease.
 	mu   sync.Mutex
 	runs runRate
-	// growth is by how much the runs may grow, as of lookedAt, when the process had used cpuThen.
+	// growth is by how much its processors let the runs grow, as of lookedAt, when the process had used cpuThen.
 	growth   float64
 	lookedAt time.Time
 	cpuThen  time.Duration
-	// The batch that is being timed has so many calls, which took callTime. quickestBatch is 0 before the first has ended.
-	calls                   int
-	callTime, quickestBatch time.Duration
-	coolUntil               time.Time
+	calls    callTimes
+	// ceiling is the runs a second that it may ask for as of slowedAt, when its calls last slowed down, if ever.
+	ceiling  float64
+	slowedAt time.Time
 }
 
 func (a *appetite) init() { a.cpu, a.cores = processCPU, warmCores(runtime.GOMAXPROCS(0)) }
@@ -79,17 +98,9 @@ func (a *appetite) noteRuns(lease *runRate, runs int, now time.Time) {
 func (a *appetite) noteCall(began, now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.callTime += now.Sub(began)
-	if a.calls++; a.calls < callsTimed {
-		return
+	if a.calls.slowDownWith(now.Sub(began)) {
+		a.calls, a.ceiling, a.slowedAt = callTimes{}, a.runs.add(0, now)/2, now
 	}
-	switch mean := a.callTime / callsTimed; {
-	case a.quickestBatch == 0 || mean < a.quickestBatch || now.Before(a.coolUntil): // While it is cool, calls take what they must.
-		a.quickestBatch = mean
-	case mean > callSlowdown*a.quickestBatch+slowCallSlack:
-		a.quickestBatch, a.coolUntil = 0, now.Add(coolTime)
-	}
-	a.calls, a.callTime = 0, 0
 }
 
 // of gives the warmth and the appetite for a lease's next claim, or zeros.
@@ -97,7 +108,7 @@ func (a *appetite) of(lease *runRate, now time.Time) (warmth, runsPerSecond uint
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	rate := a.runs.add(0, now)
-	if rate < warmRuns || a.cores == 0 || now.Before(a.coolUntil) {
+	if rate < warmRuns || a.cores == 0 {
 		return 0, 0
 	}
 	if since := now.Sub(a.lookedAt); since >= warmthMemory {
@@ -105,7 +116,11 @@ func (a *appetite) of(lease *runRate, now time.Time) (warmth, runsPerSecond uint
 		a.growth = min(a.cores*float64(since)/float64(max(cpu-a.cpuThen, 1)), appetiteGrowth)
 		a.lookedAt, a.cpuThen = now, cpu
 	}
-	return uint32(rate), uint32(a.growth * max(lease.add(0, now), warmRuns))
+	growth := a.growth
+	if a.ceiling > 0 {
+		growth = min(growth, a.ceiling*math.Exp2(float64(now.Sub(a.slowedAt))/float64(ceilingDoubling))/rate)
+	}
+	return uint32(rate), uint32(growth * max(lease.add(0, now), warmRuns))
 }
 
 // warmth is for the lease's next claim. A node cannot tell how loaded the process is for which it works.

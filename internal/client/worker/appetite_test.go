@@ -58,16 +58,17 @@ func TestAWorkerAsksForWhatASmallShareOfItsProcessorsCanDo(t *testing.T) {
 	}
 }
 
-func TestAWorkerAsksForNothingOnceItsCallsWaitForEachOther(t *testing.T) {
+func TestAWorkerAsksForLessOnceItsCallsWaitForEachOther(t *testing.T) {
 	const pool = 500 // calls a second
-	d := newDiner(32, 200*time.Microsecond)
+	d, calls, slow := newDiner(32, 200*time.Microsecond), 0, 0
 	d.call = func(rate float64) time.Duration {
-		if rate > pool {
+		if calls++; rate > pool {
+			slow++
 			return 50 * time.Millisecond
 		}
 		return 10 * time.Millisecond
 	}
-	if highest, _ := d.dine(100); highest < pool || highest > 1.5*pool {
-		t.Errorf("it got up to %.0f runs a second, where its calls allow for %d", highest, pool)
+	if highest, last := d.dine(100); highest > 1.2*pool || last < pool/4 || slow > calls/100 {
+		t.Errorf("it got up to %.0f runs a second and %.0f in the end, where its calls allow for %d, and %d of %d were slow", highest, last, pool, slow, calls)
 	}
 }
