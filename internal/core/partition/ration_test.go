@@ -3,6 +3,8 @@ package partition
 import (
 	"testing"
 	"time"
+
+	"keelson.dev/keelson/internal/core/view"
 )
 
 // model is a partition whose entries take a fixed time, and more for each deadline. Half of what a
@@ -87,5 +89,28 @@ func TestStallsThatBeginWithAWaveDoNotStarveIt(t *testing.T) {
 	handled, _ := m.play(5*time.Second, true)
 	if share := float64(handled) * perDeadline.Seconds() / 5; share < 0.4 {
 		t.Fatalf("the wave got a share of %.2f", share)
+	}
+}
+
+func TestWhatWasUsualJustAfterARestartIsSoonForgotten(t *testing.T) {
+	m := &model{fixed: 200 * time.Millisecond}
+	m.play(3*time.Second, false)
+	m.fixed = 5 * time.Millisecond
+	m.play(3*time.Second, true)
+	if _, longest := m.play(time.Second, true); longest > 50*time.Millisecond {
+		t.Fatalf("the wave made an entry take %s", longest)
+	}
+}
+
+func TestClaimsThatWaitBehindAWavesReadsCutItsRation(t *testing.T) {
+	for attempts, cut := range []bool{true, false} { // A claim's own reads are not the fault of others.
+		l := &leader{ration: deadlineRation{extra: 1000, usual: 5 * time.Millisecond}}
+		for now := time.Second; now < 3*time.Second; now += 5 * time.Millisecond {
+			l.unfinished = fetching{{attempts: attempts, unfinishedAt: now - 100*time.Millisecond}}
+			l.reviewRation(&batch{proposedAt: now - 5*time.Millisecond}, &view.Applied{WaveInLine: true}, now)
+		}
+		if rows := l.ration.rows(); cut && rows > 2*minDeadlines || !cut && rows != 1000+minDeadlines {
+			t.Errorf("beside a claim with %d attempts, the ration has become %d", attempts, rows)
+		}
 	}
 }

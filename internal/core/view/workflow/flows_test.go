@@ -111,3 +111,32 @@ func TestRunsThatABacklogWokeComeAfterOthersButAreNotKeptOut(t *testing.T) {
 	}
 	want(t, "runs left for a claim with room", len(w.claim(api.MaxPage)), 300)
 }
+
+// The timers fire while no worker claims, as after a restart of everything.
+func TestAnEntrysClaimsTakeNoMoreOfAWaveThanItsRation(t *testing.T) {
+	const runs, inputBytes, ration = 100, 32 << 10, 8
+	c := newCluster(t)
+	w := c.worker(home, minute)
+	for i := range runs {
+		c.do(&api.Start{RunId: in(home, fmt.Sprint("wave", i)), Workflow: flow, Input: make([]byte, inputBytes)})
+		w.take().step("0", yielding(sleep(second)))
+	}
+	c.advance(2 * second)
+	c.entries(40)
+	w.claim(ration) // These were woken before the wave was known to be one.
+	c.do(&api.Start{RunId: in(home, "new"), Workflow: flow})
+	entry := &viewpb.Entry{DeadlineRows: ration}
+	for range 3 {
+		_, claim := c.prepare(w.claimCommand(api.MaxPage))
+		entry.Commands = append(entry.Commands, claim)
+	}
+	applied, taken := c.apply(home, entry), 0
+	for _, reply := range applied.Commands {
+		taken += len(c.decode(reply).Results[0].GetClaim().GetRuns())
+	}
+	if taken < 2 || taken > 1+ration {
+		t.Errorf("the claims took %d runs", taken)
+	}
+	c.wantStatus(in(home, "new"), api.RunStatus_RUN_STATUS_RUNNING)
+	want(t, "the leader hears that the ration was too small", applied.Behind && applied.WaveInLine, true)
+}
