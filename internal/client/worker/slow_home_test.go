@@ -62,7 +62,7 @@ func withSlowHome(t *testing.T, h *slowHome, maxRuns int, flow func(*Branch), te
 func (h *slowHome) serve(ctx context.Context, conn *transport.Conn) {
 	defer conn.Close()
 	_ = conn.Send(&api.Answer{Node: 1, Layout: &api.Layout{
-		Version: 1, Nodes: []*api.Node{{Id: 1, Addr: "home:1"}}, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}, {Slot: api.Slots}},
+		Version: 1, Nodes: []*api.Node{{Id: 1, Addr: "home:1"}}, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}, {Slot: api.Slots, SlotEnd: api.Slots + 1}},
 	}})
 	for messages, err := conn.Receive(); err == nil; messages, err = conn.Receive() {
 		for _, message := range messages {
