@@ -66,7 +66,7 @@ func (r *Replica) callRoll() {
 	if r.doubt != nil {
 		call.Round = r.doubt.round
 	}
-	if r.mustJoin() {
+	if r.mustJoin() && r.mayAskToJoin() {
 		call.Ticket = r.doubt.ticket
 	}
 	r.askForReadmission(call)
