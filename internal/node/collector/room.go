@@ -3,11 +3,15 @@ package collector
 import (
 	"runtime/metrics"
 	"sync/atomic"
+
+	"keelson.dev/keelson/internal/node/resources"
 )
 
 const (
 	// The heap should leave the memory divided by roomShare for garbage. The collector's cost is the inverse of that room.
 	roomShare = 4
+	// Even a small one should leave leastRoom, since the runtime may begin a cycle when 70% of that is used.
+	leastRoom = minGarbage * 3 / 2
 	// What has been given is taken back over about regrowCycles.
 	regrowCycles = 8
 	// askStep is more than a cache rounds off.
@@ -25,6 +29,13 @@ func MakeRoomWith(g Giver) { giver.Store(&g) }
 
 // room keeps the garbage's room, as far as the Giver can.
 type room struct{ wanted, asked int64 }
+
+func wantedRoom(memory resources.Memory) int64 {
+	if memory == 0 {
+		return 0
+	}
+	return max(int64(memory)/roomShare, leastRoom)
+}
 
 // follow is called once after each cycle.
 func (r *room) follow() {

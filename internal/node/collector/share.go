@@ -31,7 +31,7 @@ func shareOf(memory resources.Memory) share {
 	return share{
 		most:    int64(memory.ScaleSpare(max(memory.Scale(shareBytes), shareBytes))),
 		ceiling: int64(cmp.Or(memory, resources.StandardMemory)) * ceilingPercent / 100,
-		room:    int64(memory) / roomShare,
+		room:    wantedRoom(memory),
 	}
 }
 
