@@ -139,7 +139,7 @@ func (r *filterRows) addTo(b *pebble.Batch) (err error) {
 
 // followFilters is given every flush, before it is written.
 func (d *disk) followFilters(flush *Flush) (out filterRows, err error) {
-	for _, p := range flush.parts {
+	for _, p := range slices.Concat(flush.parts, flush.unwritten) {
 		switch f := d.filters.of[p.table].Load(); {
 		case f == nil:
 		case p.shape.hasSeries(): // Pebble lacks most of its keys.

@@ -359,3 +359,34 @@ func TestFiltersYieldTheirMemoryToTheCatalogs(t *testing.T) {
 	}
 	expectFiltered(t, s, scatteredID, ids, 25)
 }
+
+// Every signal asks a table that most clusters never write to.
+func TestATableThatIsOnlyReadGetsAFilterToo(t *testing.T) {
+	for _, rows := range []int{0, 3000} {
+		s := memory(t)
+		for n := range rows {
+			s.Put(numbered(-n-2), nil)
+		}
+		mustFlush(t, s)
+		const rounds, perRound = 4, 1000
+		vain := 0
+		for round := range rounds {
+			vain = s.table(numbered(0)).vainReads
+			for n := range perRound {
+				s.Get(numbered(round*perRound + n))
+			}
+			s.Put([]byte{2, 0, 0}, nil)
+			mustFlush(t, s)
+		}
+		if vain = s.tables[1].vainReads - vain; vain > perRound/20 {
+			t.Errorf("beside %d rows, %d of %d absent keys were looked for on disk", rows, vain, perRound)
+		}
+		s.Put(numbered(-1), nil)
+		mustFlush(t, s)
+		for n := range rows + 1 {
+			if _, ok := s.Get(numbered(-n - 1)); !ok {
+				t.Fatalf("row %d is hidden", n)
+			}
+		}
+	}
+}
