@@ -14,11 +14,13 @@ type Pacing struct {
 	Delay time.Duration
 	// A poll that leaves Backlog jobs or runs behind paces their intake for backlogMemory.
 	Backlog int
+	// One that also leaves Woken woken runs behind paces signals.
+	Woken int
 	// Each entry lets in Least commands, which cost less than the entry itself.
 	Least int
 }
 
-var usualPacing = Pacing{Delay: 10 * time.Millisecond, Backlog: 256, Least: 16}
+var usualPacing = Pacing{Delay: 10 * time.Millisecond, Backlog: 256, Woken: 1024, Least: 16}
 
 // SetPacing is for the simulator, whose loads would not reach the usual one.
 func (p *Partition) SetPacing(pacing Pacing) { p.pacing = pacing }
@@ -158,7 +160,7 @@ func (l *leader) reviewIntake(b *batch, replies [][]byte, now time.Duration) {
 			steps++
 		}
 	}
-	in.signals.credit += l.creditFor(steps/stepsPerSignal, in.woken)
+	in.signals.credit += in.creditFor(steps/stepsPerSignal, in.woken, l.pacing.Woken)
 	l.reviewGate(&in.signals, open || l.timeToSpare, now)
 }
 
@@ -184,7 +186,7 @@ func (l *leader) creditTakers(b *batch, replies [][]byte, now time.Duration) {
 		}
 		if looks[at].paced {
 			in.taken += float64(r.limit)
-			in.work.credit += l.creditFor(r.limit, looks[at].depth)
+			in.work.credit += in.creditFor(r.limit, looks[at].depth, l.pacing.Backlog)
 		}
 	}
 }
@@ -198,20 +200,20 @@ func (l *leader) noteBacklog(poll *api.Command, depth int) {
 	for _, name := range sourcesOf(poll) {
 		in.pacedUntil[name] = in.served + backlogMemory
 	}
-	if in.woken = l.views.CountWoken(poll); in.woken >= l.pacing.Backlog {
+	if in.woken = l.views.CountWoken(poll); in.woken >= l.pacing.Woken {
 		in.pacedUntil[backlogName{namespace: poll.Namespace}] = in.served + backlogMemory
 	}
 }
 
-// creditFor is what may be let in for so much that was taken from a backlog of that depth.
-func (l *leader) creditFor(taken, depth int) int {
+// creditFor is what may be let in for so much that was taken from a backlog of that depth, which is to be drained down to goal.
+func (in *intake) creditFor(taken, depth, goal int) int {
 	switch {
-	case depth <= l.pacing.Backlog:
+	case depth <= goal:
 		return taken
-	case float64(depth) > l.intake.taken*drainTime.Seconds():
+	case float64(depth) > in.taken*drainTime.Seconds():
 		return (taken*deepIntake + 7) / 8
 	}
-	return max(taken*l.pacing.Backlog/depth, taken*leastIntake/8)
+	return max(taken*goal/depth, taken*leastIntake/8)
 }
 
 // refuseAsOverloaded tells the client whether the leader is only busy. One that is cut off has a full queue too.

@@ -85,7 +85,8 @@ func TestSignalsDoNotCrowdOutTheStepsOfTheRunsThatTheyHaveWoken(t *testing.T) {
 // A signal that is held may lose to its run's timer, so nothing else is a reason to hold one.
 func TestSignalsPassOtherBacklogsAndALeaderWithTimeToSpare(t *testing.T) {
 	for name, prepare := range map[string]func(*fleet){
-		"new runs": func(*fleet) {},
+		"new runs":                 func(*fleet) {},
+		"a few hundred woken runs": func(f *fleet) { f.wakeAll(900) },
 		"time to spare": func(f *fleet) {
 			f.wakeAll(deepLine)
 			f.d.p.SetTimeToSpare(true)

@@ -14,7 +14,8 @@ func pacingOf(seed uint64) *partition.Pacing {
 	if random.IntN(2) == 0 {
 		return nil
 	}
-	return &partition.Pacing{Delay: time.Duration(of(0, 0, 1)) * time.Millisecond, Backlog: of(0, 1, 1, 2), Least: 1}
+	delay, backlog := time.Duration(of(0, 0, 1))*time.Millisecond, of(0, 1, 1, 2)
+	return &partition.Pacing{Delay: delay, Backlog: backlog, Woken: backlog, Least: 1}
 }
 
 func (h *hosted) countPaced() {
