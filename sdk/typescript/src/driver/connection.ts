@@ -38,6 +38,8 @@ interface Attempt {
   /** It has none while it waits for a main link. */
   link: Link | undefined;
   ageMs: number;
+  /** Counts the sweeps that have found it, also those in which it has not aged. One may be chance, however prompt it is. */
+  swept: number;
   resolve(outcome: Answered | Unanswered): void;
   /** Stops listening to the caller's signal. */
   forget(): void;
@@ -139,7 +141,7 @@ export class Connection implements Owner {
   attempt(call: Sendable, signal?: Abort): Promise<Answered | Unanswered> {
     return new Promise((resolve) => {
       const tag = ++this.#lastTag;
-      const attempt: Attempt = { call, link: this.#choose(call), ageMs: 0, resolve, forget: ignore };
+      const attempt: Attempt = { call, link: this.#choose(call), ageMs: 0, swept: 0, resolve, forget: ignore };
       this.#attempts.set(tag, attempt);
       attempt.link?.send(tag, call);
       if (signal) attempt.forget = onAbort(signal, () => this.#cut(tag));
@@ -185,6 +187,8 @@ export class Connection implements Owner {
     if (answer.index && call.waitMs === 0 && tag < (this.#served.get(call.partition)?.tag ?? Infinity)) {
       this.#served.set(call.partition, { tag, link });
     }
+    // One that was resent has waited for a failover.
+    if (answer.index && call.waitMs === 0 && !answer.resent) link.slowness.note((attempt.swept - 1) * SWEEP_MS);
     const code = reply.error?.code;
     if (code === Code.UNAVAILABLE && !reply.error?.clocksDisagree) {
       this.#noteFailure(call, link);
@@ -255,6 +259,7 @@ export class Connection implements Owner {
       const { call, link } = attempt;
       if (!link) continue;
       busy.add(link);
+      attempt.swept++;
       if (this.#arriving.has(link)) continue;
       if (call.excusesLink && !link.unsent.has(tag)) excused.add(link);
       // A node that is cut off takes seconds to refuse, so waiting counts.
@@ -262,7 +267,8 @@ export class Connection implements Owner {
       // An attempt behind one that has just been served stands in a line that moves. A copy would only lengthen that.
       const served = this.#served.get(call.partition);
       if (served?.link === link && served.tag < tag) continue;
-      if (link.unsent.has(tag) || (attempt.ageMs += SWEEP_MS) < call.waitMs + call.patienceMs + SWEEP_MS) continue;
+      const patienceMs = call.waitMs + call.patienceMs + link.slowness.allowanceMs;
+      if (link.unsent.has(tag) || (attempt.ageMs += SWEEP_MS) < patienceMs + SWEEP_MS) continue;
       this.#end(tag, attempt, "timed out");
       this.#noteFailure(call, link);
     }

@@ -11,6 +11,7 @@ import { fromBinary } from "../protobuf.js";
 import { YoungMap } from "../young.js";
 import { frameCalls, FrameReader, SLOW_PING, type Call } from "./frames.js";
 import { lookupSilentLast, noteSilence } from "./names.js";
+import { Slowness } from "./slowness.js";
 
 const CALLS_PATH = "/keelson.v1/calls";
 const PROTOCOL = "keelson/1";
@@ -103,6 +104,8 @@ export class Link {
   isForLeases = false;
   /** For how long nothing has worked through it. */
   troubleMs?: number;
+  /** Lengthens the patience with it, and with its attempts. */
+  readonly slowness = new Slowness();
   /** Its node has sent a direct call away since its last success, and so may be cut off. */
   refused = false;
   /** When it was taken into use, last worked, and was last worth having, as `Links` counts time. */

@@ -166,11 +166,12 @@ export class Links {
   sweep(busy: Set<Link>, excused: Set<Link>, partitionStuck: boolean): void {
     this.#nowMs += SWEEP_MS;
     for (const link of this.#all) {
+      link.slowness.sweep(this.#nowMs);
       if (excused.has(link)) {
         link.troubleMs = undefined;
         continue;
       }
-      const troubleMs = link.troubleMs === undefined ? 0 : (link.troubleMs += SWEEP_MS);
+      const troubleMs = link.troubleMs === undefined ? 0 : (link.troubleMs += SWEEP_MS) - link.slowness.allowanceMs;
       if (link !== this.main) {
         if (troubleMs > NODE_PATIENCE_MS) this.#drop(link);
         else if (this.byNode.get(link.node) !== link && link !== this.forLeases && !busy.has(link)) (link.close(), this.#all.delete(link));
@@ -202,6 +203,7 @@ export class Links {
 
   #add(link: Link): void {
     link.openedMs = link.workedMs = link.neededMs = this.#nowMs;
+    link.slowness.inherit(this.main?.slowness);
     this.#all.add(link);
     if (link.isForLeases) this.forLeases = link;
     else this.byNode.set(link.node, link); // An older link to that node is thereby drained.
@@ -263,6 +265,7 @@ export class Links {
         if (owner.life.aborted) return outcome.close();
         this.#replacing = false;
         this.barred = undefined;
+        if (!this.#all.has(outcome)) outcome.slowness.inherit(old.slowness);
         this.main = outcome;
         this.#drop(old);
         if (!this.#all.has(outcome)) this.#add(outcome);

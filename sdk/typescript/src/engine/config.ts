@@ -13,6 +13,8 @@ import type { Step } from "./step.js";
 /** How long the runs of a dead or frozen worker stay with it. */
 export const LEASE_MS = 3000;
 export const RENEW_EVERY_MS = 1000;
+/** Bounds the renewals that follow one which has no answer. */
+export const MAX_RENEWALS_BESIDE = 4;
 /** A lease that has had no run for so many renewals dozes, and is renewed only as often as its claims end. */
 export const DOZE_AFTER = 5;
 /** From this format on, a lease dozes whenever it has no run, and the claim that rouses it renews it. */
@@ -45,6 +47,8 @@ export const MAX_STALLED_PER_PLACE = 4;
 export const SHORT_WAIT_MS = 250;
 /** How long a run stays in memory for a step in another partition. */
 export const REMOTE_PATIENCE_MS = 1000;
+/** How long it stays if there is room to spare. */
+export const SLOW_REMOTE_PATIENCE_MS = 10_000;
 /** How long it stays for home to hear that a visit has closed. It is long, since the attempt's record would be lost with the run. */
 export const VISIT_PATIENCE_MS = 10_000;
 /** How long after its last attempt a step goes to its site without asking whether it is open there. */

@@ -21,6 +21,7 @@ import {
   LEASE_MS,
   LEASE_SLACK_MS,
   MAX_EXTRA_CLAIMS,
+  MAX_RENEWALS_BESIDE,
   MAX_STALLED_PER_PLACE,
   OPENED_CALLS_SINCE,
   PARKED_CLAIMS,
@@ -35,6 +36,7 @@ import {
 import { Execution, HAND_BACK, troubleOf, type Exit } from "./execution.js";
 import { FirstReads } from "./prefetch.js";
 import { Probation } from "./probation.js";
+import { Lateness } from "./word.js";
 
 type Renewal = Partial<Omit<Renew, "$typeName" | "$unknown">>;
 
@@ -83,6 +85,7 @@ export function awaitingUpgrade({ message }: Refusal): Exit {
 export class Lease {
   /** Rings at each renewal, and at the end. */
   readonly changed = new Bell();
+  readonly lateness = new Lateness();
   readonly #life = new AbortController();
   /** Aborts, with the reason, once the lease claims no more. That may be "split", "spare" or "empty". */
   readonly #claiming = childOf(this.#life.signal);
@@ -247,7 +250,7 @@ export class Lease {
       const dozes = this.#idle >= DOZE_AFTER || (this.#idle > 0 && this.#granted && !this.#mayBeClaiming);
       this.#calledSpare = this.#idle > 0 && !busy && !this.claiming.aborted && this.canSpare();
       [this.#claimed, this.#mayBeClaiming] = [0, false];
-      await this.#renew({ spare: this.#calledSpare, ...(dozes ? this.#doze : {}) }, signal);
+      await this.#renewOnTime({ spare: this.#calledSpare, ...(dozes ? this.#doze : {}) }, signal);
       this.#updateRenewer();
       const wasBlocked = leaseClock() < this.#relayedMs + LEASE_MS;
       for (const run of this.#runs.keys()) {
@@ -310,13 +313,26 @@ export class Lease {
     return MAX_WAIT_MS - ((Date.now() - lagMs + Math.floor((MAX_WAIT_MS * this.#slot) / SLOTS)) % MAX_WAIT_MS);
   }
 
+  /**
+   * A lease with runs does not wait for a late answer: it is renewed each second all the same. However long they take, its renewals then
+   * reach the log a second apart.
+   */
+  async #renewOnTime(rest: Renewal, signal: AbortSignal): Promise<void> {
+    let sent = 0;
+    const late = setInterval(() => {
+      if (this.#runs.size > 0 && sent++ < MAX_RENEWALS_BESIDE) this.#renew({}, signal).catch(ignore); // The loop will meet any error too.
+    }, RENEW_EVERY_MS).unref();
+    await this.#renew(rest, signal).finally(() => clearInterval(late));
+  }
+
   async #renew(rest: Renewal, signal: AbortSignal): Promise<RenewResult> {
     const [sent, blocked] = [leaseClock(), blockedMs()];
     const result = await this.#tellAll({ ...rest, leaseMs: BigInt(LEASE_MS) }, signal);
     if (!result.lease) throw "spare";
-    this.#sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
+    const sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
+    this.#sureUntil = Math.max(this.#sureUntil, sureUntil);
     this.#isSlow = leaseClock() - sent - (blockedMs() - blocked) > RENEW_EVERY_MS;
-    if (result.endsMs) this.#granted = { sureUntil: this.#sureUntil, endsMs: result.endsMs };
+    if (result.endsMs) this.#granted = { sureUntil, endsMs: result.endsMs };
     this.changed.ring();
     return result;
   }

@@ -160,7 +160,7 @@ export class Probation {
     const { run } = this;
     if (run.stopped) return;
     const impatience = setTimeout(() => {
-      if (stage.case !== "survived") run.stop(HAND_BACK);
+      if (stage.case !== "survived" && this.terms.isolation !== Level.NONE) run.stop(HAND_BACK);
       this.end();
     }, LEASE_MS).unref();
     try {
