@@ -10,13 +10,15 @@ import (
 // A Window suits a leader that has a core of its own. A hundred leaders on three nodes would have a hundred of them, and their
 // steps would wait for seconds: not in a leader's queue, but for a core, at each hop of each entry in flight.
 //
-// So where a leader has company, its window narrows in proportion as its entries are slow, and their steps take room in it.
-// All of a node's leaders wait for the same cores, so their windows narrow alike, and bound the node's work without a word
-// between them. A busy partition is cut before a quiet one. journal/design/crowded-nodes.md has the measurements.
+// So where a leader has company and the cores are full, its window narrows in proportion as its entries are slow, and their steps take
+// room in it. All of a node's leaders wait for the same cores, so their windows narrow alike, and bound the node's work without
+// a word between them. A busy partition is cut before a quiet one. journal/design/crowded-nodes.md has the measurements.
 
 const (
 	// A window narrows to no less than one part in narrowest.
 	narrowest = 8
+	// The more company, the less each leader has to do, and the sooner its window narrows: up to soonest times.
+	soonest = 4
 	// delayMemory is about how long the delay of entries is averaged over. They are few when it matters.
 	delayMemory = 200 * time.Millisecond
 )
@@ -35,6 +37,9 @@ func (p *Partition) HasCompany() bool {
 	return p.window.Company > 0 && p.nodeReplicas >= p.window.Company
 }
 
+// SetCoresToSpare says that the node's cores are not full. A leader whose own loop is then has the usual window.
+func (p *Partition) SetCoresToSpare(spare bool) { p.coresToSpare = spare }
+
 // reviewDelay is for an entry that has just been applied. One stall must not pass for overload, so the delay rises by steps.
 func (l *leader) reviewDelay(b *batch, now time.Duration) {
 	delay := min(now-b.proposedAt-l.pacer.quickest, 2*max(l.entryDelay, l.window.NarrowsAfter))
@@ -44,10 +49,11 @@ func (l *leader) reviewDelay(b *batch, now time.Duration) {
 
 // narrowing is by how many times the window is smaller than its usual size.
 func (l *leader) narrowing() float64 {
-	if !l.HasCompany() || l.timeToSpare {
+	if !l.HasCompany() || l.coresToSpare {
 		return 1
 	}
-	return min(max(float64(l.entryDelay)/float64(l.window.NarrowsAfter), 1), narrowest)
+	sooner := min(float64(l.nodeReplicas)/float64(l.window.Company), soonest)
+	return min(max(sooner*float64(l.entryDelay)/float64(l.window.NarrowsAfter), 1), narrowest)
 }
 
 // addInFlight counts the steps of the entries in flight, and the runs that their claims should take.

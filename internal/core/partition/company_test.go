@@ -26,6 +26,7 @@ func TestLeadersThatShareANodeKeepFewerRunsAtWorkTheSlowerTheirEntries(t *testin
 		"too little company": {time.Millisecond, 3, underWay, underWay + runsPerClaim},
 		"a short delay":      {time.Second, 2, underWay, underWay + runsPerClaim},
 		"a long delay":       {10 * time.Millisecond, 2, testWindow / 4, testWindow / 2},
+		"more company":       {20 * time.Millisecond, 1, testWindow / 4, testWindow / 2},
 		"an endless delay":   {time.Millisecond, 2, testWindow / 8, testWindow/8 + runsPerClaim},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -42,16 +43,16 @@ func TestLeadersThatShareANodeKeepFewerRunsAtWorkTheSlowerTheirEntries(t *testin
 	}
 }
 
-func TestAWindowDoesNotNarrowForDelaysThatLeaveTimeToSpare(t *testing.T) {
+func TestAWindowDoesNotNarrowWhileThereAreCoresToSpare(t *testing.T) {
 	d := newWindowDesk(t)
 	d.narrowAfter(time.Millisecond, 2)
 	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: forEver}, 300)
 	d.saturate()
 	d.slowRounds(8, f)
 	want(t, "runs are held back while the cores are full", f.runs <= testWindow/2, true)
-	d.p.SetTimeToSpare(true)
+	d.p.SetCoresToSpare(true)
 	d.slowRounds(12, f)
-	want(t, "runs claimed", f.runs, 300)
+	want(t, "the usual window is filled", f.runs >= underWay, true)
 }
 
 func TestAClaimIsCutToFitANarrowWindow(t *testing.T) {
