@@ -775,6 +775,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-power-cut-waits-for-the-slowest-follower](a-power-cut-waits-for-the-slowest-follower.md) | After a power cut of all nodes, a sound majority waited until a slow follower had applied its log. Open after a split or a move |
 | [a-stalled-nodes-leads-pile-up](a-stalled-nodes-leads-pile-up.md) | A stall or a power cut left one node with all leads |
 | [full-cores-pass-for-slow-links](full-cores-pass-for-slow-links.md) | Leaders on full cores blamed their links, and handed over |
+| [recomputing-panics-at-a-missing-blob-file](recomputing-panics-at-a-missing-blob-file.md) | A replica that lacked a blob file could panic as it opened |
 | [window-under-test](window-under-test.md) | A backlog of large sleepers deposed its leaders, and what the wider window costs a hog's neighbours |
 | [readers-keep-large-values](readers-keep-large-values.md) | Open: reads of large values on many partitions take a node far past its memory |
 | [reused-memory-under-test](reused-memory-under-test.md) | Reused buffers, the collector and the free list under faults, floods and the race detector |

@@ -31,6 +31,9 @@ func CanRecompute(fs vfs.FS, dir string, files *FileCache) bool {
 		return false
 	}
 	defer d.db.Close()
+	if d.findBlobFiles() != nil { // Pebble would panic at a read of one that is missing.
+		return false
+	}
 	nothing := func(_, _ []byte) error { return nil }
 	if !IsDamage(d.eachRow(ownSpan.Start, ownSpan.End, nothing)) {
 		// A file also keeps values that have been replaced. But if it has other tables' rows, the damage may be in one of those.

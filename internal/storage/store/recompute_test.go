@@ -217,3 +217,18 @@ func TestADamagedListOfPurgesDoesNotPassForEmpty(t *testing.T) {
 		t.Error("the list is in no blob file")
 	}
 }
+
+func TestAStoreThatLacksABlobFileIsNotRecomputed(t *testing.T) {
+	intact, _ := withOwnRows(t, 0)
+	names, err := intact.List(dir)
+	succeed(t, err)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, blobSuffix) }) {
+		fs := vfs.NewMem()
+		_, err := vfs.Clone(intact, fs, dir, dir)
+		succeed(t, err)
+		succeed(t, fs.Remove(fs.PathJoin(dir, name)))
+		if CanRecompute(fs, dir, nil) {
+			t.Errorf("it can be recomputed without %s", name)
+		}
+	}
+}
