@@ -121,6 +121,25 @@ func TestTheOtherFollowerExecutesOnceTheCheckerIsGoneOrFarBehind(t *testing.T) {
 	}
 }
 
+func TestNobodyGetsRowsWhileAllFollowersAreFarBehind(t *testing.T) {
+	g, leader, stop := checkedGroup(t, 1, 3, func(cfg *replica.Config) { cfg.FlushBytes, cfg.KeepLogBytes = 16<<10, 4<<20 })
+	hold := func(held bool) {
+		for _, id := range g.others(leader) {
+			g.procs[id].holdFlushes = held
+		}
+	}
+	hold(true)
+	g.Run(1500 * time.Millisecond)
+	given, written := g.status(leader).Rows.Given, len(g.history)
+	g.Run(500 * time.Millisecond)
+	if now := g.status(leader).Rows.Given; now > given || len(g.history) == written {
+		t.Errorf("it has given %d stretches of %d entries", now-given, len(g.history)-written)
+	}
+	hold(false)
+	stop()
+	g.settle()
+}
+
 // A node that checked all groups but its own would have five times the work of one that took all their rows.
 func TestTheCheckerIsOnTheNodeAfterTheLeadersWhoeverAskedFirst(t *testing.T) {
 	for first := range uint32(2) {
