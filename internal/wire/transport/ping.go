@@ -44,11 +44,17 @@ func (c *Conn) ping() {
 	}
 	c.sent = false
 	c.putOffPing()
-	c.mu.Unlock()
-	if idle {
-		_, err := c.socket.Write(signal)
-		c.write(c.release(nil, err), 0)
+	if !idle {
+		if len(c.out) > 0 { // Whoever is to write it may wait long for a processor, and the peer would take that for silence.
+			c.writeNow()
+		} else {
+			c.mu.Unlock()
+		}
+		return
 	}
+	c.mu.Unlock()
+	_, err := c.socket.Write(signal)
+	c.write(c.release(nil, err), 0)
 }
 
 // nextDeadline sets the next read deadline, and reports whether the silence so far is excused by a rest.

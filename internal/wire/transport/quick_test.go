@@ -138,3 +138,17 @@ func TestASideThatSaysMuchInFewBatchesIsBusyToo(t *testing.T) {
 		}
 	})
 }
+
+// On a busy node, the goroutine that owes a Flush may wait long for a processor.
+func TestASideWhoseWriterIsHeldUpIsNotSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, broken := newQuickPair(t, nil)
+		if _, err := p.acceptor.Queue(blob("answer")); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * quickPatience)
+		if len(broken) > 0 || p.acceptor.Queued() > 0 {
+			t.Error("the answer still waits, and has kept the pings back")
+		}
+	})
+}

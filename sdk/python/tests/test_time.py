@@ -108,6 +108,24 @@ async def test_patience_is_bounded_for_a_worker_and_ends_after_a_calm_minute():
     assert (ticks_to_leave(worker), ticks_to_leave(calm)) == (16, 4)
 
 
+async def test_a_worker_leaves_a_silent_node_early_only_for_one_that_answers():
+    async def ticks_to_leave(another_answers_at):
+        link, answers = Link("a:1", 4), asyncio.Event()
+        link.bound_silence(6, 16)
+        link.await_another = answers.wait
+        for ticks in range(1000):
+            link._tick()
+            link._timer.cancel()
+            if link.ended:
+                return ticks
+            if ticks == another_answers_at:
+                answers.set()
+            await asyncio.sleep(0)
+        return None
+
+    assert [await ticks_to_leave(at) for at in (0, 10, None)] == [6, 12, 16]
+
+
 async def test_a_worker_whose_ticks_are_late_leaves_a_silent_node_by_the_clock():
     worker, client = Link("a:1", 64), Link("a:1", 64)
     worker.bound_silence(6, 16)

@@ -224,9 +224,11 @@ class Connection:
             addrs = list(dict.fromkeys(self.addrs + members))
             if last:
                 addrs.sort(key=lambda addr: (addr == last.addr, _random.random()))
-            refusals = await self._try_each(addrs)
-            if refusals is None:
+            if isinstance(found := await self._try_each(addrs), Link):
+                self._link, self._layout = found, self._layout or found.layout
+                found.await_another = self._await_any_node
                 return
+            refusals = found
             # One node's refusal may come from its wrong clock. An address that is no member's is a load balancer's.
             refusing = [link for link in refusals if link.refuses_token or not members]
             by_members = sum(link.addr in members for link in refusing)
@@ -237,8 +239,15 @@ class Connection:
             was_refused = is_refused
             await pause.wait()
 
-    async def _try_each(self, addrs: list[str]) -> dict[Link, KeelsonError] | None:
-        """Gives None once it has a link. It begins with the next address when one has failed or is slow."""
+    async def _await_any_node(self) -> None:
+        members = [node.addr for node in self.layout.nodes] if self.layout else []
+        pause = Backoff()
+        while not isinstance(found := await self._try_each(list(dict.fromkeys(self.addrs + members))), Link):
+            await pause.wait()
+        found.end()
+
+    async def _try_each(self, addrs: list[str]) -> Link | dict[Link, KeelsonError]:
+        """Gives a link, or else the refusals. It begins with the next address when one has failed or is slow."""
         opening: dict[asyncio.Task[Exception | None], Link] = {}
         refusals: dict[Link, KeelsonError] = {}
         stranger = ""
@@ -258,8 +267,7 @@ class Connection:
                 for task in (await asyncio.wait(opening, timeout=_DIAL_GAP, return_when=asyncio.FIRST_COMPLETED))[0]:
                     link = opening.pop(task)
                     if not (problem := task.result() or self._stray(link)):
-                        self._link, self._layout = link, self._layout or link.layout
-                        return None
+                        return link
                     link.end()
                     self.dial_problem = str(problem)
                     if _ANOTHER_CLUSTER in self.dial_problem:

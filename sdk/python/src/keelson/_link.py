@@ -5,7 +5,7 @@ import ipaddress
 import re
 import ssl
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from pathlib import Path
@@ -20,6 +20,8 @@ TICK = 0.5
 FIRST_SILENCE_TICKS, MAX_SILENCE_TICKS = 4, 64
 # A link that has had no long silence for so long is no longer given more patience.
 _CALM_TICKS = 120
+# A link that is costly to leave begins to look for another node so long before it would be left.
+_SCOUTING_TICKS = 3
 _SLOWEST_BYTES_PER_TICK = 8 << 10
 _MAX_TIME_AGE = 30
 _BATCH_BYTES = 64 << 10
@@ -73,6 +75,10 @@ class Link(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[None] = self._loop.create_future()
         self.to_worker: Callable[[int, Message], None] | None = None
+        self.await_another: Callable[[], Coroutine[None, None, None]] | None = None
+        """Returns once a new link to any node has been greeted."""
+        self._scout: asyncio.Task[None] | None = None
+        self._is_costly_to_leave = self._has_another = False
         self._greeted: asyncio.Future[Exception | None] = self._loop.create_future()
         self._transport: asyncio.Transport | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -90,7 +96,8 @@ class Link(asyncio.Protocol):
         self._dated_at = lease_clock()
 
     def bound_silence(self, least: int, most: int) -> None:
-        """`most` holds on the clock too, since a busy process has fewer ticks."""
+        """Before `most`, it is left only for a node that answers. That holds on the clock too, since a busy process has fewer ticks."""
+        self._is_costly_to_leave = True
         self._most_silent_seconds = most * TICK
         self._least_silence, self._most_silence, self.silence_ticks = least, most, max(self.silence_ticks, least)
 
@@ -161,6 +168,7 @@ class Link(asyncio.Protocol):
         self.writable.set()
         if self._timer:
             self._timer.cancel()
+        self._stop_scouting()
         if self._transport:
             self._transport.abort()
             self._transport = None
@@ -180,10 +188,26 @@ class Link(asyncio.Protocol):
         if self._calm_ticks >= _CALM_TICKS:
             self.silence_ticks = self._least_silence
         allowed = min(self.silence_ticks * (3 if self._received else 1), self._most_silence)
+        if self._is_costly_to_leave and not self._has_somewhere_to_go(allowed):
+            allowed = self._most_silence
         too_long = self._silent_ticks > allowed or self._loop.time() - self._heard_at > self._most_silent_seconds
         self.fell_silent = too_long or any(due < self._ticks for _, _, due, _ in self._pending.values())
         if self.fell_silent:
             self.end()
+
+    def _has_somewhere_to_go(self, allowed: int) -> bool:
+        """Says so only a tick after another node has answered. If all were frozen, this one has spoken by then too."""
+        if self._scout:
+            had_another, self._has_another = self._has_another, self._scout.done()
+            return had_another
+        if self.await_another and self._silent_ticks > allowed - _SCOUTING_TICKS:
+            self._scout = asyncio.create_task(self.await_another())
+        return not self.await_another
+
+    def _stop_scouting(self) -> None:
+        if self._scout:
+            self._scout.cancel()
+            self._scout, self._has_another = None, False
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.end(self._refusal() if self._received and not self._upgraded else None)
@@ -196,6 +220,7 @@ class Link(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._silent_ticks, self._heard_at = 0, self._loop.time()
+        self._stop_scouting()
         received = self._received
         received += data
         if not self._upgraded and not self._read_head():
