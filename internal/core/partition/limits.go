@@ -141,6 +141,10 @@ const (
 	// remoteStepPatience is how long a step's reply waits for the outcome from another partition. Until then
 	// the partition must keep all later replies to the same session.
 	remoteStepPatience = 250 * time.Millisecond
+	// Where the step itself was slow, its way there and back will be too, and a question would only add to the load.
+	// So it waits longer by remoteStepFactor times what it has taken here.
+	remoteStepFactor      = 4
+	maxRemoteStepPatience = time.Second
 
 	// A near worker may always take leastClaimPatience to follow an answer with a new claim. The leader remembers up to
 	// maxUnfollowed such answers for each of maxClaimants, for forgetUnfollowed, which is longer than the lease of a

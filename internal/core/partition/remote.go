@@ -19,7 +19,8 @@ func (l *leader) holdBack(r *Request, reply []byte, topic state.Topic) bool {
 		return false
 	}
 	r.reply, r.topic = reply, topic
-	r.deadline = l.host.Mono() + remoteStepPatience
+	now := l.host.Mono()
+	r.deadline = now + min(remoteStepPatience+remoteStepFactor*(now-r.since), maxRemoteStepPatience)
 	l.remoteSteps.park(r)
 	return true
 }

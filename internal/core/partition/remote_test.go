@@ -172,6 +172,19 @@ func TestMessagesAreSentAgainOnlyForALayoutThatSplitsTheirReceiver(t *testing.T)
 		batchesAfter(home, &api.Partition{Id: 2, Slot: middle, SlotEnd: last}, &api.Partition{Id: 3, Parent: 2, Slot: last, SlotEnd: api.Slots}), 2)
 }
 
+func TestAStepThatWasSlowAtHomeIsHeldBackForLonger(t *testing.T) {
+	for took, held := range map[time.Duration]bool{0: false, 200 * time.Millisecond: true} {
+		p := newTrip(t)
+		tag := p.home.send(p.add("", 0, 9))
+		p.home.now += took
+		p.home.commit()
+		p.home.pass(500 * time.Millisecond)
+		want(t, "held back", p.home.answers[tag] == nil, held)
+		p.home.pass(time.Second)
+		p.wantOpen("the step", tag)
+	}
+}
+
 func TestAStepIsNotHeldBackPastASplit(t *testing.T) {
 	p := newTrip(t)
 	tag, back := p.leave(p.add("", 0, 9))
