@@ -60,4 +60,4 @@ Two round trips would leave out more, but a commit behind a link that is really 
 | No verdict on links while cores are full | A busy leader behind a slow link would keep the lead for good. |
 | The kernel's round trip of the connection | It does not see a proxy's delay. |
 
-With 30 workers on four crowded cores, nine leads were lost to Raft's time-outs, once bookings waited over 20 s. That is unchanged.
+With 30 workers on four crowded cores, nine leads changed with no hand-over logged, once bookings waited over 20 s. We blame Raft's time-outs, which are unchanged.
