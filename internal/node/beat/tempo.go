@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keelson.dev/keelson/internal/core/partition"
-	"keelson.dev/keelson/internal/core/replica"
 )
 
 const (
@@ -15,10 +14,10 @@ const (
 	entryTime      = 250 * time.Microsecond
 	budgetInterval = 2 * Interval
 	// While its cores are full they slow down further, to waitFactor times what the turns for one entry wait for a core.
-	// The limits are leaderTime for each leader, and a tick, since beats bring the leaders their ticks.
+	// The limits are leaderTime for each leader, and maxInterval, past which an entry's own cost is a small part of all.
 	waitFactor  = 3
 	leaderTime  = 1500 * time.Microsecond
-	maxInterval = replica.TickInterval
+	maxInterval = 40 * time.Millisecond
 	// intervalMemory is about how many beats all that is judged by.
 	intervalMemory = 8
 )
