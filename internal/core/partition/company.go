@@ -59,7 +59,7 @@ func (l *leader) narrowing() float64 {
 // addInFlight counts the steps of the entries in flight, and the runs that their claims should take.
 func (l *leader) addInFlight(used *usage) {
 	for _, b := range l.inFlight {
-		used.addSteps(b.commands)
+		b.steps.addTo(used)
 		for _, r := range b.polls {
 			used.add(r.command.Namespace, r.expectedRuns)
 		}
