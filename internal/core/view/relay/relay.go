@@ -79,7 +79,8 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, mustWait func(*viewpb.Relay
 	if batch.Format > tx.Format {
 		return api.Errorf(api.Code_CODE_UNAVAILABLE, "the batch has format %d, and the partition is still at %d", batch.Format, tx.Format)
 	}
-	if batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {
+	// Among many partitions most batches follow no other, and the mark of no sender would be looked for on the disk.
+	if (batch.After != 0 || !tx.HasFormat(14)) && batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {
 		return api.Errorf(api.Code_CODE_CONFLICT, "message %d of partition %d has not arrived yet", batch.After, batch.AfterFrom)
 	}
 	for _, split := range batch.Splits {

@@ -67,6 +67,17 @@ func TestEachSenderHasItsOwnNumbers(t *testing.T) {
 	}
 }
 
+func TestABatchThatFollowsNoOtherCostsNoReadForThat(t *testing.T) {
+	for format, reads := range map[uint32]bool{13: true, 14: false} {
+		tx := statetest.New(t)
+		tx.Format = format
+		before := tx.Work()
+		if err := relay.Receive(tx, &viewpb.RelayBatch{SlotEnd: api.Slots}, neverWait, nil); err != nil || tx.Work() > before != reads {
+			t.Errorf("in format %d, it has taken %d of work: %v", format, tx.Work()-before, err)
+		}
+	}
+}
+
 // A sender that has heard of a split before the receiver must not make it skip the other half's messages.
 func TestABatchForOtherSlotsIsRefused(t *testing.T) {
 	tx := statetest.New(t)
