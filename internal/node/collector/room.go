@@ -9,7 +9,8 @@ import (
 
 const (
 	// The heap should leave the memory divided by roomShare for garbage. The collector's cost is the inverse of that room.
-	roomShare = 4
+	// With more, the reads that a smaller cache adds cost as much as that saves. See journal/design/catching-up.md.
+	roomShare = 6
 	// Even a small one should leave leastRoom, since the runtime may begin a cycle when 70% of that is used.
 	leastRoom = minGarbage * 3 / 2
 	// What has been given is taken back over about regrowCycles.

@@ -4,7 +4,7 @@ import "testing"
 
 func TestACacheGivesWayToABacklogAndGrowsAgain(t *testing.T) {
 	const mib, cache = 1 << 20, 100 << 20
-	r, given := room{wanted: shareOf(1024 * mib).room}, int64(0)
+	r, given := room{wanted: shareOf(1536 * mib).room}, int64(0)
 	give := func(bytes int64) int64 {
 		given = min(bytes, cache)
 		return given
