@@ -39,6 +39,7 @@ type lane struct {
 	partition      uint32
 	sessionPrefix  []byte
 	rooms          [purposes]room
+	throttles      throttles
 	outside        atomic.Int64              // the calls of enterSoon that have found no room
 	index          atomic.Uint64             // the highest in any answer
 	effectsCovered atomic.Uint64             // how many of Driver.effectsHeard are known to lie at or below index

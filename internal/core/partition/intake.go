@@ -95,15 +95,10 @@ func (in *intake) gateFor(cmd *api.Command) *gate {
 	case len(in.pacedUntil) == 0:
 	case in.addsToBacklog(cmd):
 		return &in.work
-	case onlySignals(cmd) && in.pacedUntil[backlogName{namespace: cmd.Namespace}] != 0:
+	case cmd.OnlySignals() && in.pacedUntil[backlogName{namespace: cmd.Namespace}] != 0:
 		return &in.signals
 	}
 	return nil
-}
-
-func onlySignals(cmd *api.Command) bool {
-	return len(cmd.GetEffects()) > 0 && len(cmd.Conditions) == 0 && cmd.Step == nil &&
-		!slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool { return e.GetSignal() == nil })
 }
 
 // addsToBacklog tells whether a command only adds work, and some of that to a deep backlog.

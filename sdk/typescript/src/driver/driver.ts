@@ -1,6 +1,7 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { Bell, Backoff, ignore, paced, within, type Abort } from "../async.js";
-import { codeOf, invalid, KeelsonError, messageOf, refuse } from "../errors.js";
+import { enclosing } from "../enclosing.js";
+import { codeOf, interrupted, invalid, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, RequestIdSchema } from "../gen/api/command_pb.js";
 import type { Answer, Command, EffectSchema, Reply } from "../gen/api/command_pb.js";
@@ -15,6 +16,7 @@ import { MAX_COMMAND_BYTES, MAX_WAIT_MS } from "./limits.js";
 import { OwnEnds } from "./own-ends.js";
 import { Request } from "./request.js";
 import { addressCommand, addressQuery, nameSlot } from "./route.js";
+import { Pass } from "./throttle.js";
 import { Turns, type Prefetched, type Turn } from "./turn.js";
 
 /** The reads that handlers and steps make. */
@@ -154,12 +156,25 @@ export class Driver {
     }
     const lane = this.#lane(command.slot);
     const byWorker = !!command.step || WORKERS_EFFECTS.includes(command.effects[0]?.kind.case);
+    const pass = Pass.for(command, lane.throttles);
+    const entering = pass?.enter(signal) ?? true;
+    if (entering !== true) {
+      const endWait = enclosing.getStore()?.beginWait?.();
+      const entered = await entering;
+      endWait?.();
+      if (!entered) {
+        turn?.pass();
+        pass!.leave();
+        throw interrupted(signal?.reason, false, pass!.refusal);
+      }
+    }
     for (let pause: Backoff | undefined; ; await (pause ??= new Backoff()).wait(signal)) {
       const session = lane.borrowSession(command.waitMs > 0);
       const number = session.begin();
       let request: Request | undefined;
       let reply: Reply | undefined;
       let abandoning: Promise<unknown> | undefined;
+      let beginsAgain = false;
       const firstSentMs = this.connection.clock.now();
       try {
         command.endsTurn = turn?.numberToEnd() ?? 0n;
@@ -171,6 +186,7 @@ export class Driver {
         });
         request = new Request(this, lane, pop ? "pop" : "command", command, encode(CommandSchema, command), byWorker, signal);
         request.renewal = renewalIn(command);
+        request.pass = pass;
         const first = request.attempt();
         turn?.sent(command);
         reply = request.judge(await first);
@@ -185,8 +201,10 @@ export class Driver {
         this.connection.clock.set((error as KeelsonError).refusal.timeMs);
         if (request?.doubt && firstSentMs !== LONG_AGO_MS) throw error;
         // Every copy was refused, so it is safe to begin again under a new id and a better clock.
+        beginsAgain = true;
       } finally {
         request?.end();
+        if (!beginsAgain) pass?.leave();
         this.turns.noteCommand(command, turn);
         turn?.answered(!!reply && !(reply.kind.case === "step" && (reply.kind.value.tooEarly || reply.kind.value.refusal)));
         // The partition must keep a pop's reply until it has heard that the pop is abandoned.

@@ -1,5 +1,6 @@
 import { randomFillSync } from "node:crypto";
 import { Room, sleep, type Abort } from "../async.js";
+import type { Throttle } from "./throttle.js";
 
 const SESSION_BYTES = 16;
 /** Bounds a partition's outstanding requests. Callers beyond that wait here, which costs less than being refused. */
@@ -42,6 +43,8 @@ export class Lane {
   readonly holdersRoom = new Room(LANE_BYTES);
   /** For pushes and starts, which a saturated leader paces. */
   readonly intakeRoom = new Room(LANE_BYTES);
+  /** These keep most of those here while it does, and signals too. */
+  readonly throttles = new Map<string, Throttle>();
   /** For requests that wait at the leader, so that they never keep out the writes that they wait for, nor the consumers that would make those. */
   readonly waitingRooms = { jobs: new Room(LANE_BYTES), records: new Room(RECORDS_BYTES), news: new Room(LANE_BYTES) };
   /** The highest log index in any answer. */

@@ -7,6 +7,7 @@ import type { Answered, Sendable, Unanswered } from "./connection.js";
 import type { Driver } from "./driver.js";
 import { isCommand, type Call } from "./frames.js";
 import { REQUEST_BYTES, type Lane } from "./lane.js";
+import { isBusy, onlyAddsWork, type Pass, type Writes } from "./throttle.js";
 
 /**
  * An attempt counts as lost after this long, on top of its wait. That is longer than a node looks for a leader, so that
@@ -22,8 +23,6 @@ const BULKY_BYTES = 64 << 10;
 const SLOWEST_BYTES_PER_MS = 16;
 const HOLDERS_EFFECTS: Command["effects"][number]["kind"]["case"][] = ["extend", "syncGroup", "ack", "release"];
 
-type Writes = Pick<Command, "effects" | "conditions">;
-
 /** Whether a command does nothing but keep or end the leases of jobs or of a group's member. */
 function onlyTendsLeases({ effects, conditions }: Partial<Writes>): boolean {
   return !!effects?.length && !conditions?.length && effects.every(({ kind }) => HOLDERS_EFFECTS.includes(kind.case));
@@ -31,10 +30,6 @@ function onlyTendsLeases({ effects, conditions }: Partial<Writes>): boolean {
 
 /** New work counts for more in its room, since a saturated leader holds it only briefly before it refuses it. */
 const INTAKE_REQUEST_BYTES = 8 << 10;
-
-function onlyAddsWork({ effects, conditions }: Partial<Writes>): boolean {
-  return !!effects?.length && !conditions?.length && effects.every(({ kind }) => kind.case === "push" || kind.case === "start");
-}
 
 /**
  * One request, through all of its attempts. Its owner passes the outcome of each `attempt` to `judge`, until that gives a reply or
@@ -49,6 +44,8 @@ export class Request implements Sendable {
   renewal?: Sendable["renewal"];
   excusesLink = false;
   onLateReply?: Sendable["onLateReply"];
+  /** Takes a busy leader's refusals. */
+  pass?: Pass;
   direct = false;
   suspect = 0;
   /** Some copy of a command may have been applied without our hearing of it. */
@@ -89,7 +86,7 @@ export class Request implements Sendable {
     const { connection } = this.driver;
     if (this.#mustPause) {
       this.#mustPause = false;
-      return (this.#pause ??= new Backoff()).wait(signal).then(() => this.attempt());
+      return this.#attemptAfterPause();
     }
     if (this.#room && !this.#entered) {
       const entering = this.#room.enter(this.#weight, signal);
@@ -101,8 +98,18 @@ export class Request implements Sendable {
     return connection.attempt(this, signal);
   }
 
+  async #attemptAfterPause(): Promise<Answered | Unanswered> {
+    if (this.pass && isBusy(this.#refusal!)) {
+      const entering = this.pass.noteBusy(this.#refusal!, this.signal);
+      if (entering !== true) this.#leaveRoom(); // Those whose turn it is may need that.
+      if (!(await entering)) throw interrupted(this.signal?.reason, this.doubt, this.#refusal);
+    }
+    await (this.#pause ??= new Backoff()).wait(this.signal);
+    return this.attempt();
+  }
+
   async #attemptAfter(entering: Promise<boolean>): Promise<Answered | Unanswered> {
-    if (!(this.#entered = await entering)) throw interrupted(this.signal?.reason, false);
+    if (!(this.#entered = await entering)) throw interrupted(this.signal?.reason, this.doubt, this.#refusal);
     return this.attempt();
   }
 
@@ -132,9 +139,13 @@ export class Request implements Sendable {
 
   /** Gives the request's room to others. It does nothing the second time. */
   end(): void {
-    if (this.#entered) this.#room!.leave(this.#weight);
-    this.#entered = false;
+    this.#leaveRoom();
     this.#endWait?.();
     this.#endWait = undefined;
+  }
+
+  #leaveRoom(): void {
+    if (this.#entered) this.#room!.leave(this.#weight);
+    this.#entered = false;
   }
 }
