@@ -12,13 +12,14 @@ import (
 //
 // So where a leader has company and the cores are full, its window narrows in proportion as its entries are slow, and their steps take
 // room in it. All of a node's leaders wait for the same cores, so their windows narrow alike, and bound the node's work without
-// a word between them. A busy partition is cut before a quiet one. journal/design/crowded-nodes.md has the measurements.
+// a word between them. A busy partition is cut before a quiet one.
+//
+// That is only a backstop. Full cores do more the larger their batches are, so it begins at a long delay.
+// journal/design/crowded-nodes.md has the measurements.
 
 const (
 	// A window narrows to no less than one part in narrowest.
 	narrowest = 8
-	// The more company, the less each leader has to do, and the sooner its window narrows: up to soonest times.
-	soonest = 4
 	// delayMemory is about how long the delay of entries is averaged over. They are few when it matters.
 	delayMemory = 200 * time.Millisecond
 )
@@ -52,8 +53,7 @@ func (l *leader) narrowing() float64 {
 	if !l.HasCompany() || l.coresToSpare {
 		return 1
 	}
-	sooner := min(float64(l.nodeReplicas)/float64(l.window.Company), soonest)
-	return min(max(sooner*float64(l.entryDelay)/float64(l.window.NarrowsAfter), 1), narrowest)
+	return min(max(float64(l.entryDelay)/float64(l.window.NarrowsAfter), 1), narrowest)
 }
 
 // addInFlight counts the steps of the entries in flight, and the runs that their claims should take.

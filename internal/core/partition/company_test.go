@@ -26,7 +26,6 @@ func TestLeadersThatShareANodeKeepFewerRunsAtWorkTheSlowerTheirEntries(t *testin
 		"too little company": {time.Millisecond, 3, underWay, underWay + runsPerClaim},
 		"a short delay":      {time.Second, 2, underWay, underWay + runsPerClaim},
 		"a long delay":       {10 * time.Millisecond, 2, testWindow / 4, testWindow / 2},
-		"more company":       {20 * time.Millisecond, 1, testWindow / 4, testWindow / 2},
 		"an endless delay":   {time.Millisecond, 2, testWindow / 8, testWindow/8 + runsPerClaim},
 	} {
 		t.Run(name, func(t *testing.T) {
