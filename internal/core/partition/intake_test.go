@@ -151,3 +151,28 @@ func TestAStallDoesNotLetInAllThatClientsHave(t *testing.T) {
 	held, _ := d.p.Paced()
 	want(t, "pushes that are paced in the end", held, 0)
 }
+
+func TestALeaderWhoseEntriesOnlyQueueHasFewInFlight(t *testing.T) {
+	t.Parallel()
+	for timeToSpare, entries := range map[bool]int{false: 2, true: 4} {
+		d := newDesk(t)
+		d.glance = time.Microsecond
+		d.do(push().Effects[0])
+		d.p.SetTimeToSpare(timeToSpare)
+		for range 60 {
+			d.send(push())
+			d.advance()
+			d.now += 100 * time.Millisecond
+			d.commit()
+		}
+		made, bytes := 0, 0
+		for range 4 {
+			d.send(push())
+			d.now += 50 * time.Millisecond
+			if d.advance(); d.p.ProposedBytes() > bytes {
+				made, bytes = made+1, d.p.ProposedBytes()
+			}
+		}
+		want(t, "entries in flight", made, entries)
+	}
+}

@@ -26,6 +26,9 @@ const (
 	// majority, and the next is not full, the bound is smallEntriesInFlight.
 	entriesInFlight      = 4
 	smallEntriesInFlight = 16
+	// A saturated leader whose entries take laggingDelay longer than the quickest has one to apply, and one to commit.
+	laggingEntriesInFlight = 2
+	laggingDelay           = 25 * time.Millisecond
 	// effectsInFlight ends that allowance too. A push takes two numbers, and a deposed leader's entries must take fewer than
 	// the 250,000 that a later term may add (state.Tx.passDeposedLeaders).
 	effectsInFlight = 80_000
