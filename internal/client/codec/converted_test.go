@@ -226,6 +226,23 @@ func TestAFirstWriteIsOnlyTidied(t *testing.T) {
 	}
 }
 
+// serial gives an empty text a new value at each reading.
+type serial string
+
+func (s *serial) UnmarshalText(text []byte) error {
+	if *s = serial(text); *s == "" {
+		*s = serial(fmt.Sprint("no. ", lastNumber.Add(1)))
+	}
+	return nil
+}
+
+func TestAFirstWriteStoresNothingThatVaries(t *testing.T) {
+	const written = `{"ID":""}`
+	if got := Settled[struct{ ID serial }]([]byte(written)); string(got) != written {
+		t.Errorf("%s is stored as %s, which no repeat would be", written, got)
+	}
+}
+
 // withCents writes a point in each number.
 type withCents float64
 

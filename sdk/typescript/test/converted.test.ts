@@ -236,3 +236,31 @@ test("a first put fills in nothing, and the schema can write that back", async (
   await client.transact(async (tx) => typed.put(tx, "a", await typed.get(tx, "a")));
   assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada", at: "now" });
 });
+
+test("a first put tidies the strings of a list that its schema sorts, and no others", async (t) => {
+  const order = ({ legs, tags }: any) => ({
+    legs: legs.toSorted((a: any, b: any) => a.n - b.n),
+    tags: tags.map((tag: string) => tag.trim()),
+  });
+  const legs = [
+    { n: 2, code: "aB" },
+    { n: 1, code: "Ab" },
+  ];
+  const client = await open(t);
+  await keys<any>("k/", checked(order)).put(client, "a", { legs, tags: ["b ", "a"] });
+  assert.deepEqual(await keys("k/").get(client, "a"), { legs, tags: ["b", "a"] });
+});
+
+test("an item's day is lent to no item of a list that has whole times too", async (t) => {
+  const plan = ({ items }: any) => ({ items: items.map(({ n, at }: any) => ({ n, at: new Date(at) })) });
+  const [day, midnight] = [{ n: 1, at: "2027-02-01" }, new Date(Date.UTC(2027, 1, 1))];
+  const items = [day, { n: 2, at: LATER }];
+  await assert.rejects(
+    edited(t, plan, { items }, (value) => (value.items[1].at = midnight)),
+    /field "items\[\].at"/,
+  );
+  assert.deepEqual(await edited(t, plan, { items }, (value) => value.items.reverse()), { items: items.toReversed() });
+  assert.deepEqual(await edited(t, plan, { items: [day] }, (value) => value.items.push({ n: 2, at: midnight })), {
+    items: [day, { ...day, n: 2 }],
+  });
+});
