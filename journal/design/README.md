@@ -114,6 +114,8 @@ In about the order of the work.
 | [A faster TypeScript worker](typescript-speed.md) | Messages get compiled functions, a booking makes fewer promises, and maps stay young: 1.5 times the rate, with Go's round trips. |
 | [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |
 | [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
+| [Waves of large runs](waves-of-large-runs.md) | The ration of deadlines also bounds the bytes that claims take of a wave. |
+| [Pushing back on clients](pushing-back.md) | What a busy leader refuses waits in the client, in all three SDKs. |
 | [Flows of deadlines, and retry budgets](flows.md) | One backlog delays no other's deadlines, and a dead service gets few retries. |
 | [Full disks](full-disks.md) | Each piece of work bears some shortage of room, by default none. What is served in one is paced by the bytes that it writes. |
 | [The cost of the disk](disk-cost.md) | Large values go to blob files, flushes are paced, and retention deletes runs without reading them. |
