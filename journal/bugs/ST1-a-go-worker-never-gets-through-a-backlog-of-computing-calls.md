@@ -11,7 +11,7 @@ Found by a test of backlogs and overload from outside. A worker lost its leases,
 **Replays.** Code that computes between steps was not paced. With 20,000 runs of 0.3 s each on two cores, none had completed after 300 s. A run's code now begins
 at the same pace, and 343 completed within a minute (`TestNoReplayBeginsWhileTheProcessorsAreBehind`). Commits and consumers were tried too, and showed no such fault then.
 
-## Open: code that is shorter than a time slice
+## Code that is shorter than a time slice
 
 An independent test gave one worker with `GOMAXPROCS=1` a backlog of runs whose commits compute, with no fault. All runs ended, none was paused, and no record was doubled.
 But a call under way in such a worker would count as crashed.
