@@ -265,7 +265,7 @@ var bugs = []bug{
 		{"internal/core/partition/reads.go", "p.AnswersReads() && r.query.MinIndex <= p.ShownIndex()", "p.AnswersReads()"},
 	}},
 	{"relay-skips-a-batch", []edit{
-		{"internal/core/view/relay/relay.go", "if batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {", "if false {"},
+		{"internal/core/view/relay/relay.go", "batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {", "false {"},
 	}},
 	{"outbox-never-drains", []edit{
 		{"internal/core/view/relay/relay.go", "outbox(tx).Delete(placeOf(number))", ""},
