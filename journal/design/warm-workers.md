@@ -1,0 +1,92 @@
+# Warm workers
+
+**The problem.** A leader served claims in turn, so each of 60 workers held a run or two, and woke for nearly every answer. A step then cost workers 162 µs, where two workers took 91.
+With 100 partitions that helped to fill the cores, and so to start a collapse.
+
+**The result.** Leaders serve the warmest worker first, as far as it has an appetite. With many workers a step costs them a fifth to a quarter less, and they sleep a third less often.
+The busy ones cost what four workers do. Most of the rest is what an idle process costs, which does not grow with the load.
+
+Every figure is one run on eight cores of a crowded machine, with under 0.1% stolen, and every audit passed. Equal runs differed by about 10% in CPU, and by more in their p99. **Nothing here ran at full size.**
+
+    tidewell bench FILE --nodes 3 --partitions P --workers W --generator-cores 0 --drain 30s
+
+Unless a row says otherwise, FILE offers 4,000 bookings a second for 12 s and a measured 15 s, with signals after 2 to 6 s and time-outs after 6 to 7.
+"In turn" is the same build with a passing switch, by which no claim states any warmth.
+
+## Where a worker's time went
+
+These are µs a step, from profiles of all workers. Go's profiler saw only three quarters of the CPU of 60 workers. We take the rest for the runtime's monitor thread and other brief wake-ups.
+
+| | 5 partitions, 2 workers | 5 and 60, before | 100 and 60, after, at 3,000 a second |
+|---|---|---|---|
+| runs: replay, code and requests | 41 | 46 | 51 |
+| Go's scheduler | 12 | 28 | 23 |
+| reading links | 3 | 8 | 9 |
+| claims | 4 | 5 | 9 |
+| the collector | 1 | 5 | 4 |
+| the benchmark's reports | under 1 | 7 | 2 |
+| the rest of the profile, mostly `net/http` and writes | 18 | 21 | 24 |
+| not in the profile | 12 | 42 | 39 |
+| in all | 91 | 162 | 161 |
+
+We have no profile of 100 and 60 in turn. Without the profiler, that took 199 µs, and 150 with warmth.
+So the cost follows how few answers a process gets for each time that it wakes. The limit is the first column: the same work, in as few processes as can do it.
+
+## The design
+
+- **Warmth** is a worker's rate of runs, from all partitions, over about 250 ms. Of equally near workers the warmest goes first, and so gets warmer. All leaders come to choose the same few, with no word between them.
+  The others' leases doze, or end as spare.
+- **Appetite** is the rate up to which a lease goes first. It is 1.5 times what the lease has had, and less as the process comes to use one core, or a quarter of its processors beyond two. Beyond it the next warmest goes first.
+- **It is only an order.** No run is kept back, so none waits while any claim is parked. A warm worker that is late with a claim is passed over, as a near one is.
+- **Nobody starves.** A lease that has had nothing for 3 s goes first once. A crowd that is idle beside a warm worker still lets in a visitor each second.
+- **A worker must ask for it.** TypeScript and Python workers, earlier releases and Go workers with two processors do not. Among themselves they take turns as before.
+
+| partitions, workers | | workers' µs a step | their sleeps, thousands a second | TCP segments, thousands a second | p50, p99 to reserve, ms |
+|---|---|---|---|---|---|
+| 25, 16: a quarter of the crowd | in turn | 131 | 44 | 44 | 48, 176 |
+| | warm | 106 | 28 | 39 | 35, 91 |
+| 100, 60, at 3,000 a second | in turn | 199 | 68 | 44 | 297, 860 |
+| | warm | 150 | 48 | 42 | 82, 410 |
+| 100, 60, which fills the cores | in turn, 18,300 steps a second | 169 | 70 | 53 | 1,458, 6,390 |
+| | warm, 19,600 | 148 | 56 | 46 | 338, 1,032 |
+| 5, 24, with the keys of `hot.json` at 3,000 a second | in turn | 172 | 50 | 50 | 17, 51 |
+| | warm | 136 | 35 | 45 | 12, 34 |
+| 2, 4 | in turn | 85 | 23 | 42 | 12, 283, with a stall |
+| | warm | 87 | 21 | 37 | 11, 33 |
+| 3, 12, at 500 a second, and each activation computes for 3 ms | in turn | 1,450 | 22 | 20 | 11, 27 |
+| | warm | 1,448 | 21 | 22 | 11, 24 |
+
+The nodes' cost for a step did not fall, and was up to 17% higher. We infer that they spend the cores that workers free on smaller entries. To sort the lines takes under 0.5% of their CPU.
+
+## Calls that wait for each other
+
+CPU is not all that a process can be short of. Here each of 18 workers has a pool of two connections to a service that takes 5 ms, at 1,500 bookings a second on 3 partitions.
+
+| | p99 of the call's step, ms |
+|---|---|
+| in turn | 55 |
+| a worker is cold for 3 s once a batch of 64 calls has taken twice as long as its quickest | 179 |
+| **it halves its appetite once about the last 8 calls have, and that ceiling doubles in 5 s** | 47 |
+
+The first rule noticed too late, and ran into the same wall every 3 s. Work then stays spread, and no CPU is saved. Calls whose times vary widely can have the same effect.
+
+## The benchmark's reports
+
+Each worker reported every 10 ms, which was most of an idle one's wake-ups. Now all together report as often as four would, and each at least every 200 ms. With 5 partitions and 60 workers that alone took a step from 162 to 148 µs.
+A run that has a fault on workers, or whose workers were started by hand, reports as before. So a killed worker takes no more with it, and the audit is as strict.
+
+## Not taken
+
+| option | why not |
+|---|---|
+| Each leader serves one regular worker, that of its oldest lease | A prototype's figures: 234 to 196 µs, with 48 partitions and 32 workers. Leaders choose differently, so with more partitions than workers all stay busy. And the others get nothing, ever. It seemed to leave runs waiting, but the two tests that failed wait for a *given* worker to get a run, which by our reading is the cause. |
+| An order by a hash of the worker, on which all leaders agree | Not built. It knows nothing of a worker's room, and a node's claims for a Python worker are never late. |
+| Warmth without an appetite, which a full worker just stops stating | Not built. A whole partition's runs would fall on it until it noticed, and it would then get no answer after which to say that it had room again. |
+| No passing over of late workers, and no watch on calls | 145 µs against 150, with 100 partitions. That is too little for the risk. |
+
+## The price, and what is left
+
+- The load is uneven: a few workers use most of a core, and the others about 1%. If a warm one dies, more runs wait for its lease, and more calls are made again.
+- A worker that does not ask, or a new one among equals, gets one claim's runs in 3 s from each of its partitions for as long as the warm ones have room. So a canary sees less than its share. Runs that only it can take reach it at once.
+- That 1% is over half a core for 60 workers. We infer that it is mostly the [quick pings](silent-leaders.md) of three busy nodes, which are what lets a quiet client leave a silent one soon. They go to 64 clients of a node at most, so they were left alone.
+- A cold worker still keeps eight dozing leases, and their parked claims.
