@@ -851,3 +851,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TE3](TE3-rot-at-the-start-of-the-catalog-still-stops-a-partition.md) | Rot in the catalog's first block still stopped a partition's only replica. |
 | [TE4](TE4-rot-in-an-outdated-filter-ends-a-lone-nodes-backups.md) | Rot in a filter that was no longer used ended a lone node's backups. |
 | [TK4](TK4-a-listed-signals-repeat-was-a-duplicate.md) | The repeat of a signal that a stand-in had listed as unread was called a duplicate. |
+| [KO17](KO17-a-cold-cluster-never-caught-up.md) | A cold cluster that was behind never caught up. |
+| [BH1](BH1-a-backlog-left-no-room-for-garbage.md) | A backlog left a small node no room for garbage. |
+| [KO25](KO25-fetched-rows-were-lost.md) | Fetched rows were lost before their use. |
