@@ -16,7 +16,7 @@ func KeepWithin(memory resources.Memory) {
 	limit := int64(max(memory, resources.MinMemory)) / 10 * 9 // The rest is for the program's code, and for sockets.
 	if os.Getenv("GOGC") == "" {
 		// The runtime counts the ballast, which takes no memory, and not the ground ahead of the heap, which does.
-		limit += minGarbage - maxAhead
+		limit += int64(minGarbage - aheadOf(memory))
 	}
 	debug.SetMemoryLimit(limit)
 }
