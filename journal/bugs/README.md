@@ -853,3 +853,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TK4](TK4-a-listed-signals-repeat-was-a-duplicate.md) | The repeat of a signal that a stand-in had listed as unread was called a duplicate. |
 | [TO1 to TO4, TP5 and TP6](TO1-TO4-TP5-TP6-open-finds-in-repairs.md) | Stalls and refusals that repairs have brought. |
 | [TP7](TP7-typescript-changes-values-within-a-list.md) | TypeScript changed values within a list. |
+| [KO17](KO17-a-cold-cluster-never-caught-up.md) | A cold cluster that was behind never caught up. |
+| [BH1](BH1-a-backlog-left-no-room-for-garbage.md) | A backlog left a small node no room for garbage. |
+| [KO25](KO25-fetched-rows-were-lost.md) | Fetched rows were lost before their use. |

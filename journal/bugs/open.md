@@ -8,7 +8,6 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 
 `make open-checks` shows each of these on real processes. It needs root, and CI does not run it.
 
-- BH1: Busy nodes with 1.5 GiB [did not recover once they were behind](../design/collector-share.md#a-node-that-is-behind-at-its-limit). No budget gives way near the limit, so little room is left for garbage. The check shows that cause at 512 MiB, and not the collapse
 - TH4: Deletes of many small keys use up a disk with under a third of its headroom free, and its replica stops for some seconds. A pace alone would only put that off, since nothing comes back until a table is mostly tombstones.
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
 - FD1: With a limit of under about 40 open files for each replica, [idle clients make replicas stop](descriptors-under-test.md#open-the-last-eighth-is-too-small-for-many-replicas) and open again
@@ -44,11 +43,9 @@ sentence of its line.
 - OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. Its test passes now and then. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops or signals its child hangs with that child. The signal is new in format 13, as the price of PR4's fix
-- In a backlog, claims push the rows of signals out before their entry is applied. So a cold partition that is [far behind](../design/behind.md) can stall for 1 to 3 s after a split
 - A leader turns away a visitor whose code has not tried its blocked runs. So among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees those more slowly than in `c0b31c01`
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`
 - After a power cut of all nodes, a group can still [wait for a follower that has not applied a split or a move](a-power-cut-waits-for-the-slowest-follower.md#open-a-split-or-a-move-that-the-laggard-has-not-applied)
-- A row of over 8 KiB is fetched only into the block cache, so the loop may read it again. On starved cores, [a backlog of large sleepers](window-under-test.md) can still depose leaders
 - Idle iterators [keep the large values that they have read](readers-keep-large-values.md) until a flush ends. With many partitions that takes a node far past its memory
 - Nothing paces a Go worker's code while no two pieces overlap. So a backlog of [commits that compute for under 10 ms](ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md#open-code-that-is-shorter-than-a-time-slice) can cost it its leases
 - Six hundred waits hold up their HTTP/2 connection, where 250 did

@@ -30,7 +30,7 @@ That they had pushed each other out is inferred. Entries waited for reads for up
 Both tests fail without their fix. The 128 is about one full claim, and no other number was tried. A claim that needs no read can now wait behind those that do.
 
 **What is left.** On starved cores the loops still read 35 to 75 chunks a second, and more payloads of jobs, so leaders can still be lost, as with the old window. To keep large rows that were fetched needs a budget in bytes.
-`TestLargeFetchedRowsOutlastTheBlockCache` is expected to fail, and shows those reads. Its twin, whose rows are one byte smaller, passes.
+`TestLargeFetchedRowsOutlastTheBlockCache` showed those reads, until [that was built](KO25-fetched-rows-were-lost.md). Its twin, whose rows are one byte smaller, passes.
 
 **A second reader** found no sequence in `a30cbbe0` that answers wrongly, gives a run to two workers, or leaves a claim unanswered. A reply that has waited is made from the newest state, so it leaves out
 runs that have left their hold, and is `lease_lost` after a split took one. Claims wait in their order, and only behind a fetch that is under way. A deposed leader drops them with its links, and nothing waits in format 5.

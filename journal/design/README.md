@@ -199,6 +199,7 @@ In about the order of the work.
 | [The plain cost of a step](cost-of-a-step.md) | Profiles of nodes, workers and the harness are flat, and small changes take 2 to 9% off. |
 | [Where a burst's time goes](time-of-a-burst.md) | The machine is full, the tail is short, and the profile is flat. The backlog's goal is still missed. |
 | [What limits a cluster that is behind](behind.md) | A near worker that looked late got no work for seconds. A backlog doubles the flushes, and its claims push out the rows that were read ahead. |
+| [Catching up on cold state](catching-up.md) | The backlog waits in the clients, flushes are pressed, the cache gives way, and checkers take turns. |
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
 | [deleting](deleting.md) | Deleting runs, and erasing records |

@@ -50,7 +50,7 @@ So the 57 µs of a full cluster on six cores did not show here, and nor did its 
 
 We guessed that followers fall back on executing when they are behind, and that replies' deletions are mostly of rows that never existed. Neither is so.
 
-## Open: a cold partition that is far behind
+## A cold partition that is far behind
 
 With a split at a load far over what the cores can do, all clients of a partition also had gaps of 1 to 3 s at once, up to four times in a run. Reads had 0.5 ms added.
 
@@ -71,4 +71,4 @@ A signal's run is wanted when its entry is logged. But the rows that are read ah
 | the longest gap after the split, s | 1.4 | 1.1 |
 | seconds until the last booking ended | 65 | 67 |
 
-So the cause is shown, but the patch may only push out the claims' rows in turn, and was not merged. The better cure is probably generations that grow with the node's memory, or that keep the rows of entries not yet applied.
+So the cause is shown, but the patch may only push out the claims' rows in turn, and was not merged. The better cure is probably generations that grow with the node's memory, or that keep the rows of entries not yet applied. [Both were built](../bugs/KO25-fetched-rows-were-lost.md) later.

@@ -63,7 +63,7 @@ they did 40,000 to 60,000 and never recovered. The hosts stole up to 37% of the 
   over 700,000 rows, and 60 MiB of Pebble's iterators.
 - **The catalog took 21 bytes for a sleeper**, as elsewhere. The 160 MiB that we first took for it are the row cache, at its budget.
 
-The check BH1 of `make open-checks` overloads one node. In one run each, that had room for 81 MiB of garbage at 512 MiB and collected 53 times in 10 s, against 588 MiB and 8 times at 3 GiB.
+The check of [BH1](../bugs/BH1-a-backlog-left-no-room-for-garbage.md) overloaded one node. In one run each, that had room for 81 MiB of garbage at 512 MiB and collected 53 times in 10 s, against 588 MiB and 8 times at 3 GiB.
 
 ### Every other cycle was for nothing
 

@@ -28,7 +28,7 @@ These are a prototype's figures, for pairs side by side with one partition at 15
   them out. So it looks no further ahead than before, and not at all at entries for which it has or expects rows.
 - **A recap** has the topics that were woken and the count of commands. The prototype woke all parked reads at each stretch, and left the
   followers' rates of commands wrong. Taking also records the entries as applied in the witness, or an operator could refuse one of them.
-- **The follower waits by the age of the commit**, and not of the last message, so a slow link cannot leave it ever further behind. After
+- **The follower waits by [how long ago the leader has applied an entry](catching-up.md)**, and not by the age of the last message, so a slow link cannot leave it ever further behind. After
   three vain waits it asks for nothing for 10 s.
 - **A follower that lags keeps its oldest stretches**, executes up to them, and leaps.
 
@@ -47,7 +47,7 @@ built that, and has most of the figures that are missing below.
 Rows repeat [whatever the leader has got wrong](../bugs/KO4-nobody-checks-a-busy-leader.md). So unless it is told `always`, a leader chooses a *checker* as each stretch begins, and sends it none of that stretch.
 
 - It is a voter that is not outgoing, was heard within 0.3 s, and trails by at most 32 MiB of log, or half of what is kept. If there is none, or states are known to differ, nobody gets rows.
-- One that executes anyway comes first, then the last checker, and then an order that differs from group to group. So a checker that trails changes places with the other follower.
+- One that executes anyway comes first, and then the one on the next node. A checker that trails by 2 MiB [changes places](catching-up.md#the-checker) with the other follower.
 - The leader is never slowed for it. With no checker all execute, and the bound on a follower's backlog holds as it does with `never`.
 - What a checker has yet to execute stays unchecked if it is then rebuilt. To close that, rows would have to wait for the checker, and so for the slowest follower.
 - Each flushed state names its own node as a giver, which only another node heeds. So a snapshot has no vote until all have agreed, even after a restart, and needs no new field.

@@ -101,4 +101,4 @@ So the next gain is a cheaper warm step, or sockets and decoding off the loop, o
 
 **Far over its capacity, a cold cluster still gets slower.** One run at 18,000 bookings a second, for 60 s with a split, passed its audit and did 43,759 steps a second. It lost **11.9%** to the host, and was not repeated, nor run with the old rule.
 A step cost the nodes 317 µs in place of 145. The leaders had all four entries in flight, at 300 to 450 ms each, so the window was not the bound. The worst loop read 63 rows a second.
-The longest gap was 6 s, and 151 entries waited a mean of 1.5 s for reads. So [the stall of a partition that is far behind](behind.md#open-a-cold-partition-that-is-far-behind) is still open. The file's own load no longer gets there.
+The longest gap was 6 s, and 151 entries waited a mean of 1.5 s for reads. So [the stall of a partition that is far behind](behind.md#a-cold-partition-that-is-far-behind) is still open. The file's own load no longer gets there.

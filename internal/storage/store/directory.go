@@ -254,7 +254,7 @@ func (r *shelfReader) get(d *disk, segment uint64, key []byte) (value []byte, ok
 	defer y.mu.RUnlock()
 	r.key = appendShelfKey(r.key[:0], segment, key)
 	i, _ := slices.BinarySearch(y.bounds, positionOf(r.key))
-	// A Fetch keeps no large row, so the loop must find that in the block cache.
+	// A Fetch may have no room for a large row, and the loop must then find that in the block cache.
 	if i == len(y.bounds) || y.offsets[i+1]-y.offsets[i] > shelfBlockBytes+maxKeptRow {
 		return nil, false
 	}
