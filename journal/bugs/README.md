@@ -851,3 +851,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TE3](TE3-rot-at-the-start-of-the-catalog-still-stops-a-partition.md) | Rot in the catalog's first block still stopped a partition's only replica. |
 | [TE4](TE4-rot-in-an-outdated-filter-ends-a-lone-nodes-backups.md) | Rot in a filter that was no longer used ended a lone node's backups. |
 | [TK4](TK4-a-listed-signals-repeat-was-a-duplicate.md) | The repeat of a signal that a stand-in had listed as unread was called a duplicate. |
+| [FZ1](FZ1-a-freeze-of-all-nodes-cuts-calls-short.md) | A freeze of all nodes ended the leases that nobody could have renewed. |
