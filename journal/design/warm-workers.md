@@ -3,7 +3,7 @@
 **The problem.** A leader served claims in turn, so each of 60 workers held a run or two, and woke for nearly every answer. A step then cost workers 162 µs, where two workers took 91.
 With 100 partitions that helped to fill the cores, and so to start a collapse.
 
-**The result.** Leaders serve the warmest worker first, as far as it has an appetite. With many workers a step costs them a fifth to a quarter less, and they sleep a third less often.
+**The result.** Leaders serve the warmest worker first, as far as it has an appetite. With many workers a step costs them an eighth to a quarter less, and they wake a fifth to a third less often.
 The busy ones cost what four workers do. Most of the rest is what an idle process costs, which does not grow with the load.
 
 Every figure is one run on eight cores of a crowded machine, with under 0.1% stolen, and every audit passed. Equal runs differed by about 10% in CPU, and by more in their p99. **Nothing here ran at full size.**
@@ -56,7 +56,8 @@ So the cost follows how few answers a process gets for each time that it wakes. 
 | 3, 12, at 500 a second, and each activation computes for 3 ms | in turn | 1,450 | 22 | 20 | 11, 27 |
 | | warm | 1,448 | 21 | 22 | 11, 24 |
 
-The nodes' cost for a step did not fall, and was up to 17% higher. We infer that they spend the cores that workers free on smaller entries. To sort the lines takes under 0.5% of their CPU.
+The pairs with 4 workers and with 100 partitions at 3,000 a second had the earlier rule for calls, below.
+In these pairs the nodes' cost for a step was from 3% lower to 17% higher. We infer that they spend the cores that workers free on smaller entries. To sort the lines takes under 0.5% of their CPU.
 
 ## Calls that wait for each other
 
@@ -72,7 +73,7 @@ The first rule noticed too late, and ran into the same wall every 3 s. Work then
 
 ## The benchmark's reports
 
-Each worker reported every 10 ms, which was most of an idle one's wake-ups. Now all together report as often as four would, and each at least every 200 ms. With 5 partitions and 60 workers that alone took a step from 162 to 148 µs.
+Each worker reported every 10 ms, and woke for that. Now all together report as often as four would, and each at least every 200 ms. With 5 partitions and 60 workers that alone took a step from 162 to 148 µs.
 A run that has a fault on workers, or whose workers were started by hand, reports as before. So a killed worker takes no more with it, and the audit is as strict.
 
 ## Not taken
@@ -87,6 +88,6 @@ A run that has a fault on workers, or whose workers were started by hand, report
 ## The price, and what is left
 
 - The load is uneven: a few workers use most of a core, and the others about 1%. If a warm one dies, more runs wait for its lease, and more calls are made again.
-- A worker that does not ask, or a new one among equals, gets one claim's runs in 3 s from each of its partitions for as long as the warm ones have room. So a canary sees less than its share. Runs that only it can take reach it at once.
+- A worker that does not ask, or a new one among equals, gets one entry's runs in 3 s from each of its partitions, for as long as the warm ones have room. So a canary sees less than its share. Runs that only it can take reach it at once.
 - That 1% is over half a core for 60 workers. We infer that it is mostly the [quick pings](silent-leaders.md) of three busy nodes, which are what lets a quiet client leave a silent one soon. They go to 64 clients of a node at most, so they were left alone.
 - A cold worker still keeps eight dozing leases, and their parked claims.
