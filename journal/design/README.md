@@ -32,6 +32,7 @@
 | [Warm splits](warm-splits.md) | The new half takes over what its parent knows of their files. |
 | [Gray failures](gray-failures.md) | Calls take a tunnel through a third node where a link is cut, and a leader hands over when its replicas' own measurements show that another would do much better. |
 | [Zones](zones.md) | Leaders are spread over zones unless some are preferred. A leader serves near workers first, keeps nothing back for them, and passes over one that has been late. |
+| [Warm workers](warm-workers.md) | Leaders serve the worker first that has lately taken the most runs, as far as it asks for more. |
 | [Many partitions](many-partitions.md) | Unused links send no pings, and workers share out the partitions without a list of who serves which. |
 | [Idle workers](idle-workers.md) | A lease without runs is renewed twice a minute, so that its group can rest. |
 | [10,000 nodes](ten-thousand-nodes.md) | Nothing: it lists, on paper, what would break first. |
