@@ -22,8 +22,12 @@ But a call under way in such a worker would count as crashed.
 | about 15 ms | none in four runs |
 | 4 ms, as calls on two processors | none |
 
-The likely cause was found by reading. Go does not preempt such code, so no two pieces overlap, no line forms, and nothing is measured. The backlog stands in Go's own queue, with the renewals.
-`TestCodeThatNeverOverlapsIsPaced` shows that nothing is measured, and not the lost lease. Its twin with overlapping code passes.
-A check on real processes, with 3,000 runs and commits of 4 ms by the wall clock, lost five leases on idle cores and none on overfull ones. It was not kept, since the checks run side by side.
+**Cause.** Go does not preempt such code, so no two pieces overlap, no line forms, and nothing was measured. The backlog stands in Go's own queue, with the renewals.
+A yield in admitted code did not help.
 
-A yield in admitted code did not help. A fix needs a measurement on the hot path, and so a benchmark.
+**Fix.** The delay is also measured while no line stands, every 60 ms and beside the code. Once that measurement is 375 ms late, all code joins the line, which empties Go's queue.
+A lease is also [renewed each second without waiting for the last answer](../design/delay-causes-no-work.md).
+
+**Test.** `TestCodeThatNeverOverlapsIsPaced` shows that the delay is measured, and not the lost lease.
+On real processes and an idle core, with eight partitions and 4,000 commits of 6 ms, the old worker lost 11 leases and the new one none, in one run each.
+That does not tell the two changes apart. With four partitions and commits of 4 ms, the old pace lost none beside the new renewals. The check is not kept, since it needs an idle core.

@@ -11,7 +11,6 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TH4: Deletes of many small keys use up a disk with under a third of its headroom free, and its replica stops for some seconds. A pace alone would only put that off, since nothing comes back until a table is mostly tombstones.
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
 - FD1: With a limit of under about 40 open files for each replica, [idle clients make replicas stop](descriptors-under-test.md#open-the-last-eighth-is-too-small-for-many-replicas) and open again
-- FZ1: A freeze of all nodes for three seconds or more cuts most of Python's calls short, and about half of the others, as in `c0b31c01`
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
@@ -47,7 +46,6 @@ sentence of its line.
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`
 - After a power cut of all nodes, a group can still [wait for a follower that has not applied a split or a move](a-power-cut-waits-for-the-slowest-follower.md#open-a-split-or-a-move-that-the-laggard-has-not-applied)
 - Idle iterators [keep the large values that they have read](readers-keep-large-values.md) until a flush ends. With many partitions that takes a node far past its memory
-- Nothing paces a Go worker's code while no two pieces overlap. So a backlog of [commits that compute for under 10 ms](ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md#open-code-that-is-shorter-than-a-time-slice) can cost it its leases
 - Six hundred waits hold up their HTTP/2 connection, where 250 did
 
 [Why the last ones to get a test were not mended](last-without-a-test.md). Python's own tests have one more.

@@ -60,7 +60,7 @@ Every command waits for the entries in flight, and each of those may now hold a 
 
 One processor had half as much again to compute as it could, in runs of 40 steps. The p50 of one-step runs and of wake-ups beside them was 31 to 46 s before `ef3af41d`, and 6 to 13 s after it.
 With shorter steps for 200 s it was 8 to 9 s before and 6 to 7 after, but 331 long runs ended against 422, since more were begun. A few runs still wait for over a minute at the bottom of the line.
-[Commits that are shorter than a time slice](ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md#open-code-that-is-shorter-than-a-time-slice) escape the pace, before that change and after it.
+[Commits that are shorter than a time slice](ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md#code-that-is-shorter-than-a-time-slice) escape the pace, before that change and after it.
 
 ## What held
 

@@ -237,3 +237,4 @@ In about the order of the work.
 | [paced-signals](paced-signals.md) | Signals wait while the runs that they have woken are far behind |
 | [four-rules-for-runs](four-rules-for-runs.md) | Four rules for runs. |
 | [keys-of-keyed-starts](keys-of-keyed-starts.md) | The keys of a start that is sent again. |
+| [delay-causes-no-work](delay-causes-no-work.md) | A cluster that answers late is not sent more for it. |

@@ -48,6 +48,7 @@ looks just like a second outage. `TestCatchingUpShortensNoLease` fails when that
 |---|---|---|
 | power cut of all nodes for 20 s, groups of 1, 3 and 5 | under 0.2 ms | 250 ms |
 | a paused leader is replaced, one clock an hour off or not | under 2 ms | under 2 ms |
+| a leader is frozen, or commits nothing, and goes on leading | nothing | [all but 500 ms of that](delay-causes-no-work.md), or 1.5 s in a rest |
 | three leaders killed and restarted in a row, one clock an hour off | up to 163 ms | 163 ms |
 
 Bound 1 first counted from when the entry was applied. A new leader often applies its predecessor's last entry only
