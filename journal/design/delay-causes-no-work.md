@@ -1,7 +1,7 @@
 # Delay causes no work
 
 **The problem.** With 100 partitions and 60 workers on full cores, answers take seconds. Fixed time-outs turned that delay into questions, resends, yields, lost leases and probation,
-which made it longer. Offered twice what its cores carry, a cluster fell to a twentieth of its rate, and did not drain.
+which made it longer. Offered twice what its cores carry, a cluster fell to a tenth of its rate or less, and did not drain.
 
 A prototype had every time-out and lease grow with a moving average of the delay, and went from 11,300 to 17,300 steps a second. But a lease could last 27 s, and a call could begin later
 after a terminate because other partitions were slow. Here no lease is longer, and the worker counts as it did.
@@ -33,7 +33,7 @@ The bounds are the old ones. What is new is that the late answer may have been a
 
 The file has waits of 4 to 16 s, and 4,000 bookings a second for 35 s, or 8,000 for 25 s. The build had counters added. Each column is one run on eight cores, with no stolen time,
 and every audit that was reached passed. **The rates are no fair timing:** the machine's other cores were full, and a step's CPU varied by half between runs with like counts.
-The later builds also have the window, the beat and the claims of the same days, so only the counts can be laid to these rules.
+The later builds also have the window, the beat and the claims of the same days, which lower the counts too.
 
 | for one booking | 2 partitions, 2 workers | 4,000, before | 4,000, after | 8,000, before | 8,000, first rules | 8,000, with the ping's | 8,000, all |
 |---|---|---|---|---|---|---|---|
@@ -63,7 +63,7 @@ With 5 partitions and 1,000 bookings a second, the gaps in ms were these, in one
 
 ## What failed
 
-- **The first fix of [ST1](../bugs/ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md) made code wait for a measurement every 60 ms.** On a starved worker that wait outlasted home's word.
+- **The first fix of [ST1](../bugs/ST1-a-go-worker-never-gets-through-a-backlog-of-computing-calls.md) made code wait for a measurement every 60 ms.** On starved workers, 1.35 pieces a booking then waited, where 0.08 had.
   The measurement now runs beside the code.
 - **We blamed that wait for all of 4.7 questions a booking.** But a question was also given up at the lease's end as it was known at the asking. With answers of over 1.5 s, few were ever heard.
 - A clock that stands went back by its allowance for drift. The replica's own tests found that.
