@@ -856,3 +856,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KO17](KO17-a-cold-cluster-never-caught-up.md) | A cold cluster that was behind never caught up. |
 | [BH1](BH1-a-backlog-left-no-room-for-garbage.md) | A backlog left a small node no room for garbage. |
 | [KO25](KO25-fetched-rows-were-lost.md) | Fetched rows were lost before their use. |
+| [ended-claims-pass-the-window](ended-claims-pass-the-window.md) | Claims whose wait had ended took a backlog past the window. |

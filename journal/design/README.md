@@ -237,3 +237,4 @@ In about the order of the work.
 | [paced-signals](paced-signals.md) | Signals wait while the runs that they have woken are far behind |
 | [four-rules-for-runs](four-rules-for-runs.md) | Four rules for runs. |
 | [keys-of-keyed-starts](keys-of-keyed-starts.md) | The keys of a start that is sent again. |
+| [crowded-nodes](crowded-nodes.md) | A node with many leaders slows its beat and narrows their windows |
