@@ -239,3 +239,4 @@ In about the order of the work.
 | [four-rules-for-runs](four-rules-for-runs.md) | Four rules for runs. |
 | [keys-of-keyed-starts](keys-of-keyed-starts.md) | The keys of a start that is sent again. |
 | [delay-causes-no-work](delay-causes-no-work.md) | A cluster that answers late is not sent more for it. |
+| [crowded-nodes](crowded-nodes.md) | A node with many leaders slows its beat and narrows their windows |
