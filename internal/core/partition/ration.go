@@ -54,7 +54,7 @@ func (d *deadlineRation) observe(proposedAt, now, late time.Duration) {
 
 	learning := learnUsual
 	if inWave && d.extra > 0 {
-		if learning = learnUsualInWave; waveSlowdown*took < d.usual {
+		if learning = learnUsualInWave; waveSlowdown*max(took, quickEntry) < d.usual {
 			learning = rationResponse
 		}
 	}
