@@ -58,7 +58,8 @@ No part is large any more. A fetch from the shelf takes about 70 µs of CPU, of 
 | A table is checked in reused buffers. | Three bytes of garbage for each byte by the prototype's count, and under half a byte | a test |
 | A survey has 16 MiB of blocks. | The audit's own sums took a node of 864 MB to 1,062. | the prototype's figure |
 
-With all but the last changes, 42% did up to 48,000 steps a second, and had caught up 17 s after the pause. With all, 46% had after 23 s.
+With all but the last changes, 42% did up to 48,000 steps a second, and had caught up 17 s after the pause. With all, 46% had after 23 s. At 52%, the cluster did 37,800 at 185 µs a step, where it had done 24,000.
+Another run at 52% met a stall of the machine's disk, fell to 3,600 for seconds, and then did 42,000 in its last phase. It passed its audit, with at most 792 MB on a node.
 
 ### A deep queue
 
@@ -82,6 +83,7 @@ A leader still never waits for its checker. The prototype's leader that did, and
 
 An emptied node now fetches large snapshots one after another, so each has less log to execute afterwards. With a split and a wipe at 46%, its last replica voted 24 s after its start, against 32.
 The worst second's p99 was 342 ms against 289, and both kept their rate. Small snapshots still come side by side.
+A later run with all changes kept its rate and passed its audit, but took 32 s, so that gain is uncertain. Its two phases of the rebuild had a p99 of 261 and 502 ms, the second with a stall of the machine's disk.
 
 ## What failed
 

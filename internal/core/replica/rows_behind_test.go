@@ -3,24 +3,26 @@ package replica_test
 import (
 	"testing"
 	"time"
+
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 // Its rows come late because it applies late, and to execute their entries would only take cores and reads from it.
 func TestFollowersWaitForTheRowsOfALeaderThatIsBehind(t *testing.T) {
-	g, leader, followers, stop := rowsGroup(t)
+	g, leader, followers, stop := rowsGroup(t, func(cfg *replica.Config) { cfg.FlushBytes, cfg.Rows.CheckEvery = 64<<10, 1000 })
 	g.Run(time.Second)
-	before := g.status(followers[0]).Rows
-	for range 5 {
-		g.procs[leader].holdReads = true
-		g.Run(450 * time.Millisecond)
-		g.procs[leader].holdReads = false
-		g.Run(300 * time.Millisecond)
+	p, follower := g.procs[leader], g.procs[followers[0]]
+	executed := follower.executed
+	p.holdFlushes = true
+	g.await("the leader to wait for a flush", p.r.LatelyAwaitedFlush)
+	g.Run(800 * time.Millisecond)
+	if s := g.status(followers[0]); s.Commit < g.status(leader).Applied+100 {
+		t.Fatalf("the leader is not behind: %+v", s)
 	}
-	if g.leading(g.ids...) != leader {
-		t.Fatal("the lead has moved")
-	}
-	if after := g.status(followers[0]).Rows; after.Executed > before.Executed || after.Taken < before.Taken+10 {
-		t.Errorf("its counts went from %+v to %+v", before, after)
+	p.holdFlushes = false
+	g.Run(time.Second)
+	if follower.executed > executed {
+		t.Errorf("it has executed %d entries", follower.executed-executed)
 	}
 	stop()
 	g.settle()
