@@ -858,3 +858,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KO25](KO25-fetched-rows-were-lost.md) | Fetched rows were lost before their use. |
 | [FZ1](FZ1-a-freeze-of-all-nodes-cuts-calls-short.md) | A freeze of all nodes ended the leases that nobody could have renewed. |
 | [ended-claims-pass-the-window](ended-claims-pass-the-window.md) | Claims whose wait had ended took a backlog past the window. |
+| [Waves](new-work-waited-behind-a-wave-of-large-runs.md) | New work waited behind a wave of large runs. |
