@@ -85,6 +85,8 @@ A run that has a fault on workers, or whose workers were started by hand, report
 | Warmth without an appetite, which a full worker just stops stating | Not built. A whole partition's runs would fall on it until it noticed, and it would then get no answer after which to say that it had room again. |
 | No passing over of late workers, and no watch on calls | 145 µs against 150, with 100 partitions. That is too little for the risk. |
 
+`TestWorkersShareOutPartitionsAndTheLastTakesAll` tells who serves a partition by who gets its runs. With warmth it took up to 31 s, and once failed after 44, so its workers are now kept cold.
+
 ## The price, and what is left
 
 - The load is uneven: a few workers use most of a core, and the others about 1%. If a warm one dies, more runs wait for its lease, and more calls are made again.

@@ -30,9 +30,12 @@ const (
 	ceilingDoubling = 5 * time.Second
 )
 
-// warmCores is how many cores a process with so many processors may use, and still ask for more runs. Beyond one core, answers come
-// in batches anyway. Go counts two processors in a container that has only a fraction of one, so those two count for nothing.
-func warmCores(processors int) float64 { return min(max(float64(processors-2)/4, 0), 1) }
+// mostWarmCores is a variable for the sake of tests. Beyond one core, answers come in batches anyway.
+var mostWarmCores = 1.0
+
+// warmCores is how many cores a process with so many processors may use, and still ask for more runs.
+// Go counts two processors in a container that has only a fraction of one, so those two count for nothing.
+func warmCores(processors int) float64 { return min(max(float64(processors-2)/4, 0), mostWarmCores) }
 
 // runRate is a count of runs that fades.
 type runRate struct {

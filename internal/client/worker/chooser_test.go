@@ -14,6 +14,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/worker"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -75,6 +76,7 @@ func (s *wideSite) inEach(look func(partition int) error) {
 }
 
 func TestWorkersShareOutPartitionsAndTheLastTakesAll(t *testing.T) {
+	worker.KeepCold(t) // It tells who serves a partition by who gets its runs.
 	s := newWideSite(t)
 	stops := []func(){s.hire("first")}
 	s.inEach(func(p int) error { return errorOf(s.runIn(p, 1)) })
@@ -118,10 +120,10 @@ func (s *wideSite) hireCrowd(workers int) (vanish func()) {
 	var clients []*keelson.Client
 	for range workers {
 		client := s.in(s.t, s.namespace).client
-		worker := keelson.NewWorker(client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
-		flow.HandleQueue(worker, jobs, func(*keelson.Run, string) (string, error) { return "crowd", nil })
+		member := keelson.NewWorker(client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+		flow.HandleQueue(member, jobs, func(*keelson.Run, string) (string, error) { return "crowd", nil })
 		var running sync.WaitGroup
-		running.Go(func() { _ = worker.Run(s.t.Context()) }) // It fails once its client is closed.
+		running.Go(func() { _ = member.Run(s.t.Context()) }) // It fails once its client is closed.
 		s.t.Cleanup(running.Wait)
 		clients = append(clients, client)
 	}
