@@ -14,7 +14,7 @@ import (
 const (
 	// maxConnections bounds one Client's charges under way. Further ones wait for their turn.
 	maxConnections = 4000
-	// idleTime ends the connections that a burst has left behind. The gateway keeps only so many open, and busy clients need those.
+	// idleTime ends the connections that a burst has left behind. The gateway counts idle ones too.
 	idleTime = 2 * time.Second
 	// chargeTimeout bounds one attempt, with that wait.
 	chargeTimeout = 30 * time.Second
@@ -32,9 +32,14 @@ type Client struct {
 }
 
 // NewClient talks to the gateway at host:port.
-func NewClient(addr string) *Client {
+func NewClient(addr string) *Client { return NewClientAmong(addr, 1) }
+
+// NewClientAmong is for one of so many processes, which each keep to their share of the connections that the gateway serves.
+// Beyond those they would be refused, and on one machine spend their time in the kernel's search for a free port.
+func NewClientAmong(addr string, clients int) *Client {
+	share := min(maxConnections, max(1, maxServed/clients))
 	// By default net/http keeps two idle connections to a host, and would open a new one for nearly every charge.
-	pool := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: idleTime}
+	pool := &http.Transport{MaxConnsPerHost: share, MaxIdleConnsPerHost: share, IdleConnTimeout: idleTime}
 	return &Client{url: "http://" + addr, http: &http.Client{Transport: pool, Timeout: chargeTimeout}}
 }
 

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -68,35 +70,28 @@ func TestRequestsFailIndependently(t *testing.T) {
 	})
 }
 
-func TestIdleConnectionsLeaveRoomForRequests(t *testing.T) {
-	server, err := Open(filepath.Join(t.TempDir(), "ledger"), 1, func() Behavior { return Behavior{} })
-	if err != nil {
-		t.Fatal(err)
+func TestAClientKeepsToItsShareOfTheConnections(t *testing.T) {
+	const share, charges = 2, 200
+	var opened atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			opened.Add(1)
+		}
 	}
-	server.maxKept = 4
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	go func() { _ = server.Serve(listener) }()
+	server.Start()
 	defer server.Close()
-	kept := 0
-	for i := range 20 {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+listener.Addr().String()+"/charges", strings.NewReader("b"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		request.Header.Set(keyHeader, strconv.Itoa(i))
-		response, err := new(http.Transport).RoundTrip(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		response.Body.Close()
-		if !response.Close {
-			kept++
-		}
+	client := NewClientAmong(server.Listener.Addr().String(), maxServed/share)
+	var all sync.WaitGroup
+	for i := range charges {
+		all.Go(func() {
+			if err := client.Charge(t.Context(), strconv.Itoa(i), "b"); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-	if kept != 4 {
-		t.Errorf("the gateway kept %d connections, want 4", kept)
+	all.Wait()
+	if got := opened.Load(); got > charges/10 { // A stall can end an idle one.
+		t.Errorf("a client with a share of %d has opened %d connections", share, got)
 	}
 }

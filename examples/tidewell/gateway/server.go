@@ -47,8 +47,6 @@ type Server struct {
 	seed     uint64
 	behavior func() Behavior
 	http     fasthttp.Server
-	// maxKept bounds the connections that stay open after an answer, so that idle ones never keep out a request.
-	maxKept int32
 
 	mu       sync.Mutex
 	ledger   *os.File
@@ -76,7 +74,7 @@ func Open(ledger string, seed uint64, behavior func() Behavior) (*Server, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{seed: seed, behavior: behavior, maxKept: maxServed / 2, ledger: file, payments: map[digest]payment{}, bills: map[digest]bill{}}
+	s := &Server{seed: seed, behavior: behavior, ledger: file, payments: map[digest]payment{}, bills: map[digest]bill{}}
 	s.http = fasthttp.Server{
 		Handler: s.handle, Concurrency: maxServed, NoDefaultServerHeader: true, NoDefaultDate: true, ReadBufferSize: 1024, WriteBufferSize: 1024,
 	}
@@ -102,9 +100,6 @@ func (s *Server) handle(ctx *fasthttp.RequestCtx) {
 		s.sendLedger(ctx)
 	default:
 		ctx.Error("use POST /charges, POST /refunds or GET /ledger", fasthttp.StatusNotFound)
-	}
-	if s.http.GetOpenConnectionsCount() > s.maxKept {
-		ctx.SetConnectionClose()
 	}
 }
 

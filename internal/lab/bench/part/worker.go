@@ -38,7 +38,7 @@ func RunWorker(ctx context.Context, bench, name string) error {
 // NewService is the booking as a workload wants it.
 func NewService(w *workload.Workload, gatewayAddr string) *tidewell.Service {
 	return &tidewell.Service{
-		Gateway:    gateway.NewClient(gatewayAddr),
+		Gateway:    gateway.NewClientAmong(gatewayAddr, max(1, w.Workers)),
 		GuardedAdd: w.Reserve == "add",
 		Notices: func(o tidewell.Order) [][]byte {
 			booking, _ := workload.ParseBooking(o.ID)
