@@ -18,7 +18,21 @@ These were reasoned, and only the last was built. A loss of 30 s that is mended 
 A period that ends at another time for each key would pause a share of the runs after every loss, so all end together.
 
 A run with old keys may take another path, so it is in doubt like any that was under way. Nothing tells a repeat from a new request. So all keyed
-starts are in doubt until the release, which the runbook has after the repeats. The release frees them, unless their period is in doubt too.
+starts are in doubt until the release, which the runbook has after the repeats. The release frees the run of a job without a run id, unless its period is in doubt too.
+
+## A run with an id
+
+Its keys come from whichever request starts it, and the lost history may have had another first (TP2).
+
+| option | why not |
+|---|---|
+| Keys from the id and the period. | A deleted run's keys would go to the next with its id, as in TJ1. |
+| Hold the run until the release, and pause it if two keys have come for its id by then. | It trusts that the first request is among those sent again. Jobs need a row for each id, which must outlast any backlog. |
+| Say that the order matters. | A second charge with no pause. |
+| **Pause it as "may be new", and keep the origin.** | Chosen. |
+
+Only the last was built. **It costs availability:** every run that a keyed start or a keyed push with a run id begins between a loss and its release,
+new bookings among them, stays paused after the release, until a bulk resume. Where each id has one key, that resume gives the old keys.
 
 ## Wrong guesses
 
@@ -27,6 +41,7 @@ An independent test of these changes found each.
 - The job's number was kept out of a run's incarnation, but a call's key has the run's id too, which had that number. The tests had compared only incarnations.
   The run of a keyed job is now named by its origin (TD1, TD8).
 - Only a command's own key counted. A transaction has none, and a signal has its own (TD2). To make origins of those gave two runs one key, so their runs are paused.
+- A request from before the recovery was taken for a client's own retry, with the lost origin. It may be a repeat that has waited through the outage (TP1).
 - A period was as long as the retention, so any change of that gave new keys. It is now a day at most (TD7).
 
 ## Left

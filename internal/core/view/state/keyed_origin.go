@@ -36,18 +36,18 @@ func (tx *Tx) maySendAgainAt(ms int64) bool {
 // MaySendAgain tells whether a loss has come within the retention of keys.
 func (tx *Tx) MaySendAgain() bool { return tx.maySendAgainAt(tx.Now) }
 
-// KeyedOrigin is that of a request with an idempotency key. mayHaveMoved says that a lost copy may have had another.
-func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, mayHaveMoved bool) {
+// KeyedOrigin is that of a request with an idempotency key. Unless it is inLostPeriod, a lost copy may have had another.
+func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, inLostPeriod bool) {
 	period, lost := tx.periodAt(tx.Now), tx.head.LostPeriod
 	// Operators raise the retention after a restore, which must not end the period.
-	inLostPeriod := lost != nil && max(tx.Now, tx.head.LastLossMs) < lost.FromMs+lost.LengthMs && period.LengthMs >= lost.LengthMs
+	inLostPeriod = lost != nil && max(tx.Now, tx.head.LastLossMs) < lost.FromMs+lost.LengthMs && period.LengthMs >= lost.LengthMs
 	if inLostPeriod {
 		period = lost
 	}
 	data := binary.BigEndian.AppendUint64(tx.Scratch(16+len(tx.Namespace)+len(route)+len(key)+2), uint64(period.FromMs))
 	data = append(binary.BigEndian.AppendUint64(data, uint64(period.LengthMs)), tx.Namespace...)
 	sum := sha256.Sum256(append(append(append(append(data, 0), route...), 0), key...))
-	return append(append(tx.Scratch(len(NamedPrefix)+keyedOriginBytes), NamedPrefix...), sum[:keyedOriginBytes]...), !inLostPeriod
+	return append(append(tx.Scratch(len(NamedPrefix)+keyedOriginBytes), NamedPrefix...), sum[:keyedOriginBytes]...), inLostPeriod
 }
 
 // keyedOriginBytes is fewer than any other origin has, so JobOrigin can be told by its length.

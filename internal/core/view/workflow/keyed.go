@@ -11,8 +11,9 @@ import (
 
 // Keyed is where the runs of a request with an idempotency key come from: see state.Tx.KeyedOrigin. Other requests have no origin here.
 type Keyed struct {
-	origin     []byte
-	repetition *viewpb.Repetition
+	origin       []byte
+	inLostPeriod bool
+	repetition   *viewpb.Repetition
 }
 
 func mayLeadToRun(effect *api.Effect) bool { return mayStartRun(effect) || effect.GetPush() != nil }
@@ -23,40 +24,42 @@ func hasOwnKey(effect *api.Effect) bool {
 	return strings.HasPrefix(effect.GetPut().GetKey(), api.OncePrefix) || effect.GetSignal().GetStart() != nil && isKeyed(effect.GetSignal())
 }
 
-// KeyedOf takes a request with any key for a repeat of a lost one until its namespace has been released.
-func KeyedOf(tx *state.Tx, cmd *api.Command) Keyed {
+// KeyedOf takes a request with any key for a repeat of a lost one until its namespace has been released. So it does, whenever that
+// comes, with one from before the loss: that may be a client's own retry, or a repeat that has waited through the outage.
+func KeyedOf(tx *state.Tx, cmd *api.Command) (k Keyed) {
 	if !tx.HasFormat(14) || !slices.ContainsFunc(cmd.Effects, mayLeadToRun) {
-		return Keyed{}
+		return k
 	}
-	// A client's own retry is in doubt whenever it comes.
-	repetition := tx.Repetition
-	if cmd.IdempotencyKey == "" {
-		if repetition != nil || !tx.MaySendAgain() || !slices.ContainsFunc(cmd.Effects, hasOwnKey) || isReleasedSinceLoss(tx) {
-			return Keyed{}
-		}
-		return Keyed{repetition: moved(tx.RepeatedIf(true))}
+	if cmd.IdempotencyKey != "" {
+		route, _ := cmd.Site() // The command has passed its check.
+		k.origin, k.inLostPeriod = tx.KeyedOrigin(route, cmd.IdempotencyKey)
+	} else if !slices.ContainsFunc(cmd.Effects, hasOwnKey) {
+		return k
 	}
-	if repetition == nil && tx.MaySendAgain() && !isReleasedSinceLoss(tx) {
-		repetition = tx.RepeatedIf(true)
+	if k.repetition = tx.Repetition; k.repetition == nil {
+		k.repetition = tx.RepeatedIf(tx.MaySendAgain() && !isReleasedSinceLoss(tx))
 	}
-	route, _ := cmd.Site() // The command has passed its check.
-	origin, mayHaveMoved := tx.KeyedOrigin(route, cmd.IdempotencyKey)
-	if repetition != nil && mayHaveMoved {
-		repetition = moved(repetition)
-	}
-	return Keyed{origin, repetition}
+	return k
 }
 
 func isReleasedSinceLoss(tx *state.Tx) bool { return isReleased(tx, "", tx.LossAt(tx.LastLoss())) }
 
 // Enter sets the origin of the next of a request's effects, if that is one of Keyed's.
+//
+// Only a job without a run id has a run that is its request's alone. Any request can start a run under an id, so nothing tells whether
+// this one has started it in the lost history. Such a run's keys may be new, though they are the old ones if it has.
 func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
+	if k.origin == nil && k.repetition == nil || !mayLeadToRun(effects[i]) {
+		return
+	}
+	named := mayStartRun(effects[i])
+	if tx.Repetition = k.repetition; k.repetition != nil && (named || !k.inLostPeriod) {
+		tx.Repetition = moved(k.repetition)
+	}
 	switch {
-	case k.origin == nil && k.repetition == nil || !mayLeadToRun(effects[i]):
 	case k.origin == nil:
-		tx.Repetition = k.repetition
-	case mayStartRun(effects[i]):
-		tx.Origin, tx.Repetition = OriginOf(k.origin, nil, effects, i), k.repetition
+	case named:
+		tx.Origin = OriginOf(k.origin, nil, effects, i)
 	default:
 		pushes := 0
 		for _, earlier := range effects[:i] {
@@ -64,6 +67,6 @@ func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
 				pushes++
 			}
 		}
-		tx.Origin, tx.Repetition = tx.JobOrigin(k.origin, pushes), k.repetition
+		tx.Origin = tx.JobOrigin(k.origin, pushes)
 	}
 }

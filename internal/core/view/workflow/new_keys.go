@@ -18,7 +18,7 @@ import (
 //   - They belong to a generation, and the lost history may have ended that sooner or later.
 //   - Some origins have a step's number in them, or a count of all starts. See origin.go.
 //   - The run of a job without a run id is named by the job's number, and a schedule's by its time.
-//   - A request with an idempotency key is sent again in another period of those keys. See keyed.go.
+//   - A request with a key may be sent again, and another may have started its run, or a period of keys has ended. See keyed.go.
 
 // maxStartsSinceRelease bounds how far that follows the runs which a released run starts. In a chain of runs it would never end.
 const maxStartsSinceRelease = 4

@@ -207,6 +207,11 @@ func TestAKeyedStartThatIsSentAgainAfterALossHasItsKeys(t *testing.T) {
 				runs, again := c.startKeyed(request)
 				want(t, "the keys are the same", again == lost, true)
 				h := runs[0]
+				if request.kinds[0] != jobWithoutID && !released { // The lost run may have been another request's.
+					h.step("0", opening("reserve"))
+					c.wantNewKey(h.id(), true)
+					return
+				}
 				want(t, "its first call is made", h.step("0", opening("reserve")).RetryNow, true)
 				h.step("0", call("reserve", ""))
 				h.step("1", opening("charge"))
@@ -303,6 +308,52 @@ func TestTheKeyOfATransactionOrASignalPausesWhatIsSentAgain(t *testing.T) {
 					h.step("0", opening("charge"))
 					c.wantNewKey(h.id(), !released)
 				}
+			})
+		}
+	}
+}
+
+func TestARunThatAnotherKeyStartsAfterALossIsPaused(t *testing.T) {
+	for name, request := range keyedStarts {
+		if request.kinds[0] == jobWithoutID {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.retain(day)
+			recoverSite := c.survivor(site)
+			c.startKeyed(request)
+			recoverSite()
+			request.key = "another"
+			runs, _ := c.startKeyed(request)
+			c.releaseRuns("")
+			runs[0].step("0", opening("charge"))
+			c.wantNewKey(runs[0].id(), true)
+		})
+	}
+}
+
+// It looks just like the lost request's own retry, but has another origin.
+func TestAKeyThatIsSentAgainDuringTheOutagePausesItsRun(t *testing.T) {
+	id := in(site, "booking")
+	for name, kinds := range map[string][]proto.Message{
+		"a transaction": {&api.Put{Key: api.OncePrefix + in(site, "order-7")}, startOf(id)},
+		"a signal":      {withStart(id, "k")},
+		"an update":     {&api.Signal{RunId: id, Name: "s", UpdateId: "bid", Start: startOf(id)}},
+	} {
+		for _, released := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", released ", released), func(t *testing.T) {
+				c := newCluster(t)
+				recoverSite := c.survivor(site)
+				c.startKeyed(keyedStart{"", kinds, 1})
+				waiting := &api.Command{Effects: effects(kinds...)}
+				c.prepare(waiting)
+				if recoverSite(); released {
+					c.releaseRuns("")
+				}
+				c.ok(c.try(waiting))
+				c.takeAt(id).step("0", opening("charge"))
+				c.wantNewKey(id, true)
 			})
 		}
 	}
