@@ -158,3 +158,17 @@ func TestTheRaiseReachesTheChildOfAForkWhoseSourceIsGone(t *testing.T) {
 	})
 	cancelOlderFork(t, func(c *cluster, _ *worker) { c.pass(48 * 60 * minute) })
 }
+
+func TestTheNextRunOfAParentsIDDoesNotAdoptTheForkOfAChildThatItOnlyUses(t *testing.T) {
+	c, _, parent := story(t)
+	id := in(site, "kid")
+	kid := c.startAndTake(parent, "0", id)
+	parent.fail()
+	c.do(&api.Start{RunId: parent.id(), Workflow: flow, IfEnded: replace})
+	c.worker(home, longLease).take().step("0", sharedChild(id))
+	c.settle()
+	c.control(kid.id(), terminate)
+	c.do(&api.Fork{RunId: id, NewRunId: id + "f"})
+	c.settle()
+	c.wantStatus(id+"f", api.RunStatus_RUN_STATUS_PAUSED)
+}
