@@ -4,7 +4,7 @@ Found by an independent test of format 14's rules for runs, on real processes. O
 
 **Cause.** The first fix of FE4 sent each unread signal anew as its mailbox was drained: by name, in batches, and behind newer ones.
 
-**Fix.** The fork keeps them as any run does, and its end hands the whole mailbox back in the same entry. A signal with a start for the fork's own id was refused at first, so that the mailbox had one owner. That broke a child that gives out its own id (TK6). It now goes back with the others, unless an update or a start waits under that id.
+**Fix.** The fork keeps them as any run does, and its end hands the whole mailbox back in the same entry. A signal with a start for the fork's own id was refused at first, so that the mailbox had one owner. That broke a child that gives out its own id (TK6). Each signal now goes back to the id that it was sent to (TP4).
 
 **Test.** `TestAStandInHandsItsUnreadSignalsBackInOrder`.
 

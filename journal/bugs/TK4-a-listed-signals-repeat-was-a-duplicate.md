@@ -4,6 +4,6 @@ Found by an independent test of stand-ins, on real processes. Format 13 has it t
 
 **Cause.** The fork forgot the signal's key, but the source had kept its own copy.
 
-**Fix.** The key of a signal that a stand-in takes over goes with it. The fork's end hands it back if it was used.
+**Fix.** At first the key went with a stand-in, whose end handed it back if it was used. TP3 has the rule for all forks.
 
 **Test.** `TestTheKeyOfASignalThatAStandInHasTakenOverFollowsItsFate`.

@@ -81,15 +81,51 @@ func (k *kin) sendMessage() {
 	} else {
 		k.messages = append(k.messages, m)
 	}
-	if reply := k.send(m.signal); reply.GetError() == nil && reply.Results[0].GetSignal().Accepted {
+	switch reply := k.send(m.signal); {
+	case reply.GetError() != nil:
+	case reply.Results[0].GetSignal().Accepted:
 		m.accepted++
+	default:
+		if unread, _ := listings(k.letters(), m.signal.Key); unread >= m.accepted {
+			k.report("false duplicate", "%v is called a duplicate, though all %d copies are listed as unread", m.signal, m.accepted)
+		}
 	}
 }
 
-func (k *kin) forgetKeys(id string) {
-	for _, m := range k.messages {
-		m.forgotten = m.forgotten || m.signal.RunId == id && m.accepted > 0
+// forgetKeys follows each entry, since the next may start another run under an id that has none.
+func (k *kin) forgetKeys() {
+	if len(k.messages) == 0 {
+		return
 	}
+	for _, id := range k.ids {
+		if k.Run(id).Workflow != "" {
+			continue
+		}
+		for _, m := range k.messages {
+			m.forgotten = m.forgotten || m.signal.RunId == id && m.accepted > 0
+		}
+	}
+}
+
+func (k *kin) letters() (all []rows.Job) {
+	for _, p := range k.parts {
+		all = append(all, p.Jobs()...)
+	}
+	return all
+}
+
+// listings counts the letters of a signal.
+func listings(letters []rows.Job, key string) (unread, inDoubt int) {
+	for _, j := range letters {
+		switch {
+		case j.Undelivered.SignalKey != key:
+		case j.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT:
+			inDoubt++
+		default:
+			unread++
+		}
+	}
+	return unread, inDoubt
 }
 
 // lastMessage is the wait that has read one, unless the code has gone on from there.
@@ -116,6 +152,9 @@ func forkPoint(r rows.Run) uint32 {
 func (k *kin) useMessage(p *partition, r rows.Run, s *api.Step, wait *api.Event) {
 	m := k.messages[slices.IndexFunc(k.messages, func(m *message) bool { return string(m.signal.Payload) == string(wait.Result) })]
 	s.Name, s.Compensating = useStep, false
+	if r.PreviousUid != "" && r.ID != m.signal.RunId {
+		k.report("signal astray", "%v is read by a later run of %s", m.signal, r.ID)
+	}
 	if k.OneIn(4) && !k.ending {
 		s.Retry = &api.Retry{Error: "503", AfterMs: 100}
 	} else if wait.UpdateId != "" {
@@ -135,22 +174,18 @@ func (k *kin) useMessage(p *partition, r rows.Run, s *api.Step, wait *api.Event)
 
 // auditLedgers is for when all runs have ended.
 func (k *kin) auditLedgers() {
-	var letters []rows.Job
+	letters := k.letters()
 	for _, p := range k.parts {
-		letters = append(letters, p.Jobs()...)
 		for _, u := range p.updates() {
 			if !u.Outcome.IsFinal() {
 				k.report("update lost", "%s has no outcome", u.id)
 			}
 		}
 	}
-	count := func(is func(rows.Job) bool) int {
-		return len(slices.DeleteFunc(slices.Clone(letters), func(j rows.Job) bool { return !is(j) }))
-	}
 	mentioning := func(text string) int {
-		return count(func(j rows.Job) bool {
-			return j.Undelivered.Kind == "compensation" && strings.Contains(j.LastError, text)
-		})
+		return len(slices.DeleteFunc(slices.Clone(letters), func(j rows.Job) bool {
+			return j.Undelivered.Kind != "compensation" || !strings.Contains(j.LastError, text)
+		}))
 	}
 	for _, debt := range k.debts {
 		if n := mentioning(debt); n != 1 {
@@ -161,16 +196,10 @@ func (k *kin) auditLedgers() {
 		k.report("no debt listed", "a run is listed for the words of its error")
 	}
 	for _, m := range k.messages {
-		key := m.signal.Key
-		listed := func(inDoubt bool) int {
-			return count(func(j rows.Job) bool {
-				return j.Undelivered.SignalKey == key && inDoubt == (j.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT)
-			})
-		}
-		if key == "" {
+		if m.signal.Key == "" {
 			continue
 		}
-		unread, inDoubt := listed(false), listed(true)
+		unread, inDoubt := listings(letters, m.signal.Key)
 		story := fmt.Sprintf("%v was accepted %d times, used %d times, and listed %d times as unread and %d times as in doubt",
 			m.signal, m.accepted, m.used, unread, inDoubt)
 		switch fates := m.used + unread + inDoubt; {

@@ -120,6 +120,7 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 	w.serveWaiters(p, e, b.Woken)
 	w.disturbTwin(p)
 	w.noteHolds()
+	w.afterEntry()
 	if len(e.Commands)+len(e.Relayed)+len(e.Polls) > 0 {
 		w.observe(p)
 	}

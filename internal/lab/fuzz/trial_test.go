@@ -41,6 +41,8 @@ type trial struct {
 	checkpoints *checkpoints
 	// deletions is nil unless an operator deletes runs and erases records.
 	deletions *deletions
+	// afterEntry may look at what lasts for only one entry.
+	afterEntry func()
 
 	atlas          tzdata.Atlas
 	parts          []*partition
@@ -59,7 +61,7 @@ func newTrial(seed uint64, open, openTwin func(*store.Store) view.StateMachine) 
 	w := &trial{
 		Dice: generate.NewDice(seed, 1), open: open, openTwin: openTwin, losesEntries: seed%3 == 0,
 		now: startMs, steady: 1000, runRetentionMs: 3000, tally: map[string]int{}, record: newRecord(), evictions: generate.NewDice(seed, 3),
-		family: newFamily(), unset: new(unsetFields), waits: generate.NewDice(seed, 64),
+		family: newFamily(), unset: new(unsetFields), waits: generate.NewDice(seed, 64), afterEntry: func() {},
 	}
 	w.commands = generate.New(generate.NewDice(seed, 2), w)
 	w.commands.LargeBytes = *largeBytes

@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -161,16 +162,16 @@ func TestAStandInHandsItsUnreadSignalsBackInOrder(t *testing.T) {
 	fork := c.forkChild(c.forkChild(c.startAndTake(h, "0", id)))
 	c.send(withStart(id, "given back"))
 	fork.read("1.0/0")
-	later := withStart(fork.id(), "later")
+	later := withStart(id, "later")
 	later.Name = "a"
 	c.send(later)
 	fork.step("1.1/0", win())
 	fork.step("1", join())
 	fork.finish("")
 	want(t, "one that comes at once", c.send(withStart(id, "last")), "accepted")
-	later = withStart(fork.id(), "later")
+	later = withStart(id, "later")
 	later.Name = "a"
-	want(t, "a repeat to the fork's id", c.send(later), "duplicate")
+	want(t, "a repeat", c.send(later), "duplicate")
 	next := c.takeAt(id)
 	want(t, "the next run's input", string(next.Input), "for given back")
 	want(t, "what it reads", next.read("0")+", "+next.read("1"), "given back, last")
@@ -210,6 +211,103 @@ func TestAnUpdateThatAStandInHasNotReadStartsARunUnderItsOwnID(t *testing.T) {
 	c.do(&api.Signal{RunId: fork.id(), Name: "s", UpdateId: "bid", Payload: []byte("7"), Start: &api.Start{Workflow: flow}})
 	fork.finish("")
 	want(t, "the next run reads", c.takeAt(fork.id()).read("0"), "7")
+}
+
+func TestTheKeyOfASignalThatAPlainForkHasTakenOverFollowsItsFate(t *testing.T) {
+	for name, tc := range map[string]struct {
+		end    func(fork *held)
+		repeat string
+	}{
+		"it is listed":   {func(fork *held) { fork.handBackSettled(); fork.c.control(fork.id(), terminate) }, "started"},
+		"it is in doubt": {func(fork *held) { fork.c.control(fork.id(), terminate) }, "duplicate"},
+		"it is used":     {func(fork *held) { fork.step("1", commit("book")); fork.finish("") }, "duplicate"},
+		"a fork from before it lists it": {func(fork *held) {
+			fork.handBackSettled()
+			fork.c.control(fork.id(), pause)
+			fork.c.do(&api.Fork{RunId: fork.id(), NewRunId: in(home, "anew")})
+			fork.c.control(fork.id(), terminate)
+		}, "started"},
+		"the id has another run": {func(fork *held) {
+			fork.c.do(&api.Start{RunId: in(home, "b1"), Workflow: flow, IfEnded: replace})
+			fork.handBackSettled()
+			fork.c.control(fork.id(), terminate)
+		}, "accepted"},
+	} {
+		for forks := 1; forks <= 2; forks++ {
+			t.Run(fmt.Sprint(name, " after ", forks), func(t *testing.T) {
+				c, w, h := story(t)
+				c.send(keyed(h.id(), "paid"))
+				h.read("0")
+				fork := h
+				for range forks {
+					fork.handBackSettled()
+					fork = w.forkOf(fork, 1)
+				}
+				want(t, "a repeat while the fork lives", c.send(withStart(h.id(), "paid")), "duplicate")
+				tc.end(fork)
+				want(t, "a repeat after its end", c.send(withStart(h.id(), "paid")), tc.repeat)
+			})
+		}
+	}
+}
+
+func TestAStandInsUnreadSignalsStartRunsUnderTheIDsThatTheyWereSentTo(t *testing.T) {
+	c, _, h := story(t)
+	first := c.forkChild(c.startAndTake(h, "0", in(site, "kid")))
+	last := c.forkChild(first)
+	ids := []string{last.id(), in(site, "kid"), first.id()}
+	for _, id := range ids {
+		c.send(withStart(id, "to "+id))
+	}
+	last.finish("")
+	c.settle()
+	for _, id := range ids {
+		want(t, "a repeat while it waits", c.send(withStart(id, "to "+id)), "duplicate")
+		c.control(id, terminate)
+		want(t, "a repeat once it is listed", c.send(withStart(id, "to "+id)), "started")
+	}
+	want(t, "letters", len(c.undelivered()), len(ids))
+}
+
+func TestWhatWaitsUnderAStandInsIDTakesNoneOfTheChildsSignals(t *testing.T) {
+	for name, end := range map[string]func(c *cluster, fork *held){
+		"its end":         func(_ *cluster, fork *held) { fork.finish("") },
+		"its replacement": func(c *cluster, fork *held) { c.do(&api.Start{RunId: fork.id(), Workflow: flow, IfRunning: replace}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, h := story(t)
+			id := in(site, "kid")
+			fork := c.forkChild(c.startAndTake(h, "0", id))
+			c.send(withStart(id, "lamp"))
+			c.do(&api.Signal{RunId: fork.id(), Name: "s", UpdateId: "bid", Payload: []byte("7"), Start: &api.Start{Workflow: flow}})
+			c.send(withStart(id, "desk"))
+			end(c, fork)
+			c.settle()
+			read := map[string]string{}
+			for _, next := range c.worker(site, longLease).claim(3) {
+				if read[next.id()] = next.read("0"); next.id() == id {
+					read[id] += ", " + next.read("1")
+				}
+			}
+			want(t, "the child's next run reads", read[id], "lamp, desk")
+			want(t, "the fork's next run reads", read[fork.id()], "7")
+			c.wantUndelivered("")
+		})
+	}
+}
+
+func TestASignalThatFollowsAStandInWithAStepOutTakesNoneOfTheChilds(t *testing.T) {
+	c, _, h := story(t)
+	id := in(site, "kid")
+	fork := c.forkChild(c.startAndTake(h, "0", id))
+	c.send(withStart(id, "lamp"))
+	fork.step("1", commit("book", add(in(home, "booked"))))
+	fork.finish("")
+	want(t, "one for its own id", c.send(withStart(fork.id(), "own")), "started")
+	c.settle()
+	want(t, "its next run's input", string(c.takeAt(fork.id()).Input), "for own")
+	c.wantUndelivered("unread:signal=lamp")
+	want(t, "its repeat", c.send(withStart(id, "lamp")), "started")
 }
 
 func TestTheForkOfACanceledRunListsNoSignalAgain(t *testing.T) {
