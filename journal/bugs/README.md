@@ -859,3 +859,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [FZ1](FZ1-a-freeze-of-all-nodes-cuts-calls-short.md) | A freeze of all nodes ended the leases that nobody could have renewed. |
 | [ended-claims-pass-the-window](ended-claims-pass-the-window.md) | Claims whose wait had ended took a backlog past the window. |
 | [Waves](new-work-waited-behind-a-wave-of-large-runs.md) | New work waited behind a wave of large runs. |
+| [TP1](TP1-a-key-sent-again-during-the-outage-charged-twice.md) | A keyed signal that was sent again during an outage charged twice. |
+| [TP2](TP2-keyed-starts-in-another-order-charged-twice.md) | Two keyed starts of one run, sent again in another order, charged twice. |
+| [TP3](TP3-a-signal-that-a-plain-fork-listed-stayed-a-duplicate.md) | A signal that a plain run's fork had listed as unread stayed a duplicate. |
+| [TP4](TP4-a-childs-signals-started-a-run-under-its-forks-id.md) | A child's signals started a run under its fork's id. |
+| [a-later-run-took-the-place-of-a-childs-parent](a-later-run-took-the-place-of-a-childs-parent.md) | The next run of a parent's id took its place in a child that it only used. |
