@@ -59,7 +59,9 @@ func (g *Generator) end(r rows.Run, main *branch) *api.Command {
 		f.Outcome = &api.Finish_Failure{Failure: main.failure}
 	case main.continues && r.Cancel == nil:
 		f.Outcome, f.HasCompensations = &api.Finish_ContinueAsNew{ContinueAsNew: g.pad(g.token(childInput))}, len(main.undo) > 0
-		f.PassedOn = Pick(g.Dice, nil, []byte("path"))
+		if f.PassedOn = Pick(g.Dice, nil, []byte("path")); g.Format >= 14 {
+			f.GivenNames = f.PassedOn
+		}
 	}
 	return Lone(f)
 }
