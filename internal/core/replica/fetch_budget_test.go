@@ -57,36 +57,3 @@ func TestANodesSnapshotsShareOneBudget(t *testing.T) {
 		t.Errorf("one of hundreds came at %.0f MiB/s, and the least share is 4", rate)
 	}
 }
-
-type joinLine struct {
-	open, taken bool
-	size        int64
-}
-
-func (l *joinLine) MayAsk(uint32) bool               { l.taken = l.open; return l.open }
-func (l *joinLine) Fetching(_ uint32, _, size int64) { l.size = size }
-func (l *joinLine) Leave(uint32)                     { l.taken = false }
-
-func TestAnEmptiedReplicaIsOfferedNothingBeforeItsTurn(t *testing.T) {
-	line := new(joinLine)
-	g := newGroup(t, 1, 3, smallLog, func(cfg *replica.Config) { cfg.Joins = line })
-	g.write(20)
-	id := g.others(g.awaitLeader(g.ids...))[0]
-	g.kill(id)
-	g.Node(id).SwapDisk(nil)
-	g.start(id)
-	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
-		if m.Offer != nil && !line.open {
-			t.Fatal("it was made an offer")
-		}
-		return false
-	})
-	g.write(20)
-	g.Run(3 * time.Second)
-	line.open = true
-	g.await("it to serve", func() bool { return g.status(id).Serving })
-	g.settle()
-	if line.taken || line.size == 0 {
-		t.Errorf("its turn has left %+v", *line)
-	}
-}

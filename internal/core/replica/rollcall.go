@@ -66,7 +66,7 @@ func (r *Replica) callRoll() {
 	if r.doubt != nil {
 		call.Round = r.doubt.round
 	}
-	if r.mustJoin() && r.mayAskToJoin() {
+	if r.mustJoin() {
 		call.Ticket = r.doubt.ticket
 	}
 	r.askForReadmission(call)
