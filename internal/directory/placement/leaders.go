@@ -23,6 +23,40 @@ const (
 // urgentHandOvers is how many of those for links or for an outage may share a round.
 const urgentHandOvers = 32
 
+// electionRounds is for how long statuses may show the election of a hand-over. The controller renews each within half as many.
+const electionRounds = 16
+
+// recentHandOvers has those of the last electionRounds, by partition.
+type recentHandOvers map[uint32]recentHandOver
+
+type recentHandOver struct {
+	to     uint32
+	rounds int
+}
+
+// countAwaitedLeads gives a lead that is in its election to the node that it was handed to, which might otherwise get too many.
+func (s *survey) countAwaitedLeads(handed recentHandOvers) {
+	for _, g := range s.groups {
+		if to := s.nodes[handed[g.Id].to]; to != nil && g.leader == nil {
+			s.countLead(g, to, 1)
+		}
+	}
+}
+
+// after is what they become with one more round.
+func (handed recentHandOvers) after(decided []HandOver) recentHandOvers {
+	next := recentHandOvers{}
+	for id, h := range handed {
+		if h.rounds++; h.rounds < electionRounds {
+			next[id] = h
+		}
+	}
+	for _, h := range decided {
+		next[h.Partition] = recentHandOver{to: h.To}
+	}
+	return next
+}
+
 // balanceLeaders hands leads to followers that are better placed for them. Such a node has had all of its
 // replicas well for the whole wait, so a lead that has left a failing node is not pulled back while it fails.
 // No node takes part in two hand-overs at once, unless they go around a cut link or follow an outage.

@@ -195,3 +195,29 @@ func TestManyLeadsGoAroundACutLinkAtOnce(t *testing.T) {
 		t.Errorf("%d leads are handed over", len(d.HandOvers))
 	}
 }
+
+// The controller asks both nodes just after a hand-over, and keeps their answers for some rounds.
+func TestTheElectionOfAHandOverDisturbsNoOther(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		zones []string
+		want  int
+	}{"for the leader zone": {[]string{"a"}, 24}, "for balance": {nil, 16}} {
+		w := newWorld(t, 24, 3, inZones(3, 3)...)
+		w.layout.Settings.LeaderZones, w.electionRounds = c.zones, 8
+		w.pileUp(2, false)
+		if w.run(100); w.handOvers != c.want {
+			t.Errorf("%s, %d hand-overs have left the zones with %v", name, w.handOvers, w.leadsByZone())
+		}
+	}
+}
+
+func TestANodeThatStaysUnwellAfterAHandOverGetsNoMoreLeads(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 48, 3, inZones(3, 3)...)
+	w.layout.Settings.LeaderZones, w.electionRounds = []string{"a"}, patient
+	w.pileUp(2, false)
+	if w.run(200); w.handOvers == 0 || w.handOvers > 24 {
+		t.Errorf("there were %d hand-overs", w.handOvers)
+	}
+}

@@ -18,6 +18,7 @@ const (
 )
 
 // aftermath begins when most partitions have no leader that serves. It ends when all are well, and no lead is to be handed over.
+// There is none while the balancer is off.
 type aftermath struct {
 	left time.Duration
 	// tried has the replicas that have been handed the lead. One that trails in applying gives it back, and is not asked again.
@@ -34,9 +35,12 @@ func (a *aftermath) follow(r *round) {
 	unsettled := func(g *group) bool {
 		return g.unwell() != "" || slices.ContainsFunc(g.members, func(to *node) bool { return a.callsFor(g, to) })
 	}
-	if a.left -= r.elapsed; 2*down > len(r.layout.DataPartitions()) {
+	switch a.left -= r.elapsed; {
+	case r.layout.Settings.BalanceAfterMs == 0:
+		*a = aftermath{}
+	case 2*down > len(r.layout.DataPartitions()):
 		*a = aftermath{longestAftermath, map[Replica]bool{}}
-	} else if a.left <= 0 || !slices.ContainsFunc(r.groups, unsettled) {
+	case a.left <= 0 || !slices.ContainsFunc(r.groups, unsettled):
 		*a = aftermath{}
 	}
 }
@@ -47,7 +51,7 @@ func (a *aftermath) callsFor(g *group, to *node) bool {
 	from := g.leader
 	return a.left > 0 && !a.tried[Replica{Partition: g.Id, Node: to.Id}] &&
 		g.Slot != api.DirectorySlot && from.dataLeads >= to.dataLeads+2 && pays(g.leadWeight, from.led, from.leads, to.led) &&
-		!g.moving() && !g.Splitting && g.OtherHalf == 0 && g.well(from) && !to.ailing && to.wanted() &&
+		!g.moving() && !g.Splitting && g.OtherHalf == 0 && g.well(from) && g.well(to) && !to.ailing && to.wanted() &&
 		g.cutLinks(to) <= g.cutLinks(from) && (g.prefers(to.Zone) || !g.prefers(from.Zone))
 }
 

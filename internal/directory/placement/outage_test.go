@@ -76,3 +76,13 @@ func TestALeadThatComesBackAfterAPowerCutIsNotChased(t *testing.T) {
 		t.Errorf("%q", w.notes)
 	}
 }
+
+func TestAnOutageDoesNotDelayTheLeaderZoneWhileTheBalancerIsOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 3, inZones(3, 3)...)
+	w.layout.Settings.BalanceAfterMs, w.layout.Settings.LeaderZones = 0, []string{"a"}
+	w.pileUp(2, true)
+	if w.run(70); w.leadsByZone()["a"] != 6 {
+		t.Errorf("the zones lead %v", w.leadsByZone())
+	}
+}

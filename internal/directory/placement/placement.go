@@ -48,7 +48,7 @@ type Decision struct {
 type HandOver struct{ Partition, From, To uint32 }
 
 // Planner remembers only how long each of its findings has held, so that it acts on none that
-// passes, on which nodes replicas have stalled, and a recent outage. A new one, which is the zero value, counts afresh.
+// passes, on which nodes replicas have stalled, its last hand-overs, and a recent outage. A new one, which is the zero value, counts afresh.
 type Planner struct {
 	// HandingOver is set by the caller while earlier hand-overs are under way. No others are then decided.
 	HandingOver bool
@@ -58,6 +58,7 @@ type Planner struct {
 	held      map[finding]time.Duration
 	shunned   []uint32
 	aftermath aftermath
+	handed    recentHandOvers
 }
 
 // finding is something that will be acted on if it lasts.
@@ -85,6 +86,8 @@ func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Dur
 	next := proto.CloneOf(layout)
 	next.Version++
 	r := &round{survey: newSurvey(next, statuses), elapsed: elapsed, before: p.held, held: map[finding]time.Duration{}, shunned: p.shunned, read: p.Read}
+	r.findAiling(p.handed)
+	r.countAwaitedLeads(p.handed)
 	r.recallShunned()
 	r.findStalls()
 	r.markLost()
@@ -98,7 +101,7 @@ func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Dur
 	r.balanceReplicas()
 	p.aftermath.follow(r)
 	r.balanceLeaders(p.HandingOver, &p.aftermath)
-	p.held, p.shunned = r.held, r.shunned
+	p.held, p.shunned, p.handed = r.held, r.shunned, p.handed.after(r.HandOvers)
 	if r.changed {
 		r.Layout = next
 	}

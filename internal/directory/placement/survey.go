@@ -105,15 +105,24 @@ func (s *survey) newGroup(p *api.Partition) *group {
 		g.leaderZones = s.layout.Settings.GetLeaderZones()
 	}
 	for _, id := range p.Nodes {
-		n := s.nodes[id]
-		g.add(n)
-		n.ailing = n.ailing || n.replica(p.Id).GetAilment() != nil || !g.well(n) && !slices.Contains(p.Arriving, id) && p.OtherHalf == 0
+		g.add(s.nodes[id])
 	}
 	if g.leader != nil {
 		s.countLead(g, g.leader, 1)
 	}
 	s.countMove(g, 1)
 	return g
+}
+
+// findAiling blames no node for a group's election that the planner has caused.
+func (s *survey) findAiling(handed recentHandOvers) {
+	for _, g := range s.groups {
+		_, electing := handed[g.Id]
+		for _, n := range g.members {
+			excused := electing || slices.Contains(g.Arriving, n.Id) || g.OtherHalf != 0
+			n.ailing = n.ailing || n.replica(g.Id).GetAilment() != nil || !g.well(n) && !excused
+		}
+	}
 }
 
 // countMove adds g's move to those under way, or takes it away again. One that has no leader or

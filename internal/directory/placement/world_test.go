@@ -51,6 +51,8 @@ type world struct {
 	freshness float64
 	statuses  placement.Statuses
 	lastNode  uint32
+	// electionRounds is for how long a group's statuses show no leader after a hand-over.
+	electionRounds int
 
 	moves, handOvers int
 	notes            []string
@@ -61,6 +63,8 @@ type group struct {
 	leader        uint32
 	placed        uint64
 	slot, slotEnd uint32
+	// electing counts electionRounds down.
+	electing int
 }
 
 const (
@@ -170,6 +174,9 @@ func (w *world) round() (decided bool) {
 		w.advance(p)
 	}
 	w.report()
+	for _, g := range w.groups {
+		g.electing = max(0, g.electing-1)
+	}
 	w.scrub()
 	d := w.planner.Decide(w.layout, w.statuses, time.Second)
 	for _, r := range d.Unread {
@@ -183,7 +190,7 @@ func (w *world) round() (decided bool) {
 	for _, h := range d.HandOvers {
 		w.handOvers++
 		if g := w.groups[h.Partition]; g.leader == h.From && slices.Contains(g.voters, h.To) && !w.down[h.To] {
-			g.leader = h.To
+			g.leader, g.electing = h.To, w.electionRounds
 		}
 		delete(w.statuses, h.From) // the controller asks them at once
 		delete(w.statuses, h.To)
@@ -272,6 +279,10 @@ func (w *world) replica(partition uint32, g *group, node uint32) *api.ReplicaSta
 	}
 	if slices.Contains(g.voters, node) {
 		r.Role, r.Placed, r.Slot, r.SlotEnd = "follower", g.placed, g.slot, g.slotEnd
+	}
+	if g.electing > 0 {
+		r.Problem = "waiting for a majority to elect a leader"
+		return r
 	}
 	if r.Role == "learner" {
 		r.Leader = g.leader
