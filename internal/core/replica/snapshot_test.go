@@ -112,7 +112,7 @@ func (g *group) spaceChunks(each time.Duration) {
 // While a large state is on its way, the leader writes more than the log that it keeps for a small one.
 func TestLargeSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	const extra = 64 << 10
-	g := newGroup(t, 1, 3, smallLog, func(cfg *replica.Config) { cfg.ExtraLogBytes = extra })
+	g := newGroup(t, 1, 3, smallLog, repeatable, func(cfg *replica.Config) { cfg.ExtraLogBytes = extra })
 	g.padding = 4 << 10
 	g.leaveBehind(400)
 	g.padding = 200
