@@ -114,6 +114,12 @@ The gateway also refused connections at its limit, and resent 7,400 packets a se
 
 Neither is a clean timing. The nodes lost 3.0% on average in run 9, one of them 9%, and 6% in run 10. Both the code and the hosts differ from the earlier runs', and single runs cannot tell their shares of the gain.
 
+## The second repeat
+
+Since run 10, a cluster that is behind should keep its rate, a majority should not wait for its slowest follower, and leads should not pile up. **Do six nodes now meet questions 1 to 3?**
+One machine of 32 cores is full at under half of the second question's rate, so it cannot say. The plan is to repeat runs 9 and 10 on 15 machines, to hold 250,000 steps a second
+for five minutes or else the highest rate that holds, and to measure anew where the time goes.
+
 ## Why audits failed
 
 - **Run 3.** Four of the six nodes were founded on clocks that were 68 to 79 ms ahead, and chrony stepped those back 5 s later, before the benchmark measured anything. A log's time never goes back, and gives up
