@@ -998,7 +998,8 @@ type Report struct {
 	// From a leader: the last entry that the caller's member acknowledged.
 	Acknowledged *Position `protobuf:"bytes,8,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// The member that the node's disk belongs to, or 0 if it is empty.
-	Member  uint64 `protobuf:"varint,9,opt,name=member,proto3" json:"member,omitempty"`
+	Member uint64 `protobuf:"varint,9,opt,name=member,proto3" json:"member,omitempty"`
+	// From a leader: its applied index, or 0 until a majority has confirmed it. From any other: how far its log has no newer table than members.
 	Applied uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	// What the node was last told.
 	Placement *Placement `protobuf:"bytes,11,opt,name=placement,proto3" json:"placement,omitempty"`
@@ -1942,7 +1943,7 @@ type Members struct {
 	// Rises with each change.
 	Version uint32    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	List    []*Member `protobuf:"bytes,2,rep,name=list,proto3" json:"list,omitempty"`
-	// The entry that made this table. It is filled in when that is applied.
+	// The entry that made this table. It is filled in when that is applied, or found in the committed log.
 	At *Position `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	// Where the group is, or is going.
 	Placement *Placement `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
