@@ -4,6 +4,7 @@ Found by an independent test of the fix of TJ3, on real processes.
 
 **Cause.** The run's keys came from the request that came first, and were taken for the old ones.
 
-**Fix.** Nothing tells which request has started the lost run, so a run with an id is paused as "may be new". [The design](../design/keys-of-keyed-starts.md) has the cost.
+**Fix.** A run that a keyed signal starts is paused as "may be new". **It is open for starts and pushes:** to pause those stranded ordinary bookings.
+[The design](../design/keys-of-keyed-starts.md) has the options.
 
-**Test.** `TestARunThatAnotherKeyStartsAfterALossIsPaused`.
+**Tests.** `TestARunThatAnotherSignalStartsAfterALossIsPaused`, and the expected failure `TestARunThatAnotherKeyStartsAfterALossIsPaused`.

@@ -18,7 +18,7 @@ These were reasoned, and only the last was built. A loss of 30 s that is mended 
 A period that ends at another time for each key would pause a share of the runs after every loss, so all end together.
 
 A run with old keys may take another path, so it is in doubt like any that was under way. Nothing tells a repeat from a new request. So all keyed
-starts are in doubt until the release, which the runbook has after the repeats. The release frees the run of a job without a run id, unless its period is in doubt too.
+starts are in doubt until the release, which the runbook has after the repeats. The release frees them, unless their period is in doubt too.
 
 ## A run with an id
 
@@ -28,11 +28,10 @@ Its keys come from whichever request starts it, and the lost history may have ha
 |---|---|
 | Keys from the id and the period. | A deleted run's keys would go to the next with its id, as in TJ1. |
 | Hold the run until the release, and pause it if two keys have come for its id by then. | It trusts that the first request is among those sent again. Jobs need a row for each id, which must outlast any backlog. |
-| Say that the order matters. | A second charge with no pause. |
-| **Pause it as "may be new", and keep the origin.** | Chosen. |
+| Pause every such run as "may be new". | Built, and taken back. Each keyed booking between a loss and its release stayed paused, and `TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack` failed. |
+| **Pause it if a signal starts it.** | Chosen, since a run's signals have many keys by design. Starts and pushes of one id under several keys stay open. |
 
-Only the last was built. **It costs availability:** every run that a keyed start or a keyed push with a run id begins between a loss and its release,
-new bookings among them, stays paused after the release, until a bulk resume. Where each id has one key, that resume gives the old keys.
+The first two were only reasoned. The second is the one to try next.
 
 ## Wrong guesses
 

@@ -46,19 +46,17 @@ func isReleasedSinceLoss(tx *state.Tx) bool { return isReleased(tx, "", tx.LossA
 
 // Enter sets the origin of the next of a request's effects, if that is one of Keyed's.
 //
-// Only a job without a run id has a run that is its request's alone. Any request can start a run under an id, so nothing tells whether
-// this one has started it in the lost history. Such a run's keys may be new, though they are the old ones if it has.
+// A signal is one of many that can start its run, and nothing tells which has done so in the lost history. So that run's keys may be new.
 func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
 	if k.origin == nil && k.repetition == nil || !mayLeadToRun(effects[i]) {
 		return
 	}
-	named := mayStartRun(effects[i])
-	if tx.Repetition = k.repetition; k.repetition != nil && (named || !k.inLostPeriod) {
+	if tx.Repetition = k.repetition; k.repetition != nil && (effects[i].GetSignal() != nil || !k.inLostPeriod) {
 		tx.Repetition = moved(k.repetition)
 	}
 	switch {
 	case k.origin == nil:
-	case named:
+	case mayStartRun(effects[i]):
 		tx.Origin = OriginOf(k.origin, nil, effects, i)
 	default:
 		pushes := 0

@@ -69,3 +69,7 @@ func TestATerminateJustAfterAFailureListsTheRefund(t *testing.T) {
 	c.refused(h.try("1", refund()), api.Code_CODE_LEASE_LOST)
 	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:")
 }
+
+func TestARunThatAnotherKeyStartsAfterALossIsPaused(t *testing.T) {
+	wantPauseUnderAnotherKey(t, keyedStarts["a start"])
+}

@@ -207,7 +207,7 @@ func TestAKeyedStartThatIsSentAgainAfterALossHasItsKeys(t *testing.T) {
 				runs, again := c.startKeyed(request)
 				want(t, "the keys are the same", again == lost, true)
 				h := runs[0]
-				if request.kinds[0] != jobWithoutID && !released { // The lost run may have been another request's.
+				if _, isSignal := request.kinds[0].(*api.Signal); isSignal && !released { // The lost run may have been another request's.
 					h.step("0", opening("reserve"))
 					c.wantNewKey(h.id(), true)
 					return
@@ -313,24 +313,21 @@ func TestTheKeyOfATransactionOrASignalPausesWhatIsSentAgain(t *testing.T) {
 	}
 }
 
-func TestARunThatAnotherKeyStartsAfterALossIsPaused(t *testing.T) {
-	for name, request := range keyedStarts {
-		if request.kinds[0] == jobWithoutID {
-			continue
-		}
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
-			c.retain(day)
-			recoverSite := c.survivor(site)
-			c.startKeyed(request)
-			recoverSite()
-			request.key = "another"
-			runs, _ := c.startKeyed(request)
-			c.releaseRuns("")
-			runs[0].step("0", opening("charge"))
-			c.wantNewKey(runs[0].id(), true)
-		})
-	}
+func TestARunThatAnotherSignalStartsAfterALossIsPaused(t *testing.T) {
+	wantPauseUnderAnotherKey(t, keyedStarts["a signal with a start"])
+}
+
+func wantPauseUnderAnotherKey(t *testing.T, request keyedStart) {
+	c := newCluster(t)
+	c.retain(day)
+	recoverSite := c.survivor(site)
+	c.startKeyed(request)
+	recoverSite()
+	request.key = "another"
+	runs, _ := c.startKeyed(request)
+	c.releaseRuns("")
+	runs[0].step("0", opening("charge"))
+	c.wantNewKey(runs[0].id(), true)
 }
 
 // It looks just like the lost request's own retry, but has another origin.
