@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,10 @@ import (
 
 // newGroupWithLaggard has a follower that has logged and acknowledged 4 MiB, and applies none of that while its reads are held.
 func newGroupWithLaggard(t *testing.T) (g *group, laggard uint32) {
-	g = newGroup(t, 1, 3, repeatable)
+	return withLaggard(newGroup(t, 1, 3, repeatable))
+}
+
+func withLaggard(g *group) (_ *group, laggard uint32) {
 	g.write(1)
 	g.settle()
 	laggard = g.others(g.awaitLeader(g.ids...))[0]
@@ -23,7 +27,7 @@ func newGroupWithLaggard(t *testing.T) (g *group, laggard uint32) {
 	g.Run(time.Second)
 	g.padding = 200
 	if s := g.status(laggard); s.Commit < s.Applied+64 {
-		t.Fatalf("the follower does not lag: %+v", s)
+		g.t.Fatalf("the follower does not lag: %+v", s)
 	}
 	return g, laggard
 }
@@ -68,6 +72,20 @@ func TestAGroupServesAfterAPowerCutWhileAFollowerAppliesItsLog(t *testing.T) {
 	g, laggard := newGroupWithLaggard(t)
 	g.powerCut(g.ids...)
 	writeAfterAnOutage(g, laggard)
+}
+
+// A node of format 13 takes the end of that wait to mean that the counters which it checks for a vouch are up to date.
+func TestALaggardIsAwaitedWhileANodeOfFormat13MayServeAVouch(t *testing.T) {
+	g, laggard := withLaggard(newGroupIn(13, t, 1, 3, repeatable))
+	g.powerCut(g.ids...)
+	g.start(g.ids...)
+	g.procs[laggard].holdReads = true
+	g.Run(5 * time.Second)
+	for _, id := range g.others(laggard) {
+		if s := g.status(id); !slices.Contains(s.Awaited, laggard) {
+			t.Errorf("node %d does not wait for node %d: %+v", id, laggard, s)
+		}
+	}
 }
 
 func TestALaggardWithoutALeaderDoesNotRereadItsLog(t *testing.T) {

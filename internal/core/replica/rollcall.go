@@ -10,6 +10,10 @@ import (
 // A roll call asks the group's nodes what their disks hold. Every node answers, even one that is empty or
 // in doubt itself. The reports are what a replica in doubt goes by (doubt.go).
 
+// reportsSearchSince is the first format in which a report may count before its node has applied its log. In earlier ones a node
+// may serve a vouch that does not wait for applying by itself, and would check the clocks against an outdated counter.
+const reportsSearchSince = 14
+
 // report counts once its node has found every table in what it knew to be committed when it first answered in
 // that round (tables.go). Until then, a newer table may lie in its log.
 type report struct {
@@ -182,7 +186,7 @@ func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
 	}
 	if r.mayBeDeposed(to, call) {
 		report.Applied = 0
-	} else if !r.leader.leading { // Of such a node, callers of every release ask only how far its table is the newest.
+	} else if !r.leader.leading && r.format >= reportsSearchSince { // Of such a node, callers ask only how far its table is the newest.
 		report.Applied = r.tablesKnownTo()
 	}
 	if r.log != nil && !r.isFenced() { // A fenced log can never be elected, so it must be nobody's floor.
