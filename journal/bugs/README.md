@@ -858,3 +858,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KO25](KO25-fetched-rows-were-lost.md) | Fetched rows were lost before their use. |
 | [FZ1](FZ1-a-freeze-of-all-nodes-cuts-calls-short.md) | A freeze of all nodes ended the leases that nobody could have renewed. |
 | [ended-claims-pass-the-window](ended-claims-pass-the-window.md) | Claims whose wait had ended took a backlog past the window. |
+| [TQ1, TQ3](TQ1-TQ3-rebuilds-waited-in-line.md) | Rebuilds that waited in line were called stalled, and small ones waited for large ones. |
+| [TQ2](TQ2-an-outage-kept-leads-out-of-the-leader-zone.md) | With the balancer off, an outage kept leads out of the leader zone. |
+| [TQ4](TQ4-each-hand-over-restarted-the-balancers-wait.md) | Each hand-over restarted the balancer's wait. |
+| [an-old-node-vouches-before-applying](an-old-node-vouches-before-applying.md) | In a rolling upgrade, a vouch could check the clocks against an unapplied counter. |
+| [a-snapshots-test-depended-on-real-time](a-snapshots-test-depended-on-real-time.md) | The test of a large snapshot failed its premise now and then. |

@@ -11,7 +11,7 @@ A laggard now reads its unapplied log once for tables, and applies it later. [Th
 |---|---|
 | Stop Raft's clock while a replica is behind and has no leader | It makes the test of rereading pass. But a leader sends before it syncs, so a power cut can leave the laggard the best log, and then only it can be elected. The mutant `laggard-never-stands` shows the wait. |
 | Report only how far the log has no table | Each move or rebuild within the lag would bring the wait back. |
-| A new field in reports | Callers of earlier releases would not gain. They read a follower's `applied` for nothing else. |
+| A new field in reports | Callers of earlier releases would not gain. They read a follower's `applied` for nothing else. That gain was [given up later](../bugs/an-old-node-vouches-before-applying.md), so the last run below no longer shows the product. |
 | Note the last table's index in the log's files | It would spare the search, but changes a stored format, and old logs would need the search all the same. |
 | A lower `BacklogBytes` | It only shortens the wait, and a slow follower would drop out of the majority sooner. |
 

@@ -81,9 +81,12 @@ A leader still never waits for its checker. The prototype's leader that did, and
 
 ### Rebuilds
 
-An emptied node now fetches large snapshots one after another, so each has less log to execute afterwards. With a split and a wipe at 46%, its last replica voted 24 s after its start, against 32.
-The worst second's p99 was 342 ms against 289, and both kept their rate. Small snapshots still come side by side.
+We had an emptied node fetch large snapshots one after another, so that each had less log to execute afterwards. With a split and a wipe at 46%, its last replica voted 24 s after its start, against 32.
+The worst second's p99 was 342 ms against 289, and both kept their rate.
 A later run with all changes kept its rate and passed its audit, but took 32 s, so that gain is uncertain. Its two phases of the rebuild had a p99 of 261 and 502 ms, the second with a stall of the machine's disk.
+
+**It was taken back**, and is [a patch](../alternatives/rebuilds-in-a-line.patch). One run of two was quicker, and the line [cost slack](../bugs/TQ1-TQ3-rebuilds-waited-in-line.md).
+To keep it, a replica would have to know its size before it asks, tell the controller that it waits, and get past a slow sender. Those are three more mechanisms.
 
 ## What failed
 

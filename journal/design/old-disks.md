@@ -120,14 +120,14 @@ The proof uses part 2 once, in "T is recent enough", and needs only this of it.
 
 **Claim.** Let R be intact, and have synced a table T″ before τ. Let T′ be the table before that. Then any report of R that counts carries T′ or a newer table, and every table that R reports is committed.
 
-R keeps an index, *searched* (`replica/tables.go`). Let *k* be the greater of that and its applied index. Unless R leads, it sends *k* in the field `applied` of a report.
+R keeps an index, *searched* (`replica/tables.go`). Let *k* be the greater of that and its applied index. From format 14 on, unless R leads, it sends *k* in the field `applied` of a report.
 
 | step | why it holds | where to look |
 |---|---|---|
 | 1. R has synced a commit index at or above T′. | A leader proposes T″ only once it has applied T′. So the append that brings T″ says that T′ is committed, and one write has both. | `sendAppends`, `stage` |
 | 2. R's first report in the round has a commit index *c* at or above T′. | That report was made after τ, and R has forgotten nothing. A fenced replica reports no commit index, and is not intact. | `report` |
 | 3. A report counts only if its *k* is at least *c*. | The caller keeps *c* as `mustKnow`. A new process of R begins a new round. | `receiveReport`, `unheard` |
-| 4. Every entry up to *k* was applied or examined. | *searched* moves only from *k* to *k* + 1, and stops before a table that it cannot read. A start or a snapshot sets it to 0. | `findTables`, `start` |
+| 4. Every table up to *k* was applied, examined or replaced by a snapshot. | *searched* moves only from *k* to *k* + 1, and stops before a table that it cannot read. A start or a snapshot sets it to 0. Taking [a stretch of rows](rows.md) passes entries unread, but a stretch holds no table: the leader ends it before any entry that is not a plain proposal, and the follower takes it only if its log is the same up to the stretch's end. | `findTables`, `start`, `beforeExecuting`, `isPlain`, `rowsFor` |
 | 5. Each table among those was given to `hearOf` before *k* passed it. | Applying and examining both do so, with the entry's own position. A snapshot brings the newest table of what it replaces. | `applyMembers`, `findTables`, `loadState` |
 | 6. From then on R's newest table is no older than that one. | `hearOf` refuses a newer table only if it is void, and the newest goes back only if it is void, to the applied one. A void table is of an earlier era than R's applied entry. A table that R has yet to apply is of that era or a later one, so it is not void, and is newer than any that is. | `hearOf`, `dropVoidTable`, `compareTables` |
 | 7. So the report carries T′ or a newer one. | By 2 and 3, T′ lies at or below *k*. Then 4 to 6 apply, and *k* and the table are read in one turn of the loop. | `report` |
@@ -149,7 +149,8 @@ If the intact voter is C itself, C has forgotten nothing, as before. A table tha
 
 **Raft's own rule stays.** A member does not campaign while a committed table waits to be applied. Raft's look for one is answered from the search, by steps 4 and 5, and with "there is one" where much is unsearched.
 
-**Other releases.** No message has changed. A caller of an earlier release makes the comparison of step 3 too, so it gains from a new reporter. An earlier reporter sends its applied index, for which steps 4 to 7 hold as well, and is waited for as before.
+**Other releases.** No message has changed. But a node of `f3fb8e5f` that serves `vouch --all` has only the old wait, and [a report that ended it early](../bugs/an-old-node-vouches-before-applying.md) would let it check the clocks against an unapplied counter.
+So a reporter sends *k* only once it has applied the raise to format 14, which needs every node. Until then it sends its applied index, as earlier releases do. Steps 4 to 7 hold for that as well, and it is waited for as before.
 
 The mutants `search-passes-over-a-table` and `report-skips-the-search` break steps 5 and 4, and `laggard-stands-by-an-old-table` breaks Raft's rule.
 

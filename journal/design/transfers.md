@@ -23,4 +23,4 @@ shorter look ahead, slower scans after a split and workers' headroom, so it is n
   chunks at all, which would make an idle cluster take 200 s for 26 GB, and six hours for a week's history.
 - **A split's scans rest three times as long** on such a node, and so take a quarter of a core each.
 
-One transfer at a time would end each sooner, and leave less log to replay. Waiting offers would hold their senders' files and logs, so replicas now [wait before they ask to join](catching-up.md#rebuilds).
+One transfer at a time would end each sooner, and leave less log to replay. Waiting offers would hold their senders' files and logs. To have replicas wait before they ask to join [was tried, and taken back](catching-up.md#rebuilds).
