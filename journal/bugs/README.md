@@ -864,3 +864,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TP3](TP3-a-signal-that-a-plain-fork-listed-stayed-a-duplicate.md) | A signal that a plain run's fork had listed as unread stayed a duplicate. |
 | [TP4](TP4-a-childs-signals-started-a-run-under-its-forks-id.md) | A child's signals started a run under its fork's id. |
 | [a-later-run-took-the-place-of-a-childs-parent](a-later-run-took-the-place-of-a-childs-parent.md) | The next run of a parent's id took its place in a child that it only used. |
+| [TQ1, TQ3](TQ1-TQ3-rebuilds-waited-in-line.md) | Rebuilds that waited in line were called stalled, and small ones waited for large ones. |
+| [TQ2](TQ2-an-outage-kept-leads-out-of-the-leader-zone.md) | With the balancer off, an outage kept leads out of the leader zone. |
+| [TQ4](TQ4-each-hand-over-restarted-the-balancers-wait.md) | Each hand-over restarted the balancer's wait. |
+| [an-old-node-vouches-before-applying](an-old-node-vouches-before-applying.md) | In a rolling upgrade, a vouch could check the clocks against an unapplied counter. |
+| [a-snapshots-test-depended-on-real-time](a-snapshots-test-depended-on-real-time.md) | The test of a large snapshot failed its premise now and then. |
