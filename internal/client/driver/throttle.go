@@ -25,6 +25,8 @@ type throttles struct {
 	mu sync.Mutex
 	// byBacklog has only those that some command has a pass for.
 	byBacklog map[backlog]*throttle
+	// spare is one that nobody uses, so that commands which come one at a time do not each make their own.
+	spare *throttle
 }
 
 // backlog is what a command adds to: a queue, a workflow, or with neither, the runs that a namespace's signals wake.
@@ -56,7 +58,10 @@ func (all *throttles) passFor(cmd *api.Command) *pass {
 	defer all.mu.Unlock()
 	t := all.byBacklog[name]
 	if t == nil {
-		if t = (&throttle{backlog: name, limit: mostUnderWay}); all.byBacklog == nil {
+		if t, all.spare = all.spare, nil; t == nil {
+			t = new(throttle)
+		}
+		if *t = (throttle{backlog: name, limit: mostUnderWay}); all.byBacklog == nil {
 			all.byBacklog = map[backlog]*throttle{}
 		}
 		all.byBacklog[name] = t
@@ -127,6 +132,7 @@ func (p *pass) leave() {
 	defer p.all.mu.Unlock()
 	if t.passes--; t.passes == 0 {
 		delete(p.all.byBacklog, t.backlog)
+		p.all.spare = t
 	}
 	if !p.underWay {
 		return
