@@ -8,6 +8,6 @@ Flushes rested and synced file by file while applying waited for them, and each 
 **Fix.** [The design](../design/catching-up.md) has each change with its figures. They are from scaled runs, and not from the full size.
 
 **Tests.** `TestFollowersWaitForTheRowsOfALeaderThatIsBehind`, `TestASaturatedPartitionDrainsOnlyABacklogThatWouldSoonBeGone`, `TestAStallDoesNotLetInAllThatClientsHave`,
-`TestAFlushThatIsWaitedForSyncsItsFilesSideBySide`, `TestACheckerThatTrailsIsRelievedWhileItHasRoomForRows`, `TestALeaderWhoseEntriesOnlyQueueHasFewInFlight` and `TestLargeSnapshotsAreFetchedOneAfterAnother`.
+`TestAFlushThatIsWaitedForSyncsItsFilesSideBySide`, `TestACheckerThatTrailsIsRelievedWhileItHasRoomForRows` and `TestALeaderWhoseEntriesOnlyQueueHasFewInFlight`.
 
 **Cost.** A saturated leader holds pushes and starts from a backlog of 256 on, and lets in fewer than are taken.
