@@ -1,6 +1,8 @@
 package collector
 
 import (
+	"fmt"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,3 +34,13 @@ func advise(start uintptr, size int, advice uintptr) {
 
 // napInKernel keeps its processor, unlike time.Sleep. A signal may cut it short.
 func napInKernel(d time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) }
+
+// heldBytes is the process's resident memory without the pages of files, or 0 if the kernel does not tell.
+func heldBytes() int64 {
+	text, _ := os.ReadFile("/proc/self/statm")
+	var mapped, resident, ofFiles int64
+	if _, err := fmt.Sscan(string(text), &mapped, &resident, &ofFiles); err != nil {
+		return 0
+	}
+	return (resident - ofFiles) * int64(os.Getpagesize())
+}

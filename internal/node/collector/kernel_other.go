@@ -11,3 +11,5 @@ func populate(uintptr, int) {}
 func discard([]byte) {}
 
 func napInKernel(d time.Duration) { time.Sleep(d) }
+
+func heldBytes() int64 { return 0 }
