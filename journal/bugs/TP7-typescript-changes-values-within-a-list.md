@@ -6,7 +6,10 @@
 
 **Cause.** Tidying paired items by position, though the comparison had paired them in sorted order. The guard for days went by path, which a list's items share.
 
-**Fix.** Only the strings that the comparison has named are tidied, by path and value, and the result must read as the same value. Under a path that has whole times too, a day is written back no more often than it is stored.
-Code that takes the day from one item and gives it to another still passes, since that cannot be told from a move.
+**Fix.** The tidied form is stored only if it reads as the same value. Under a path that has whole times too, a day is written back no more often than it is stored.
+Code that takes the day from one item and gives it to another still passes, since that cannot be told from a move. In a list that has only days, a new item at a stored day's midnight is a day too.
 
-**Tests.** "a first put tidies the strings of a list that its schema sorts, and no others" and "an item's day is lent to no item of a list that has whole times too".
+We first tidied by path and value. An independent test (TSX4) showed that this refused a list in which only one of two equal strings is tidied, and it was taken back.
+A schema that both tidies and sorts a list still cannot write back what it has put untidy. That is open.
+
+**Tests.** "a first put changes no string of a list that its schema only sorts" and "an item's day is lent to no item of a list that has whole times too".

@@ -6,7 +6,7 @@ import { Comparison, excerpt, Origins, strayShortTime, type Loss } from "./conve
 import type { EffectInit } from "./driver/driver.js";
 import { invalid, messageOf } from "./errors.js";
 import type { Effect } from "./gen/api/command_pb.js";
-import { isRecord, jsonOf, pathTo, treeOf, type Tree } from "./tree.js";
+import { isRecord, jsonOf, treeOf, type Tree } from "./tree.js";
 
 /** @internal Whether a codec is known to write back all that it reads. */
 export function keepsAll(codec: Codec<unknown>): boolean {
@@ -57,8 +57,7 @@ export function encodeSettled<T>(codec: Codec<T>, value: T): Uint8Array {
   if (!writesAsItIs(codec) && written[0] !== 0x7b && written[0] !== 0x5b) return written; // It is no object or array in JSON.
   const { found, again } = reread(codec, written);
   if (found.losses.length === 0 || again === undefined || !found.losses.every((loss) => isTidying(loss.part, loss.again))) return written;
-  const forms = new Map(found.losses.map((loss) => [`${loss.path}:${jsonOf(loss.part)}`, loss.again!]));
-  const settled = Buffer.from(jsonOf(tidied(treeOf(written)!, forms)));
+  const settled = Buffer.from(jsonOf(tidied(treeOf(written)!, again)));
   const check = reread(codec, settled);
   if (check.found.losses.length > 0 || jsonOf(check.again ?? treeOf(settled)!) !== jsonOf(again)) return written;
   untidy.set(settled, written);
@@ -70,11 +69,10 @@ function isTidying(given: Tree, again?: Tree): again is string {
   return typeof given === "string" && typeof again === "string" && given.trim().toLowerCase() === again.trim().toLowerCase();
 }
 
-/** `forms` has the tidy strings by path and value, and not by position, since a schema may sort its lists. */
-function tidied(given: Tree, forms: Map<string, Tree>, path = ""): Tree {
-  if (Array.isArray(given)) return given.map((item) => tidied(item, forms, `${path}[]`));
-  if (!isRecord(given)) return forms.get(`${path}:${jsonOf(given)}`) ?? given;
-  return Object.fromEntries(Object.entries(given).map(([name, part]) => [name, tidied(part, forms, pathTo(path, given, name))]));
+function tidied(given: Tree, again: Tree = null): Tree {
+  if (Array.isArray(given) && Array.isArray(again)) return given.map((item, at) => tidied(item, again[at]));
+  if (!isRecord(given) || !isRecord(again)) return isTidying(given, again) ? again : given;
+  return Object.fromEntries(Object.entries(given).map(([name, part]) => [name, tidied(part, again[name])]));
 }
 
 const untidy = new WeakMap<Uint8Array, Uint8Array>();

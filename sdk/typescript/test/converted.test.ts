@@ -237,7 +237,7 @@ test("a first put fills in nothing, and the schema can write that back", async (
   assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada", at: "now" });
 });
 
-test("a first put tidies the strings of a list that its schema sorts, and no others", async (t) => {
+test("a first put changes no string of a list that its schema only sorts", async (t) => {
   const order = ({ legs, tags }: any) => ({
     legs: legs.toSorted((a: any, b: any) => a.n - b.n),
     tags: tags.map((tag: string) => tag.trim()),
@@ -248,7 +248,14 @@ test("a first put tidies the strings of a list that its schema sorts, and no oth
   ];
   const client = await open(t);
   await keys<any>("k/", checked(order)).put(client, "a", { legs, tags: ["b ", "a"] });
-  assert.deepEqual(await keys("k/").get(client, "a"), { legs, tags: ["b", "a"] });
+  assert.deepEqual(await keys("k/").get(client, "a"), { legs, tags: ["b ", "a"] });
+});
+
+test("a first put tidies only one of two equal strings if its schema does", async (t) => {
+  const lowered = (names: any[]) => names.map(({ isLogin, text }) => ({ isLogin, text: isLogin ? text.toLowerCase() : text }));
+  const [client, display] = [await open(t), { isLogin: false, text: "Ada" }];
+  await keys<any>("k/", checked(lowered as any)).put(client, "a", [{ isLogin: true, text: "Ada" }, display]);
+  assert.deepEqual(await keys("k/").get(client, "a"), [{ isLogin: true, text: "ada" }, display]);
 });
 
 test("an item's day is lent to no item of a list that has whole times too", async (t) => {
