@@ -863,6 +863,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TP2](TP2-keyed-starts-in-another-order-charged-twice.md) | Two keyed starts of one run, sent again in another order, charged twice. |
 | [TP3](TP3-a-signal-that-a-plain-fork-listed-stayed-a-duplicate.md) | A signal that a plain run's fork had listed as unread stayed a duplicate. |
 | [TP4](TP4-a-childs-signals-started-a-run-under-its-forks-id.md) | A child's signals started a run under its fork's id. |
+| [TSX1](TSX1-a-repeat-to-a-stand-ins-id-was-read-twice.md) | A signal that a stand-in had handed back was read twice, if its repeat went to the stand-in's id. |
+| [TSX2](TSX2-a-repeat-that-applies-after-the-release-charges-twice.md) | Open: a keyed signal that is sent again before the release, and applies after it, charges twice. |
+| [TSX3](TSX3-a-listed-signal-stays-a-duplicate-once-its-source-is-gone.md) | Open: a listed signal stays a duplicate once its fork's source is gone. |
+| [TSX5](TSX5-a-stand-in-with-many-signals-could-not-end.md) | A stand-in with many keyed signals could not end, and stalled its partition. |
 | [a-later-run-took-the-place-of-a-childs-parent](a-later-run-took-the-place-of-a-childs-parent.md) | The next run of a parent's id took its place in a child that it only used. |
 | [TQ1, TQ3](TQ1-TQ3-rebuilds-waited-in-line.md) | Rebuilds that waited in line were called stalled, and small ones waited for large ones. |
 | [TQ2](TQ2-an-outage-kept-leads-out-of-the-leader-zone.md) | With the balancer off, an outage kept leads out of the leader zone. |

@@ -114,13 +114,10 @@ func (r *run) inheritSignalKeys(source *run, events []*api.Event) {
 			}
 		}
 	}
-	marks := map[string][]byte{}
-	for entry := range slices.Chunk(source.readTape(source.SignalKeys), hashBytes) {
-		marks[string(entry[:keyBytes])] = entry[keyBytes:]
-	}
+	marks := source.marksOn(source.SignalKeys)
 	for _, e := range events {
 		if e.SignalKey != "" && !unread[placeName(e.Place)] {
-			mark := marks[string(r.hashKey(signalOf(e), e.SignalKey)[:keyBytes])]
+			mark := marks(signalOf(e), e.SignalKey)
 			if mark == nil {
 				mark = r.markOf(r.signalIn(e))
 			}

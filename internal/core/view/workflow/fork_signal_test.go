@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
 )
 
 func TestATerminatedForkSetsACopiedSignalAsideOnlyIfItsSourceDoesNotAnswerForIt(t *testing.T) {
@@ -169,9 +170,11 @@ func TestAStandInHandsItsUnreadSignalsBackInOrder(t *testing.T) {
 	fork.step("1", join())
 	fork.finish("")
 	want(t, "one that comes at once", c.send(withStart(id, "last")), "accepted")
-	later = withStart(id, "later")
-	later.Name = "a"
-	want(t, "a repeat", c.send(later), "duplicate")
+	for what, to := range map[string]string{"a repeat": id, "a repeat to the fork's id": fork.id()} {
+		later = withStart(to, "later")
+		later.Name = "a"
+		want(t, what, c.send(later), "duplicate")
+	}
 	next := c.takeAt(id)
 	want(t, "the next run's input", string(next.Input), "for given back")
 	want(t, "what it reads", next.read("0")+", "+next.read("1"), "given back, last")
@@ -262,7 +265,9 @@ func TestAStandInsUnreadSignalsStartRunsUnderTheIDsThatTheyWereSentTo(t *testing
 	last.finish("")
 	c.settle()
 	for _, id := range ids {
-		want(t, "a repeat while it waits", c.send(withStart(id, "to "+id)), "duplicate")
+		for _, to := range ids {
+			want(t, "a repeat to "+to+" while it waits for "+id, c.send(withStart(to, "to "+id)), "duplicate")
+		}
 		c.control(id, terminate)
 		want(t, "a repeat once it is listed", c.send(withStart(id, "to "+id)), "started")
 	}
@@ -308,6 +313,42 @@ func TestASignalThatFollowsAStandInWithAStepOutTakesNoneOfTheChilds(t *testing.T
 	want(t, "its next run's input", string(c.takeAt(fork.id()).Input), "for own")
 	c.wantUndelivered("unread:signal=lamp")
 	want(t, "its repeat", c.send(withStart(id, "lamp")), "started")
+}
+
+// The signals that were read have come with a start too, so the mailbox's tape of keys is as long as the run's.
+func TestAStandInWithAFullTapeOfKeysHandsAFullMailboxBack(t *testing.T) {
+	c, _, h := story(t)
+	id := in(site, "kid")
+	fork := c.forkChild(c.startAndTake(h, "0", id))
+	item := func(to string, i int) *api.Signal {
+		s := withStart(to, fmt.Sprint("item ", i))
+		s.Name = "item"
+		return s
+	}
+	const unread = api.MaxUnreadSignals - 1
+	for i := range unread {
+		c.send(item(id, i))
+	}
+	const perGeneration = 1000
+	for i := range api.SignalKeysKept - unread/2 { // Half of the unread signals' keys leave the tape.
+		if i%perGeneration == 0 {
+			fork.continueAsNew("")
+			fork = c.takeAt(fork.id())
+		}
+		c.send(withStart(id, fmt.Sprint(i)))
+		fork.read(fmt.Sprint(i % perGeneration))
+	}
+	c.measure(state.PhaseWork, func() { fork.finish("") })
+	for _, to := range []string{id, fork.id()} {
+		for _, i := range []int{0, unread - 1} {
+			want(t, "a repeat", c.send(item(to, i)), "duplicate")
+			other := item(to, i)
+			other.Payload = []byte("other")
+			c.refused(c.tryEffect(other), api.Code_CODE_IDEMPOTENCY_MISMATCH)
+		}
+	}
+	want(t, "the next run's input", string(c.takeAt(id).Input), "for item 0")
+	c.wantUndelivered("")
 }
 
 func TestTheForkOfACanceledRunListsNoSignalAgain(t *testing.T) {

@@ -73,3 +73,44 @@ func TestATerminateJustAfterAFailureListsTheRefund(t *testing.T) {
 func TestARunThatAnotherKeyStartsAfterALossIsPaused(t *testing.T) {
 	wantPauseUnderAnotherKey(t, keyedStarts["a start"])
 }
+
+func TestASignalThatIsSentAgainBeforeTheReleaseAndAppliesAfterItPausesItsRun(t *testing.T) {
+	c, id := newCluster(t), in(site, "booking")
+	c.retain(day)
+	recoverSite := c.survivor(site)
+	c.send(withStart(id, "k"))
+	recoverSite()
+	c.pass(minute)
+	delayed := &api.Command{Effects: effects(withStart(id, "k"))}
+	c.prepare(delayed)
+	c.pass(second)
+	c.releaseRuns("")
+	c.ok(c.try(delayed))
+	c.takeAt(id).step("0", opening("charge"))
+	c.wantNewKey(id, true)
+}
+
+func TestTheKeyOfAListedSignalIsFreeThoughItsSourceIsDeleted(t *testing.T) {
+	c, w, h := story(t)
+	c.send(keyed(h.id(), "paid"))
+	h.read("0")
+	h.handBackSettled()
+	fork := w.forkOf(h, 1)
+	c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: replace})
+	c.delete("d", &api.ListRuns{Status: terminated})
+	fork.handBackSettled()
+	c.control(fork.id(), terminate)
+	c.wantUndelivered("unread:signal=paid")
+	want(t, "the repeat", c.send(keyed(h.id(), "paid")), "accepted")
+}
+
+func TestTheKeyOfAListedSignalIsFreeUnderAStandInsOtherID(t *testing.T) {
+	c, _, h := story(t)
+	id := in(site, "kid")
+	fork := c.forkChild(c.startAndTake(h, "0", id))
+	c.send(withStart(id, "lamp"))
+	fork.finish("")
+	c.control(id, terminate)
+	c.wantUndelivered("unread:signal=lamp")
+	want(t, "a repeat to the fork's id", c.send(withStart(fork.id(), "lamp")), "started")
+}

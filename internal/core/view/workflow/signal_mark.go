@@ -2,10 +2,12 @@ package workflow
 
 import (
 	"bytes"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/session"
 	"keelson.dev/keelson/internal/core/view/spelling"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // An entry on a tape of signals' keys is the hash of a name and a key. Its end is replaced by a mark of the payload, if that can
@@ -67,6 +69,15 @@ func (r *run) keptMark(name, key string) (mark []byte) {
 		mark, _ = r.findKey(name, key)
 	}
 	return mark
+}
+
+// marksOn is for looking up the marks of many keys. It reads the tape once, and gives nil for a key that is not on it.
+func (r *run) marksOn(tape *pb.Tape) func(name, key string) []byte {
+	marks := map[string][]byte{}
+	for entry := range slices.Chunk(r.readTape(tape), hashBytes) {
+		marks[string(entry[:keyBytes])] = entry[keyBytes:]
+	}
+	return func(name, key string) []byte { return marks[string(r.hashKey(name, key)[:keyBytes])] }
 }
 
 func (r *run) isDuplicate(name, key string) bool {

@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -9,13 +10,15 @@ import (
 )
 
 // A signal with a start belongs to the id that it was sent to. A stand-in reads those for the ids that it stands in for, and its end
-// returns each that is unread to its id, with its key. The keys of those that were read go to all of these ids.
+// returns each that is unread to its id, with its key. Read or not, a signal stays a duplicate under all the other ids, as it was while
+// the stand-in lived.
 
 // handedBack is on its way from a stand-in that has ended.
 type handedBack struct {
-	to     string
-	read   []byte
-	unread []returnedSignal
+	to   string
+	read []byte
+	// unread have yet to come to their ids. Those atHome have, and only their keys go on.
+	unread, atHome []returnedSignal
 }
 
 type returnedSignal struct {
@@ -27,30 +30,50 @@ type returnedSignal struct {
 
 // handBackSignals is for a fork that ends. Saving it delivers them, so no later signal gets ahead.
 func (r *run) handBackSignals() {
-	if r.StandsInFor != "" {
-		unread := r.takeOthersSignals()
-		r.handedBack = &handedBack{r.StandsInFor, slices.Clone(r.readTape(r.SignalKeys)), unread}
+	if r.StandsInFor == "" {
+		return
+	}
+	read := slices.Clone(r.readTape(r.SignalKeys))
+	taken, own := r.takeOthersSignals()
+	r.rememberKeys(r.SignalKeys, taken)
+	r.handedBack = &handedBack{r.StandsInFor, read, taken, own}
+}
+
+func (r *run) rememberKeys(tape *pb.Tape, of []returnedSignal) {
+	for _, s := range of {
+		r.rememberKey(tape, s.Name, s.Key, s.mark)
 	}
 }
 
 // takeOthersSignals leaves a stand-in only the signals with a start that were sent to its own id.
-func (r *run) takeOthersSignals() (taken []returnedSignal) {
+// Tapes can be long, so that of the mailbox's keys is read once, and written anew.
+func (r *run) takeOthersSignals() (taken, own []returnedSignal) {
 	m := r.SignalsWithStart
 	if r.StandsInFor == "" || m == nil {
-		return nil
+		return nil, nil
 	}
+	marks := r.marksOn(m.Keys)
 	for _, key := range keysIn(r.tx, r.tx.Key(signals).Uint(m.Number), int(m.Unread)) {
 		name, number := parseSignalKey(key)
 		s := r.loadSignal(m, name, number)
 		receipt := r.receiptIn(s)
-		if id := receipt.Start.Start.RunId; id != "" && id != r.id {
-			signal := &api.Signal{RunId: id, Name: name, Payload: s.Result, Key: s.Key}
-			taken = append(taken, returnedSignal{signal, receipt, r.keptMark(name, s.Key), s.Trace})
-			r.forgetKey(name, s.Key)
-			r.removeSignal(s)
+		signal := &api.Signal{RunId: cmp.Or(receipt.Start.Start.RunId, r.id), Name: name, Payload: s.Result, Key: s.Key}
+		returned := returnedSignal{signal, receipt, marks(name, s.Key), s.Trace}
+		if _, old := r.oldKey(m.Keys, r.hashKey(name, s.Key)); old != nil && returned.mark == nil {
+			returned.mark = old.PayloadMark
 		}
+		if signal.RunId == r.id {
+			own = append(own, returned)
+			continue
+		}
+		taken = append(taken, returned)
+		r.removeSignal(s)
 	}
-	return taken
+	if len(taken) > 0 {
+		r.eraseTape(m.Keys)
+		r.rememberKeys(m.Keys, own)
+	}
+	return taken, own
 }
 
 // listReturned is for signals that cannot go back.
@@ -72,7 +95,8 @@ func (back *handedBack) deliver(tx *state.Tx) {
 	for entry := range slices.Chunk(back.read, hashBytes) {
 		r.keepKey(r.SignalKeys, entry)
 	}
-	further, trace := &handedBack{to: r.StandsInFor, read: back.read}, tx.Trace
+	r.rememberKeys(r.SignalKeys, back.atHome)
+	further, trace := &handedBack{to: r.StandsInFor, read: back.read, atHome: back.atHome}, tx.Trace
 	for _, s := range back.unread {
 		if s.RunId != r.id {
 			further.unread = append(further.unread, s)
@@ -81,7 +105,9 @@ func (back *handedBack) deliver(tx *state.Tx) {
 		tx.Next()
 		tx.Trace = s.trace
 		r.putSignal(s.Signal, s.receipt, s.mark)
+		further.atHome = append(further.atHome, s)
 	}
+	r.rememberKeys(r.SignalKeys, further.unread)
 	if tx.Trace = trace; further.to != "" {
 		r.handedBack = further
 	}

@@ -72,7 +72,8 @@ func (r *run) keepInPredecessor() {
 // succeedBySignal takes a signal with a start when the end of the id's latest run is decided, and saves the run. As in beginNext,
 // the oldest such signal starts the next run. It tells whether that is this one.
 func (r *run) succeedBySignal(s *api.Signal) (started bool) {
-	r.listReturned(r.takeOthersSignals()) // They must not start a run under this id, and theirs is not free yet.
+	others, _ := r.takeOthersSignals()
+	r.listReturned(others) // They must not start a run under this id, and theirs is not free yet.
 	latest := r.latest()
 	if latest.giveUpOnFirstSignal(); latest != r {
 		latest.keepInPredecessor()
