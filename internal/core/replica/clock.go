@@ -19,9 +19,11 @@ const (
 	leastSleep = 4 * maxSkew
 	// A monotonic clock may gain or lose one part in driftParts, which is twice what Linux will slew it by.
 	driftParts = 1000
-	// stallTime is the most that the steady clock gains while a leader does not run, or applies none of the entries that it has made.
+	// stallTime is the most that the steady clock gains while a leader does not run, or waits longer for a commit than it has of late.
 	// Nobody could renew a lease meanwhile. It is far above any healthy commit, and leaves a worker most of its lease.
 	stallTime = 500 * time.Millisecond
+	// recentTicks is for how long a slow commit shows that others like it are the leader's pace, and no stall.
+	recentTicks = 30 * second
 )
 
 // Stamp is the time of an entry. Neither of its clocks ever goes back.
@@ -72,6 +74,8 @@ type clock struct {
 	told int64
 	// stalledFrom is the monotonic time from which the steady clock stands, unless the leader has served again by then.
 	stalledFrom int64
+	// waited counts the ticks since the leader last served, so a freeze adds none. slowest is the most of late, from the tick slowestAt.
+	waited, slowest, slowestAt int64
 	// toldSteady is the latest steady time of this term. The allowance for drift must not take a clock back that stands.
 	toldSteady int64
 
@@ -116,7 +120,7 @@ func (c *clock) takeOver(mono time.Duration, term uint64) {
 		// Numbers are about to leap by log time. If that was ahead, the vouch has waited for the clocks to pass it, and it must not run on meanwhile.
 		passed = min(passed, max(now+c.reached-c.last.time, 0))
 	}
-	c.told, c.toldSteady, c.stalledFrom = 0, c.last.steady, now+stallTime.Microseconds()
+	c.told, c.toldSteady, c.stalledFrom, c.waited = 0, c.last.steady, now+stallTime.Microseconds(), 0
 	c.offset.steady = c.last.steady + passed - now
 	c.offset.time = max(c.last.time+passed-now, c.reached)
 }
@@ -142,13 +146,20 @@ func (c *clock) leaveOutStall(now int64) {
 }
 
 // watchForStall ends each Advance. A leader serves if that has applied an entry, or if none is left to apply.
+// It is not stalled either while it has waited no longer than for a recent commit, or a slow disk would stretch every lease.
 func (r *Replica) watchForStall(appliedBefore position) {
 	if !r.leader.leading {
 		return
 	}
 	c, now := &r.clock, r.host.Mono().Microseconds()
 	c.leaveOutStall(now)
-	if from := now + (r.Rest() + stallTime).Microseconds(); r.applied != appliedBefore || r.applied.index >= r.leader.proposed || from < c.stalledFrom {
+	if r.applied != appliedBefore || r.applied.index >= r.leader.proposed {
+		if c.waited >= c.slowest || r.ticks-c.slowestAt > recentTicks {
+			c.slowest, c.slowestAt = c.waited, r.ticks
+		}
+		c.waited = 0
+	}
+	if from := now + (r.Rest() + stallTime).Microseconds(); c.waited <= c.slowest || from < c.stalledFrom {
 		c.stalledFrom = from
 	}
 }
@@ -216,6 +227,7 @@ func (r *Replica) AwaitsClocks() bool {
 func (r *Replica) wallOffset() int64 { return r.host.Wall().UnixMicro() - r.host.Mono().Microseconds() }
 
 func (r *Replica) tickClock() {
+	r.clock.waited++
 	if r.ticks-r.clock.round.tick >= clockTicks {
 		r.askClocks()
 	} else if !r.clock.heard {

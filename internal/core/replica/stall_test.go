@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,5 +61,52 @@ func TestACommitThatHangsHardlyCountsTowardLeases(t *testing.T) {
 	})
 	if hang-steadyLoss > 600*time.Millisecond {
 		t.Errorf("leases have lost %v", hang-steadyLoss)
+	}
+}
+
+// slowCommits has the disks of all nodes stand for each of the times in turn, under load.
+func (g *group) slowCommits(times ...time.Duration) {
+	defer g.load(10 * time.Millisecond)()
+	for _, d := range times {
+		for _, id := range g.ids {
+			g.Node(id).StallDisk(d)
+		}
+		g.Run(d + 20*time.Millisecond)
+	}
+}
+
+func TestALeaderThatServesSlowlyStretchesLeasesByOneCommitAtMost(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		for _, slow := range []time.Duration{700 * time.Millisecond, time.Second, 2 * time.Second} {
+			for _, other := range []time.Duration{slow, slow / 2, 0} {
+				g := newGroup(t, 1, size)
+				_, steadyLoss := g.across(func() { g.slowCommits(slices.Repeat([]time.Duration{slow, other}, 6)...) })
+				if steadyLoss > slow-400*time.Millisecond {
+					t.Errorf("group of %d, with commits of %v and %v: steady time lost %v", size, slow, other, steadyLoss)
+				}
+			}
+		}
+	}
+}
+
+func TestSlowCommitsMakeNoFreezeCountNorALaterHang(t *testing.T) {
+	const slow = 2 * time.Second
+	g := newGroup(t, 1, 1)
+	for range 2 {
+		if _, steadyLoss := g.across(func() { g.slowCommits(slow) }); slow-steadyLoss > 600*time.Millisecond {
+			t.Errorf("a hang has cost leases %v", slow-steadyLoss)
+		}
+		_, steadyLoss := g.across(func() {
+			defer g.load(10 * time.Millisecond)()
+			g.Run(100 * time.Millisecond)
+			g.procs[1].Pause()
+			g.Run(slow)
+			g.procs[1].Resume()
+			g.Run(100 * time.Millisecond)
+		})
+		if slow-steadyLoss > 600*time.Millisecond {
+			t.Errorf("a freeze has cost leases %v", slow-steadyLoss)
+		}
+		g.Run(40 * time.Second)
 	}
 }
