@@ -61,7 +61,6 @@ func (d *Driver) takeBehalf(ctx context.Context, cmd *api.Command) *behalf {
 }
 
 // doOnBehalf leaves it to the client to begin again after TOO_OLD, which is safe unless the outcome is unknown.
-// It also passes on a busy leader's refusal of a paced command, so that a backlog waits in the client and takes none of the node's memory.
 func (d *Driver) doOnBehalf(ctx context.Context, cmd *api.Command, b *behalf, turn *Turn) (*api.Reply, error) {
 	d.dropEarlyDigests(cmd)
 	size, refusal := prepare(cmd)
@@ -81,7 +80,7 @@ func (d *Driver) doOnBehalf(ctx context.Context, cmd *api.Command, b *behalf, tu
 	c := d.newCall(cmd.Slot, cmd.WaitMs)
 	defer d.recycle(c)
 	cmd.Id = b.id
-	c.wire.Command, c.maybeApplied, c.pushesBack = c.encode(cmd), b.inDoubt, cmd.IsPaced()
+	c.wire.Command, c.maybeApplied = c.encode(cmd), b.inDoubt
 	if turn != nil {
 		c.onSent = func() { turn.passAfter(cmd) }
 	}

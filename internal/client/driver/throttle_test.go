@@ -77,21 +77,3 @@ func TestACommandThatIsGivenUpInLineWasOverloadedAndNotApplied(t *testing.T) {
 		time.Sleep(time.Second) // for the last refusals
 	})
 }
-
-func TestABusyLeadersRefusalGoesBackToAThinClient(t *testing.T) {
-	t.Parallel()
-	for _, inDoubt := range []bool{false, true} {
-		withNodes(t, 1, Options{Shared: true}, func(n *scriptedNodes) {
-			copies := 0
-			n.paceAt(time.Hour, &copies)
-			ctx, cancel := context.WithTimeout(n.t.Context(), 2*time.Second)
-			defer cancel()
-			_, err := n.Do(OnBehalf(ctx, &api.RequestId{Session: make([]byte, api.SessionBytes), Number: 1}, nil, inDoubt), pushOne())
-			n.set(func() {
-				if refusal := Refusal(err); copies != 1 || !isBusy(refusal) || refusal.OutcomeUnknown != inDoubt {
-					t.Errorf("after %d copies, of a command that was in doubt (%v): %v", copies, inDoubt, refusal)
-				}
-			})
-		})
-	}
-}

@@ -14,7 +14,6 @@ from contextvars import ContextVar
 from typing import Any
 
 from ._link import FIRST_SILENCE_TICKS, MAX_SILENCE_TICKS, Credentials, Link, split_addr
-from ._throttle import Backlog, Pass, Throttle, backlog_of, is_busy
 from ._wire import Message, Request, build, word
 from .errors import KeelsonError, invalid
 
@@ -87,7 +86,6 @@ class Connection:
         self._looked_up: set[str] = set()
         self._lookups: dict[str, asyncio.Future[Any]] = {}
         self._room = asyncio.Semaphore(_MAX_OUTSTANDING)
-        self._throttles: dict[Backlog, Throttle] = {}
         self._waits = 0
         self._leave_after_ms = _FIRST_TIMEOUT_MS
         self._idle_sessions: list[tuple[bytes, int]] = []
@@ -118,10 +116,7 @@ class Connection:
         pause, own_end, applied = Backoff(), _begin_own_ends(request) if write and own_ends else None, False
         if count_wait := None if request.wait_ms else stopwatch.get():
             count_wait(True)
-        paced = Pass(self._throttles, backlog) if write and (backlog := backlog_of(request)) else None
         try:
-            if paced:
-                await paced.enter()
             while True:
                 link, successes, response = await self._attempt(request, write)
                 if response is None:
@@ -136,13 +131,8 @@ class Connection:
                 if code == "too_old" and not refusal.outcome_unknown:
                     request.id.number += 1
                     request.id.first_sent_ms, request.in_doubt = link.time_ms, False
-                elif paced and code == "overloaded" and is_busy(refusal):
-                    request.in_doubt |= refusal.outcome_unknown
-                    await paced.note_busy()
                 elif code in ("unavailable", "overloaded"):
                     request.in_doubt |= write and refusal.outcome_unknown
-                    if paced:
-                        paced.lift()
                     if code == "unavailable" and not refusal.clocks_disagree and len(self.layout.nodes) > 1:
                         self._leave_if_cut_off(link, request.timeout_ms, link.successes > successes)
                     if code == "overloaded" and request.wait_ms and not write:
@@ -160,8 +150,6 @@ class Connection:
                 self.clean_up(self.call(request, write=True))
             raise
         finally:
-            if paced:
-                paced.leave()
             if own_end:
                 own_end.set_result(applied)
             if count_wait:
