@@ -857,6 +857,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [BH1](BH1-a-backlog-left-no-room-for-garbage.md) | A backlog left a small node no room for garbage. |
 | [KO25](KO25-fetched-rows-were-lost.md) | Fetched rows were lost before their use. |
 | [FZ1](FZ1-a-freeze-of-all-nodes-cuts-calls-short.md) | A freeze of all nodes ended the leases that nobody could have renewed. |
+| [TR2](TR2-one-partition-shut-out-pythons-starts-in-all.md) | One partition, down or busy, shut out Python's starts in all. |
+| [TR3](TR3-a-slow-disk-doubled-leases.md) | A slow disk doubled leases. |
 | [ended-claims-pass-the-window](ended-claims-pass-the-window.md) | Claims whose wait had ended took a backlog past the window. |
 | [Waves](new-work-waited-behind-a-wave-of-large-runs.md) | New work waited behind a wave of large runs. |
 | [TP1](TP1-a-key-sent-again-during-the-outage-charged-twice.md) | A keyed signal that was sent again during an outage charged twice. |

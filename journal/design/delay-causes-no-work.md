@@ -10,7 +10,7 @@ after a terminate because other partitions were slow. Here no lease is longer, a
 
 | rule | where | its bound |
 |---|---|---|
-| The steady clock stands once a leader has not run, or has applied none of its entries, for 500 ms. | `replica/clock.go` | A leader that serves loses nothing. Jobs' leases and rates also wait out a stall. |
+| The steady clock stands once a leader has not run for 500 ms, or a commit has taken that much longer than its recent ones. | `replica/clock.go` | A leader that turns slow loses [one commit's time](#slow-or-stalled). Jobs' leases and rates also wait out a stall. |
 | A lease with runs is renewed each second, answered or not. | `worker/lease.go` | Four follow one that has no answer. |
 | A link's patience, and its calls', grows by twice its slowest recent answer. | `driver/slowness.go` | 10 s. Pings find a dead or frozen node as before. Only one that was slow and is then cut off may be left later. |
 | Steps, renewals and relayed messages are not refused for having waited a second. | `partition/queue.go` | Half of the queue. |
@@ -26,6 +26,19 @@ Python's workers are the Go worker. TypeScript has its own, with the same rules 
 **Lateness.** A call used to find out for itself that its home is slow: each late answer made the next hold four times as long. Now a late answer to any call of the lease does that, for requests
 that are sent after it has come and within a second. One stall so counts once, a prompt answer ends it, and the word holds only until 100 ms after it has come.
 The bounds are the old ones. What is new is that the late answer may have been another run's.
+
+## Slow or stalled
+
+At first any commit of over 500 ms was a stall, and [a slow disk doubled leases](../bugs/TR3-a-slow-disk-doubled-leases.md). Only the last of these was built:
+
+| a stall is | what follows |
+|---|---|
+| only a leader that does not run | A disk that hangs for 2 to 3 s costs every worker its lease. |
+| a wait of over 1.5 s, which is about what a worker's lease survives | Commits of 2 s still stretch leases by a third, and those of 3 s double them. |
+| a long wait, whose time is given back if the commit comes soon | The clock would leap, and so run faster than real time between two stamps. |
+| a wait of 500 ms more than the slowest of about the last 30 s | The first slow commit is left out, and those like it count. |
+
+The price is that a second hang within those 30 s counts against leases, for as long as the first lasted. A freeze is never taken for a slow commit, since waits are counted in ticks.
 
 ## What was measured
 

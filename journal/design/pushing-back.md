@@ -17,10 +17,16 @@ without a number. [The protocol](../../docs/protocol.md#retries) has the details
 |---|---|
 | Go | In its driver, for each partition. |
 | TypeScript | Likewise. It used to number every command at once, so a partition kept the replies to a whole burst. Now at most 2,048 for each throttle have numbers. |
-| Python | In the client. The node passes the refusal on, where it used to keep the request and repeat it. Python does not know a write's partition, so all share a throttle, and any other retry lifts it. |
+| Python | Beyond 1,024 requests, in the client. The node repeats the others, [with no throttle](#python-has-none). |
 | gRPC and HTTP | In the node's driver, under the same rule, and within the node's memory for clients. |
 
 A full disk's refusals throttle nothing, since each caller must hear of those.
+
+## Python has none
+
+Python does not know a write's partition. We gave it one throttle for all of them, which any other retry lifted, and had the node pass the refusals on.
+That let [one partition shut out the others](../bugs/TR2-one-partition-shut-out-pythons-starts-in-all.md). To give up a place during a pause would mend that for a partition that is down,
+but a busy one would still set the pace of all. So the throttle was taken back, and with it the gain in Python's rows below.
 
 ## Figures
 
