@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,6 +19,7 @@ type Stopwatch struct {
 	waits     int
 	lastBegan time.Time
 	earlier   time.Duration
+	waiters   *atomic.Int32
 }
 
 // StopwatchKey is the key of a context's *Stopwatch. With a nil one, nothing is measured.
@@ -57,6 +59,23 @@ func (s *Stopwatch) AtLeast(total time.Duration) {
 	s.earlier = max(s.earlier, total-s.stall(time.Now()))
 }
 
+// CountIn has waiters be one more while a request is outstanding, until the next call. It gives the time of the stalls that have ended.
+func (s *Stopwatch) CountIn(waiters *atomic.Int32) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	waiting := int32(min(s.waits, 1))
+	s.countLocked(-waiting)
+	s.waiters = waiters
+	s.countLocked(waiting)
+	return s.earlier
+}
+
+func (s *Stopwatch) countLocked(change int32) {
+	if s.waiters != nil && change != 0 {
+		s.waiters.Add(change)
+	}
+}
+
 // Wait counts a wait that no Driver sees, until end is called.
 func (s *Stopwatch) Wait() (end func()) { return s.beginWait().endWait }
 
@@ -65,6 +84,9 @@ func (s *Stopwatch) beginWait() *Stopwatch {
 	defer s.mu.Unlock()
 	now := time.Now()
 	s.earlier += s.stall(now)
+	if s.waits == 0 {
+		s.countLocked(1)
+	}
 	s.waits, s.lastBegan = s.waits+1, now
 	return s
 }
@@ -77,6 +99,7 @@ func (s *Stopwatch) endWait() {
 	defer s.mu.Unlock()
 	if s.waits == 1 {
 		s.earlier += s.stall(time.Now())
+		s.countLocked(-1)
 	}
 	s.waits--
 }

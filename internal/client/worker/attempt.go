@@ -163,7 +163,7 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 		s.noteCalled()
 	}
 	defer func() { e.end(recover(), &attempt) }()
-	attempt = e.callListed(code)
+	attempt = e.callMetered(code)
 	attempt.heldUp = attempt.Failure != nil && e.wasHeldUp()
 	e.succeeded = attempt.Failure == nil && !attempt.Late && !attempt.NoRoom
 	return attempt

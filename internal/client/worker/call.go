@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/invariant"
@@ -52,9 +51,7 @@ func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string)
 	defer s.run.worker.calls.give(s.name)
 	defer s.endCall()
 	defer s.keepJobs()()
-	began := time.Now()
 	attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, s.key) })
-	s.run.worker.appetite.noteCall(began, time.Now())
 	return s.commandFor(policy, attempt)
 }
 

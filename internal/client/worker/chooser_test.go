@@ -103,7 +103,29 @@ func TestWorkersShareOutPartitionsAndTheLastTakesAll(t *testing.T) {
 		})
 	}
 
-	for _, stop := range stops {
+	s.requireLastTakesAll(stops...)
+}
+
+// The last worker is cold beside warm ones, and has had hardly any runs when they stop.
+func TestTheLastWorkerTakesAllFromWarmOnes(t *testing.T) {
+	worker.WarmAtOnce(t)
+	s := newWideSite(t)
+	stops := []func(){s.hire("first"), s.hire("second"), s.hire("third")}
+	s.inEach(func(p int) error { return errorOf(s.runIn(p, 4)) })
+	s.hire("last")
+	for met := new(atomic.Bool); !met.Load(); {
+		s.inEach(func(p int) error {
+			by, err := s.runIn(p, 2, "last")
+			met.CompareAndSwap(false, by["last"] > 0)
+			return err
+		})
+	}
+	s.requireLastTakesAll(stops...)
+}
+
+func (s *wideSite) requireLastTakesAll(others ...func()) {
+	s.t.Helper()
+	for _, stop := range others {
 		stop()
 	}
 	s.inEach(func(p int) error {

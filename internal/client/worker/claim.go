@@ -10,9 +10,22 @@ import (
 	"keelson.dev/keelson/internal/client/worker/steps"
 )
 
+// claimLoop says why a lease has a loop that claims.
+type claimLoop int
+
+const (
+	standingLoop claimLoop = iota
+	extraLoop
+	// A warmLoop is an extra one that also ends once the appetite is too small for it. So a cold worker gets no more turns than others.
+	warmLoop
+)
+
+func warmClaims(appetite uint32) int32 { return int32(appetite / runsPerExtraClaim) }
+
 // keepClaiming keeps one claim waiting at the leader whenever there is credit, and starts the runs that it brings.
 // An extra loop, which claimMore has started, ends when its claim has waited in vain, or for a backlog, once that is gone.
-func (l *lease) keepClaiming(most int, extra bool) {
+func (l *lease) keepClaiming(most int, kind claimLoop) {
+	extra := kind != standingLoop
 	if extra {
 		defer l.extraClaims.Add(-1)
 	}
@@ -25,11 +38,15 @@ func (l *lease) keepClaiming(most int, extra bool) {
 		if limit == 0 || l.isStopping() || isClosed(l.split) {
 			return
 		}
+		warmth, appetite := l.warmth()
+		if kind == warmLoop && l.extraClaims.Load() > warmClaims(appetite) {
+			l.credit.add(limit)
+			return
+		}
 		claim := &api.Claim{
-			Lease: l.id, Sources: l.Sources, Limit: uint32(limit), Prefetch: *l.prefetcher.asked.Load(),
+			Lease: l.id, Sources: l.Sources, Limit: uint32(limit), Prefetch: *l.prefetcher.asked.Load(), Warmth: warmth, Appetite: appetite,
 			Busy: l.Driver.Zone() != "" && l.calls.areScarce(), OpensCalls: l.Driver.HasFormat(openedCallsSince),
 		}
-		claim.Warmth, claim.Appetite = l.warmth()
 		wait := l.untilOwnMoment(dozeTime, claimLag)
 		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, wait)
 		if err != nil {
@@ -44,8 +61,8 @@ func (l *lease) keepClaiming(most int, extra bool) {
 		if len(activations) > 0 {
 			l.noteRoused(result.GetClaim().GetRenewal())
 			nudge(l.gotRuns)
-			l.appetite.noteRuns(&l.runRate, len(activations), time.Now())
-			l.claimMore(activations, full, claim.Warmth > 0)
+			l.appetite.noteRuns(&l.runRate, len(activations), workerTime())
+			l.claimMore(activations, full, appetite)
 		}
 		keys, claimed := l.Driver.ReceivePrefetched(l.Namespace, result.GetClaim()), time.Now()
 		for _, activation := range activations {
@@ -62,14 +79,19 @@ func (l *lease) keepClaiming(most int, extra bool) {
 // claimMore starts one more loop after a claim that has come back full, so that round trips do not limit how fast a backlog goes.
 // It also starts one if the leader prefers this worker: for its zone, for its warmth, or because it keeps the turn on a busy key.
 // The leader keeps no work back for such a worker, which therefore needs a claim for each entry that is on its way.
-func (l *lease) claimMore(claimed []*api.Activation, full, warm bool) {
+func (l *lease) claimMore(claimed []*api.Activation, full bool, appetite uint32) {
 	n := l.extraClaims.Load()
-	if n < maxExtraClaims && l.credit.plenty() && (full || warm || l.isNear(l.partition) || keepsTurn(claimed)) && l.extraClaims.CompareAndSwap(n, n+1) {
+	always := full || l.isNear(l.partition) || keepsTurn(claimed)
+	if n < maxExtraClaims && l.credit.plenty() && (always || n < warmClaims(appetite)) && l.extraClaims.CompareAndSwap(n, n+1) {
 		most := extraClaimLimit
 		if full {
 			most = claimLimit
 		}
-		l.claims.Go(l.contained(func() { l.keepClaiming(most, true) }))
+		kind := warmLoop
+		if always {
+			kind = extraLoop
+		}
+		l.claims.Go(l.contained(func() { l.keepClaiming(most, kind) }))
 	}
 }
 

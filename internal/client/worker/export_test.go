@@ -1,6 +1,9 @@
 package worker
 
-import "testing"
+import (
+	"runtime"
+	"testing"
+)
 
 // SetStuckTicks changes stuckTicks until the test ends.
 func SetStuckTicks(t *testing.T, ticks int) {
@@ -14,6 +17,16 @@ func KeepCold(t *testing.T) {
 	usual := mostWarmCores
 	mostWarmCores = 0
 	t.Cleanup(func() { mostWarmCores = usual })
+}
+
+// WarmAtOnce makes a worker warm from its first run on, until the test ends.
+func WarmAtOnce(t *testing.T) {
+	usual, processors := warmRuns, runtime.GOMAXPROCS(8)
+	warmRuns = 1
+	t.Cleanup(func() {
+		warmRuns = usual
+		runtime.GOMAXPROCS(processors)
+	})
 }
 
 // StartCluster is set by cluster_test.go. A node imports this package, so the tests within it cannot import nodetest.

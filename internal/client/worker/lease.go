@@ -110,7 +110,7 @@ func (l *lease) work(ctx context.Context, canSpare func() bool) {
 		}
 	}))
 	for range parkedClaims {
-		l.claims.Go(l.contained(func() { l.keepClaiming(claimLimit, false) }))
+		l.claims.Go(l.contained(func() { l.keepClaiming(claimLimit, standingLoop) }))
 	}
 	loops.Go(l.contained(func() {
 		l.claims.Wait()

@@ -85,7 +85,7 @@ func TestALongLineEndsTheExtraClaims(t *testing.T) {
 	l.isolation.init()
 	paceWithLine(&l.pace, longLine)
 	l.extraClaims.Store(1)
-	if l.keepClaiming(claimLimit, true); l.extraClaims.Load() != 0 {
+	if l.keepClaiming(claimLimit, extraLoop); l.extraClaims.Load() != 0 {
 		t.Error("the loop is still counted")
 	}
 }

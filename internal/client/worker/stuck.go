@@ -99,5 +99,7 @@ func processorShare() float64 {
 func (b *Branch) runCode(code func()) {
 	b.run.worker.branches.add(b)
 	defer b.run.worker.branches.remove(b)
+	b.enterCode()
+	defer b.leaveCode()
 	callBranchCode(code)
 }
