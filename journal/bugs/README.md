@@ -875,3 +875,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TQ4](TQ4-each-hand-over-restarted-the-balancers-wait.md) | Each hand-over restarted the balancer's wait. |
 | [an-old-node-vouches-before-applying](an-old-node-vouches-before-applying.md) | In a rolling upgrade, a vouch could check the clocks against an unapplied counter. |
 | [a-snapshots-test-depended-on-real-time](a-snapshots-test-depended-on-real-time.md) | The test of a large snapshot failed its premise now and then. |
+| [TT2](TT2-a-wave-trickles-to-a-distant-worker.md) | A wave of large runs trickles to a distant worker. |
