@@ -11,7 +11,7 @@ package cli
 __attribute__((constructor)) static void keepArenasFew(void) {
 #ifdef M_ARENA_MAX
 	if (getenv("MALLOC_ARENA_MAX") == NULL) {
-		mallopt(M_ARENA_MAX, 2);
+		mallopt(M_ARENA_MAX, 8);
 	}
 #endif
 }
