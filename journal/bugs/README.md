@@ -855,6 +855,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TP7](TP7-typescript-changes-values-within-a-list.md) | TypeScript changed values within a list. |
 | [KO17](KO17-a-cold-cluster-never-caught-up.md) | A cold cluster that was behind never caught up. |
 | [BH1](BH1-a-backlog-left-no-room-for-garbage.md) | A backlog left a small node no room for garbage. |
+| [BM1](BM1-memory-outside-the-heap-was-not-counted.md) | Memory outside Go's heap was not counted. |
 | [KO25](KO25-fetched-rows-were-lost.md) | Fetched rows were lost before their use. |
 | [FZ1](FZ1-a-freeze-of-all-nodes-cuts-calls-short.md) | A freeze of all nodes ended the leases that nobody could have renewed. |
 | [TR2](TR2-one-partition-shut-out-pythons-starts-in-all.md) | One partition, down or busy, shut out Python's starts in all. |
