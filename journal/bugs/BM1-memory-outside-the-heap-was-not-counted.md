@@ -6,9 +6,9 @@ Found by the benchmark's audit at full size. After a pause with five million asl
 Up to 280 MiB lay outside the heap under load, and 590 while the audit summed the rows. `make build`, the image and the releases have no cgo, and did not pass the limit in our runs.
 
 **Fix.** Every 50 ms, a busy node takes from the runtime's limit whatever else the kernel finds resident, but for the pages of files. The cache of rows then gives way as it does for a backlog.
-The heap keeps half of its limit in any case. A build with cgo also has at most eight arenas. Both are for Linux only.
+The heap keeps half of its limit in any case. That is for Linux only.
 
-**Tests.** `TestMemoryOutsideTheHeapIsTakenFromTheLimit` and `TestTheHeapKeepsHalfOfItsLimit`. The number of arenas has none.
+**Tests.** `TestMemoryOutsideTheHeapIsTakenFromTheLimit` and `TestTheHeapKeepsHalfOfItsLimit`.
 
 **Runs.** They had `cold-pause.json`'s sleepers, memory and rates for 50 s, with a pause of 8 s at second 12. All processes shared twelve cores, so the cluster was behind throughout. The host stole under 0.1%.
 
@@ -24,6 +24,7 @@ The heap keeps half of its limit in any case. A build with cgo also has at most 
 | after, without cgo | 1,376 | 80, 32 | 40 |
 
 Like runs differed by a quarter, since the disk and the other cores were busy, so these show neither a cost nor its absence. With cgo the heap has about 100 MiB less under load.
-Two arenas save little more than eight, and make more threads share a lock.
+[A cap on arenas](../alternatives/few-arenas.patch) was not kept: it needs C in the program, and the limit holds without it.
+The full-size runs had cgo by mistake, since their build left out `faultynode`, which the benchmark then built itself.
 
 **Wrong guesses.** We first blamed [the changes for catching up](../design/catching-up.md), and then the garbage of the audit's sums, which is 1 GB a second. Without cgo the limit held through both.
