@@ -858,6 +858,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [BM1](BM1-memory-outside-the-heap-was-not-counted.md) | Memory outside Go's heap was not counted. |
 | [KO25](KO25-fetched-rows-were-lost.md) | Fetched rows were lost before their use. |
 | [FZ1](FZ1-a-freeze-of-all-nodes-cuts-calls-short.md) | A freeze of all nodes ended the leases that nobody could have renewed. |
+| [TR1](TR1-a-warm-worker-hoarded-runs.md) | A warm worker hoarded runs behind a bottleneck of its own, beside idle ones. |
 | [TR2](TR2-one-partition-shut-out-pythons-starts-in-all.md) | One partition, down or busy, shut out Python's starts in all. |
 | [TR3](TR3-a-slow-disk-doubled-leases.md) | A slow disk doubled leases. |
 | [ended-claims-pass-the-window](ended-claims-pass-the-window.md) | Claims whose wait had ended took a backlog past the window. |

@@ -73,7 +73,7 @@ func TestAWorkerGoesColdWhereverItsCodeWaits(t *testing.T) {
 			t.Cleanup(working.Wait)
 			working.Go(func() {
 				_ = worker.Run(t.Context(), worker.Config{
-					Driver: d, Namespace: api.DefaultNamespace, MaxRuns: 256, Logger: slog.New(slog.DiscardHandler),
+					Driver: d, Namespace: api.DefaultNamespace, MaxRuns: 256, MaxCalls: 256, Logger: slog.New(slog.DiscardHandler),
 					Handlers: map[string]worker.Handler{"flow": handle}, Sources: []*api.Claim_Source{{Workflow: "flow"}},
 				})
 			})
