@@ -133,7 +133,7 @@ func (l *leader) sortPolls(topic state.Topic) {
 	patience, crowded := l.claimPatience(), slices.Contains(l.held, topic)
 	rank := func(r *Request) pollRank {
 		w := r.worker
-		behind := w != nil && !r.far && w.isBehind(now, patience)
+		behind := w != nil && !r.far && w.zoned && w.isBehind(now, patience)
 		switch {
 		case !behind && !r.far && (w == nil || !w.busy):
 			return rankNear
@@ -147,7 +147,7 @@ func (l *leader) sortPolls(topic state.Topic) {
 	l.polls.sort(topic, func(r *Request) uint64 {
 		place := uint64(rank(r)) << 32
 		if someAreWarm && r.worker != nil {
-			place |= uint64(r.worker.placeByWarmth(now))
+			place |= uint64(r.worker.placeByWarmth(now, patience))
 		}
 		return place
 	})

@@ -41,12 +41,13 @@ func (w *warmth) feed(runs int, now time.Duration) {
 }
 
 // placeByWarmth is lower for those who go first. A worker that has long had nothing goes before all, so that new code and
-// other SDKs get runs too, and so that the leader hears how warm it has become elsewhere.
-func (w *claimant) placeByWarmth(now time.Duration) uint32 {
+// other SDKs get runs too, and so that the leader hears how warm it has become elsewhere. One that is late only takes turns.
+// If it went last, its runs would fall on the cold ones, which may be cold because they have too many.
+func (w *claimant) placeByWarmth(now, patience time.Duration) uint32 {
 	switch {
 	case now-w.servedAt >= coldTurn:
 		return 0
-	case w.isWarm(now) && now >= w.satedUntil:
+	case w.isWarm(now) && now >= w.satedUntil && !w.isBehind(now, patience):
 		return math.MaxUint32 - w.level
 	}
 	return math.MaxUint32

@@ -61,11 +61,19 @@ func TestANearWorkerGoesBeforeAWarmOne(t *testing.T) {
 	want(t, "runs of the near worker", near.runs(), 5)
 }
 
-func TestAWarmWorkerThatStallsIsPassedOver(t *testing.T) {
+func TestAWarmWorkerThatIsLateTakesTurns(t *testing.T) {
 	d := newDesk(t)
 	cold, warm := d.claimant("", 2), d.warmClaimant("", 100, hearty)
-	d.trickle(2, 100*time.Millisecond, cold)
-	want(t, "runs of the worker that has stalled", warm.runs(), 1)
+	const jobs = 24
+	for range jobs {
+		d.trickle(1, 100*time.Millisecond, cold)
+		if len(warm.claims)-warm.runs() < 2 { // It follows each answer with a claim only after that time.
+			warm.claim()
+		}
+	}
+	if got := warm.runs(); got < jobs/3 || got > 2*jobs/3 {
+		t.Errorf("a warm worker that is always late got %d of %d runs, beside one that is cold", got, jobs)
+	}
 }
 
 func TestAColdWorkerStillGetsRuns(t *testing.T) {
