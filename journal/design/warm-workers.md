@@ -36,8 +36,8 @@ So the cost follows how few answers a process gets for each time that it wakes. 
 
 - **Warmth** is a worker's rate of runs, from all partitions, over about 250 ms. Of equally near workers the warmest goes first, and so gets warmer. All leaders come to choose the same few, with no word between them.
   The others' leases doze, or end as spare.
-- **Appetite** is the rate up to which a lease goes first. It is 1.5 times what the lease has had, and less as the process comes to use one core, or a quarter of its processors beyond two. Beyond it the next warmest goes first.
-- **It is only an order.** No run is kept back, so none waits while any claim is parked. A warm worker that is late with a claim is passed over, as a near one is.
+- **Appetite** is the rate up to which a lease goes first. It is 1.25 times what the lease has had and the code has finished, and less as the process comes to use one core, or a quarter of its processors beyond two. Beyond it the next warmest goes first.
+- **It is only an order.** No run is kept back, so none waits while any claim is parked. A warm worker that is late with a claim only takes turns.
 - **Nobody starves.** A lease that has had nothing for 3 s goes first once. A crowd that is idle beside a warm worker still lets in a visitor each second.
 - **A worker must ask for it.** TypeScript and Python workers, earlier releases and Go workers with two processors do not. Among themselves they take turns as before.
 
@@ -56,10 +56,10 @@ So the cost follows how few answers a process gets for each time that it wakes. 
 | 3, 12, at 500 a second, and each activation computes for 3 ms | in turn | 1,450 | 22 | 20 | 11, 27 |
 | | warm | 1,448 | 21 | 22 | 11, 24 |
 
-The pairs with 4 workers and with 100 partitions at 3,000 a second had the earlier rule for calls, below.
+All of these pairs had one of the earlier rules for calls, below, and were not repeated with the present one.
 In these pairs the nodes' cost for a step was from 3% lower to 17% higher. We infer that they spend the cores that workers free on smaller entries. To sort the lines takes under 0.5% of their CPU.
 
-## Calls that wait for each other
+## Code that waits in a line
 
 CPU is not all that a process can be short of. Here each of 18 workers has a pool of two connections to a service that takes 5 ms, at 1,500 bookings a second on 3 partitions.
 
@@ -67,9 +67,31 @@ CPU is not all that a process can be short of. Here each of 18 workers has a poo
 |---|---|
 | in turn | 55 |
 | a worker is cold for 3 s once a batch of 64 calls has taken twice as long as its quickest | 179 |
-| **it halves its appetite once about the last 8 calls have, and that ceiling doubles in 5 s** | 47 |
+| it halves its appetite once about the last 8 calls have, and that ceiling doubles in 5 s | 47 |
 
-The first rule noticed too late, and ran into the same wall every 3 s. Work then stays spread, and no CPU is saved. Calls whose times vary widely can have the same effect.
+The first rule noticed too late, and ran into the same wall every 3 s. The second [let a worker hoard runs](../bugs/TR1-a-warm-worker-hoarded-runs.md).
+
+**Now a worker is cold once the user's code takes twice as long as usual**, for 2 s, and for up to 64 s if that repeats. Calls, commits' functions and the code between steps each have a meter, which leaves out waits for the cluster.
+The usual time rises only by code that began in a cold worker, and is at most 250 ms. Running code is judged by its age and by its number, and both must agree.
+
+Here each of eight workers has one connection, which a run holds for 8 ms. Each pair ran for 15 s side by side, on a crowded machine. The workers that take turns have two processors.
+
+| runs a second, and where they wait | p99 in turn, ms | p99 with warmth, ms |
+|---|---|---|
+| 300, in a commit | 66 | 77, and 17,400 before |
+| 300, in a call | 77 | 108, and 7,030 before |
+| 300, between steps | 56 | 83 |
+| 600, in a commit | 111 | 210 |
+| 600, in a call | 96 | 171, and 18,000 before |
+
+So the harm is bounded, but is not nil: a worker finds its limit by running into it, ever more rarely. Of five more loads without a partner, on a busier machine, four had a p99 of 118 to 253, and one of 584.
+With the benchmark's calls of 20 to 200 ms, at 2,000 bookings a second on 25 partitions, 3 of 16 workers still took 83% of the bookings.
+
+| tried | what failed |
+|---|---|
+| Only the number of running pieces | Each burst of the benchmark's calls chilled a worker. The busiest three took 28%. |
+| Only their age, with an appetite that follows claims | New pieces hid the old. In a simulation one waited for 7 s. |
+| The present rule, with late warm workers still going last | At 600 a second their runs fell on the workers that were cold for their backlog, and the p99 was 9.7 s. |
 
 ## The benchmark's reports
 
@@ -86,10 +108,12 @@ A run that has a fault on workers, or whose workers were started by hand, report
 | No passing over of late workers, and no watch on calls | 145 µs against 150, with 100 partitions. That is too little for the risk. |
 
 `TestWorkersShareOutPartitionsAndTheLastTakesAll` tells who serves a partition by who gets its runs. With warmth it took up to 31 s, and once failed after 44, so its workers are now kept cold.
+`TestTheLastWorkerTakesAllFromWarmOnes` has warm ones.
 
 ## The price, and what is left
 
 - The load is uneven: a few workers use most of a core, and the others about 1%. If a warm one dies, more runs wait for its lease, and more calls are made again.
 - A worker that does not ask, or a new one among equals, gets one entry's runs in 3 s from each of its partitions, for as long as the warm ones have room. So a canary sees less than its share. Runs that only it can take reach it at once.
 - That 1% is over half a core for 60 workers. We infer that it is mostly the [quick pings](silent-leaders.md) of three busy nodes, which are what lets a quiet client leave a silent one soon. They go to 64 clients of a node at most, so they were left alone.
+- Up to three pieces of code are never a backlog, and a line of rare steps can hide among many slower ones of the same kind. Code that usually takes over half a second keeps a worker mostly cold.
 - A cold worker still keeps eight dozing leases, and their parked claims.
