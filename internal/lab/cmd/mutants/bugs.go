@@ -450,7 +450,7 @@ var pointedTests = map[string]pointedTest{
 	"lives-leave-out-incarnations":    {"./internal/core/replica", "TestAFolderThatWasLeftBehindKnowsOfFewerLivesThanItsPeers"},
 	"doubt-keeps-the-bounds":          {"./internal/core/partition", "TestDoubtClearsTheBoundOnWhatWasEverApplied"},
 	"seal-goes-by-the-newest-table":   {"./internal/core/replica", "TestALoneVoterSealsUntilItHasAppliedItsNewPeers"},
-	"checker-trails-without-bound":    {"./internal/core/replica", "TestTheOtherFollowerExecutesOnceTheCheckerIsGoneOrFarBehind"},
+	"checker-trails-without-bound":    {"./internal/core/replica", "TestNobodyGetsRowsWhileAllFollowersAreFarBehind"},
 	"snapshot-has-a-vote":             {"./internal/core/replica", "TestAReplicaThatCameFromASnapshotOutvotesNobody"},
 	"restart-trusts-the-cache":        {simulator, "TestAPowerCutAfterAKillBreaksNoPromise"},
 	"bad-sector-is-no-damage":         {simulator, "TestReadsThatFailBreakNoPromise"},
