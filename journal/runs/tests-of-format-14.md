@@ -18,12 +18,27 @@ Many of the later finds came from the fixes themselves, and most of those from a
 by a problem's words (TE1), a first put that fills in empty parts (TL4), and a cut time put back by its path (TG4). TB2, results that fill a disk, ended with [the rule for full disks](../design/full-disks.md).
 TK3 is the approved refusal of a retention without a bound. TN2 is a remainder of TE3, and is open.
 
+## Later tests
+
+| letters | what was tested | finds |
+|---|---|---|
+| TO | The repairs of TH, TI, TJ5 to TJ7, TM and TN, and a split that waits for room | 4, all open |
+| TP, and then TSX | The repairs of TJ, TK and TL, and their repairs | 7, 5 |
+| TQ | Roll calls, hand-overs, the order of rebuilds, and the changed proof for old disks | 4 |
+| TR | Leases, late answers and warm workers | 3 |
+| TT | The store, waves and throttles | 2 |
+
+Three more guesses were taken back: rebuilds in a line (TQ1, TQ3), Python's throttle (TR2, TT1), and tidying by value (TSX4). The proof's eight steps were found to hold, with two gaps beside them that are closed.
+
+Second readers found these tests weaker than they had been, and nothing has restored them:
+
+- `TestATypeCanWriteBackWhatItHasStored` no longer demands a write-back in two cases. The conformance suite's random edits allow a refusal of any crowded trip, and have one fixed stamp.
+- `room_test.go` bounds no bulk cancel or termination. The tests of lowerings have lost their ties with the rule for those, and TN4's does not check that the lowering ends.
+
 ## Not yet tested by anyone else
 
-- The repairs of TH, TI, TJ, TK, TL, TM and TN. Among them are `given_names`, the pace of a total shortage, stale reads beside a leader of format 9, a stand-in's signals under its own id, and a lowering's new replica.
-- A split that waits for room beside a stalled replica.
-- The tests that those repairs have changed: in `partition/room_test.go`, the conformance suite's values and tokens, and the tests of recoveries, foundings and the console's refunds.
-  `TestAFirstWriteIsOnlyTidied` contradicted `TestAnEnumsFallbackIsNotWrittenBack` on an empty text, and now follows it.
+- The repairs of TQ, TR, TSX and BM1: the rule by which a warm worker goes cold, the stall that is judged by recent commits, the balancer's grace, a stand-in's duplicates, and memory outside the heap.
+- The tests that those have changed: `TestLargeSnapshotUnderLoadIsSentOnce`, `TestAWarmWorkerThatIsLateTakesTurns`, the test of throttles without Python, and the test that catches `checker-trails-without-bound`.
 
 ## Checks that had to be adapted
 
@@ -45,3 +60,7 @@ US24 says "not checked", since version 0 is now blocked. The test that replaces 
 - A volume that is mounted just between a shipper's look for the archive's end and its first mark would bring TM2 back.
 - A delete that a stopping store answers with "no such key" counts as done. A store without heads knows its pins only from a list.
 - After a split, the room for a rebuild counts files that the other half links to.
+- A cut-off Python worker's call now runs for 8 s, as Go's does, where it ran for 3. If its repeat succeeds and the run then fails, the refund can come before the old attempt stops. Both have one key.
+- A client with one start waited up to 14 s behind many importers, also at `93e7d99d`.
+- `backup verify` and `archive status` exit with 0 while a damaged head blocks every base. Concurrent splits count the same room.
+- `freeKeyAtSources` may free a key that the child has used. The fuzzer repeats a signal only to a chain's first id.
