@@ -17,6 +17,8 @@ The smallest cluster for that has the six nodes, two workers' machines in each z
 
 ## The answers
 
+**Questions 1 to 3 are still missed** in [the latest runs](#the-second-repeat), none of which had quiet hosts. The rest of this section is of the first.
+
 In runs 1 to 8, all three are misses. **The machines' hosts were crowded**, and took up to half of a node's machine, so no run is within the 3% that a timing should have.
 [The repeat](#the-repeat) had quieter hosts and newer code, and came much closer. [Where the time goes](where-the-time-goes.md) answers the fourth question.
 
@@ -69,6 +71,11 @@ The runs for the rate had `sprint.json`'s bookings, no sleepers and `--memory 24
 | 8 | 07bb592d | 15 million sleepers, and 15 s of more skew, with no fault | 2 to 40 | passed |
 | 9 | 8b69422c | Run 4 again | 0 to 23 | passed |
 | 10 | 8b69422c | Run 1 again | 0 to 29 | passed |
+| 11 | f0b0cc81 | Run 9 again | 4 to 23 | passed |
+| 12 | f0b0cc81 | Run 10 again | 3 to 13 | passed |
+| 13 | f0b0cc81 | Run 11 again, for its stolen time | 3 to 24 | passed |
+| 14 | f0b0cc81 | 200,000 for five minutes | 3 to 14 | **Failed**, since a replica moved away before its rows were summed. The other 11 lines held. |
+| 15 | f0b0cc81 | 150,000 for five minutes | 3 to 25 | passed |
 
 Run 1 gave these. Its window of steps was still the tight one.
 
@@ -119,6 +126,77 @@ Neither is a clean timing. The nodes lost 3.0% on average in run 9, one of them 
 Since run 10, a cluster that is behind should keep its rate, a majority should not wait for its slowest follower, and leads should not pile up. **Do six nodes now meet questions 1 to 3?**
 One machine of 32 cores is full at under half of the second question's rate, so it cannot say. The plan is to repeat runs 9 and 10 on 15 machines, to hold 250,000 steps a second
 for five minutes or else the highest rate that holds, and to measure anew where the time goes.
+
+**All three are misses, and no run was quiet.** The hosts took 7 to 14% of the nodes' machines over a run, and 15 to 18% of the workers'. That is more than in runs 9 and 10, so these runs
+cannot say whether the code has gained or lost. Only the faults were repeated for it. The audits found no loss and no wrong answer.
+
+| question | answer | run |
+|---|---|---|
+| 1. A zone's loss | The rate, yes: 81,200 steps a second, with new leaders in 0.6 s. The p99, no: 221 ms while the zone was out, and 1,930 after its return. It was 213 before the fault. | 13 |
+| 2. 250,000 | No. The most was 236,200, for 20 s and with a growing backlog. They held 150,000 for five minutes, at a p99 of 932 ms, and did not hold 200,000. | 12, 14, 15 |
+| 3. A power cut of all nodes | No. After 34 s without power, commits resumed 8.7 s after the start on the first partition, 9.7 s on half of them, and 11.8 s on the last. The backlog was gone after 116 s, where 69 are allowed, and the load had ended after 67. | 13 |
+| 5. Behind | Offered 350,000, they did 203,400, which is 86% of the most. | 12 |
+
+The commands and `faults.json` are those above. These things differed:
+
+- All machines had 8 cores. We probed 39 in two batches, and kept the 15 least stolen of each, as two clusters side by side. A machine's share changed from 2% to 57% in eleven minutes, so probing helped little.
+- Each worker's charges went through a relay that carries all of its connections over two. The gateway's machine then resent under 3 packets a second, where run 10 had 7,400. But the relay took two of its cores.
+- Clocks were stepped before the founding, and then slewed by at most 2 ms at a time, which leaves no wrong frequency behind at a power cut. The audits still allowed for 13 to 48 ms, by their ranges.
+- The runs for the rate used the machines' larger system disks. Run 12 had 10 s at 16,000 bookings a second before the table's phases. Runs 14 and 15 had those, and 10 s at 30,000.
+- `tidewell evict` slows the audit: it took 5 minutes in run 11, and 3 in run 13, where we stopped it after the drain.
+
+### Faults
+
+| run | seconds | what | done, steps a second | to reserve: p50, p99, ms | stolen from the nodes: mean, most, % |
+|---|---|---|---|---|---|
+| 11 | 30 to 70 | No fault | 80,700 | 43, 588 | 13, 20 |
+| | 72 to 108 | A zone is out | 81,700 | 48, 286 | 11, 13 |
+| | 108 to 176 | It has returned | 79,800 | 70, 75,771 | 17, 45 |
+| 13 | 30 to 70 | No fault | 81,100 | 47, 213 | 13, 42 |
+| | 73 to 109 | A zone is out | 81,200 | 39, 221 | 6, 11 |
+| | 109 to 178 | It has returned | 80,600 | 37, 1,930 | 7, 18 |
+| | 222 to 280 | All nodes have started again | 104,000 | 27,010, 77,677 | 17, 38 |
+
+These are of the traces. The p99 after the return includes bookings that still waited when all nodes lost their power. In run 13 it was 285 ms until second 165, after which a leader lost 39% of its machine.
+In run 11, commits resumed after 11.8 to 22.2 s, while two nodes lost 44 and 64%, and the backlog of 35 s was gone after 114. A wake-up took 0.9 to 1.2 reads.
+
+The odd partitions lie on three nodes, and the even ones on the others. So run 13 happens to show what the hosts cost, though both halves share the workers, and steps cross between them.
+
+| run 13 | odd partitions: p50, p99, ms | stolen from their nodes, % | even partitions: p50, p99, ms | stolen from theirs, % |
+|---|---|---|---|---|
+| A zone is out | 24, 67 | 0.9, 1.3 | 67, 267 | 9, 11 |
+| It has returned | 24, 83 | 3.1, 2.0, 2.8 | 71, 2,808 | 14, 4, 18 |
+| The backlog is gone after, s | 35 to 79 | 6, 10, 6 | 73 to 116 | 24, 19, 38 |
+
+So quiet machines come near question 1, with 67 and 83 ms against 75. That is half of a cluster in one run, and no pass.
+
+### The rate
+
+| run | offered, steps a second | for, s | done | to reserve: p50, p99, ms | stolen from the nodes: mean, most, % |
+|---|---|---|---|---|---|
+| 12 | 80,000 | 15 | 80,600 | 28, 163 | 10, 20 |
+| | 150,000 | 20 | 147,500 | 33, 118 | 9, 19 |
+| | 200,000 | 20 | 196,000 | 55, 2,589 | 9, 17 |
+| | 250,000 | 25 | 226,800 | 623, 13,173 | 7, 15 |
+| | 300,000 | 20 | 236,200 | 3,457, 41,419 | 6, 9 |
+| | 350,000 | 20 | 203,400 | 10,093, 46,662 | 3, 7 |
+| 15 | 150,000 | 300 | 150,000 | 36, 932 | 13, 25 |
+
+**The nodes limit the top rate.** At 236,200 their processes used 29 of the 48 cores, at 124 µs a step, and the busiest loop of five nodes was 78 to 93% busy. The gateway's, the generator's and the workers' machines
+were 39 to 40% idle. At 350,000 the gateway's machine lost 36% to its host, so that row is not the nodes' alone. Run 15's minutes had a p99 of 118, 1,917, 1,925, 168 and 725 ms. During the worst two, one node lost up to 44%.
+
+Run 14 has no figures, and gives only leads. A node lost 60% of its machine in the first seconds, and some partitions stayed behind until the load ended. Later the gateway's machine lost 38% and a worker's 72%, and 2.5 million bookings
+were in flight. A step then cost the nodes half as much again, and flushes and compactions were 19% of their profile, where run 12 had 8%. It drained three minutes after the load. Rates between 150,000 and 200,000 were not tried.
+
+### What they showed besides
+
+None of these is mended, or was repeated on one machine.
+
+- **A starved leader keeps its lead.** In run 11 one lost 39 to 59% of its machine for 55 s. Its partition did 1,100 to 2,800 steps a second of the usual 3,300, beside followers whose loops were mostly idle. That made the p99 of 76 s.
+- **A returned zone led nothing** 68 s later, in run 13, although one of its nodes was half idle and had caught up after 15.
+- **A false alarm.** When the zone returned, in runs 11 and 13, peers said of its sound nodes that "a process runs as a node whose address leads to another, so it is refused: stop it". Those went on to catch up.
+- **Some charges wait for the end of an overload.** In run 12 their median was 0.5 s, while their p99 reached 106. The gateway fails 1.5% of them, so we guess that it is the retries that wait.
+- **The audit does not follow a move.** In run 14 the cluster moved partition 8 twice during the audit, which then asked a node that had given it up for its rows. The digests had agreed.
 
 ## Why audits failed
 

@@ -1,20 +1,22 @@
 # Where the time goes
 
-This is the booking at full size, on [six nodes of 8 cores](the-target.md). The faults are of run 4 there, at 02c58898, and the top rate is of run 1, at beeee264. Both passed their audits.
-Each is one run, on hosts that took 13 to 16% of the nodes' machines, and up to 48% of one. Every machine's counters and every node's metrics were read each second.
+This is the booking at full size, on [six nodes of 8 cores](the-target.md#the-second-repeat), at f0b0cc81. The faults are of run 13 there, the top rate of run 12, and the five minutes of run 15. All passed their audits.
+Each is one run, and **none is quiet: the hosts took 7 to 13% of the nodes' machines**, and for a while over 40% of one. Every machine's counters and every node's metrics were read each second.
 The bookings are the samples of `tidewell bench --traces`. The load is the target's, but only five million bookings slept, since the machines' data disks had 8 GiB and 100 million take 30 GB on each.
-[Later runs on quieter hosts](the-target.md) were much faster, and have no such table. [A burst](../design/time-of-a-burst.md) and [the cold load](../design/window-and-commits.md#where-the-time-goes) on one machine have their own.
+[A burst](../design/time-of-a-burst.md) and [the cold load](../design/window-and-commits.md#where-the-time-goes) on one machine have their own tables.
 
 ## Beside the limit
 
-| what | took | the limit | how that was counted |
-|---|---|---|---|
-| Time to reserve, at 80,000 steps a second, warm | p50 28 ms, p99 139 | 8.6 ms | The push and the swap each take a round trip to the leader, one to a follower, and a sync: 4 × 2 ms + 2 × 0.3. |
-| The same, with 5,000 wake-ups from disk | p50 215 ms, p99 3,949 | 8.6 ms | A new booking needs no read. |
-| The top rate | 162,000 steps a second | 320,000 for this code, and 3.4 million for any | 48 cores over the 150 µs that a step took, or over an estimated 14 µs for the bare work. Disks and links are not the limit: the payload of 250,000 is 10 MB/s for each node. |
-| A zone's catch-up, after 33 s | 42 s | 7 s | A node missed 1.35 million steps. Applying one took 26 µs, and five cores were free. |
-| Commits, from the start after a power cut | 9.6 to 94 s | 2 s | A node replays 15 s of log on average, which is 610,000 steps of 26 µs, on eight cores. |
-| The backlog of 26 s | 146 s | 16 s | 2.1 million steps. At the 220 µs that a cold step took, 48 cores do 218,000 a second, of which the load takes 81,000. |
+*Before* is this table's first version, of runs 1 and 4, whose hosts took 13 to 16%. Runs 9 and 10 had quieter hosts than either, and beat today's figures in every row but the top rate.
+
+| what | took | before | the limit | how that was counted |
+|---|---|---|---|---|
+| Time to reserve, at 80,000 steps a second, warm | p50 28 ms, p99 163 | 28, 139 | 8.6 ms | The push and the swap each take a round trip to the leader, one to a follower, and a sync: 4 × 2 ms + 2 × 0.3. |
+| The same, with 5,000 wake-ups from disk | p50 47 ms, p99 213 | 215, 3,949 | 8.6 ms | A new booking needs no read. |
+| The top rate | 236,000 steps a second | 162,000 | 387,000 for this code, and 3.4 million for any | 48 cores over the 124 µs that a step took, or over an estimated 14 µs for the bare work. Disks and links are not the limit: each node wrote 100 MB/s, and sent 55. |
+| A zone's catch-up, after 37 s | 34 s | 42, after 33 | 9 s | A node missed 1.5 million steps. Applying one took a replica 31 µs, and five cores were free. |
+| Commits, from the start after a power cut | 8.7 to 11.8 s | 9.6 to 94 | 2.4 s | We assume 15 s of log to replay, which is 610,000 steps of 31 µs, on eight cores. |
+| The backlog of 34 s | 116 s | 146, of 26 | 20 s | 2.8 million steps. At the 219 µs that a cold step took, 48 cores do 219,000 a second, of which the load takes 81,000. |
 
 ## When they had finished
 
@@ -22,62 +24,67 @@ These are seconds from each phase's start. With six machines, 90% is the last. S
 
 | phase | machines: half, last | partitions: half, 90%, last | why the last were last |
 |---|---|---|---|
-| Fill: cloning 1.4 GB | 8.5, 13.9 | | Slower machines. The work was equal, and the last two lost the most to their hosts. |
-| Steady peak, which has no end: the p99 to reserve, in s | | 1.5, 5.1, 5.1 | A fault that we had not planned. One disk stalled for 12 s, and its node's leads all went to one peer. |
-| The zone's loss: new leaders, for the three that it led | | 0.6, 0.8, 0.8 | Waiting for others, until the silence was long enough. |
-| Its catch-up, on its two machines | 23, 42 | 23, 41, 42 | A slower machine, which lost 12% against 5%. |
-| Restart: log replayed, and first reservation | 7, 94 | 14, 62, 94 | Waiting for others. One follower had lost 42% to its host, and had 12,700 entries unapplied. Nine groups waited until it had applied them. |
-| Draining the backlog: the last booking that took over 1 s | 122, 146 | 113, 134, 146 | They began last, and one node then led all nine. The very last has the most work, 29% above the mean. |
-| Draining the overload of run 1, from its end | | 42, 88, 92 | Slower machines. The last four all have replicas on the two that lost 22 and 43%. |
+| Fill: cloning 1.4 GB | 10.6, 17.4 | | Slower machines. The work was equal, and the last two lost 35 and 38% to their hosts. |
+| The zone's loss: new leaders, for the three that it led | | 0.6, 0.6, 0.6 | Waiting for others, until the silence was long enough. |
+| Its catch-up, until 200 entries at most were unapplied, on its two machines | 15, 34 | 15, 32, 34 | A slower machine, which lost 25% against 0.3%. |
+| Restart: all of a machine's disks proven, and first reservation | 9.8, 11.5 | 9.7, 11.1, 11.8 | There is hardly a tail. Logs were applied after 5 to 11 s, and all groups had their leaders within 1.9 s of each other. |
+| Draining the backlog: the last booking that took over 1 s | | 73, 111, 116 | Slower machines. The last six partitions are all on the three nodes that lost 19 to 38%, where the others lost 6 to 10%. |
+| Draining the overload, from its end | | 13, 42, 47 | One node led the last three, and its loop was the first to fill. Its host took under 7%, but its cores were the slowest in a probe. The very last has 13% more work than the mean. |
 
 ## Single requests
 
 These are mean milliseconds, of the bookings between p45 and p55, and of the slowest 1%. *Send* is the wait in the generator. *Push* lasts until the job is committed and acknowledged,
-*take* until a worker has the run, and *reserve* until its swap is acknowledged.
+*take* until a worker has the run, and *reserve* until its swap is acknowledged. A worker may hear before the generator does, which makes a take negative.
 
 | phase | | send | push | take | reserve | all | where the slowest were |
 |---|---|---|---|---|---|---|---|
-| 80,000, warm | typical | 0.5 | 13 | 0.7 | 14 | 28 | |
-| | slowest | 0.4 | 73 | 44 | 67 | 184 | 87% in three partitions |
-| Steady peak, cold | typical | 0.3 | 100 | 6 | 100 | 206 | |
-| | slowest | 0.9 | 1,951 | 1,556 | 1,104 | 4,611 | 83% in three partitions |
-| A zone is out | typical | 0.3 | 60 | 3 | 60 | 123 | |
-| | slowest | 0.3 | 421 | 1,758 | 403 | 2,581 | 76% in the busiest partition |
-| It catches up, and after | typical | 0.7 | 74 | 4 | 73 | 151 | |
-| | slowest | 732 | 3,307 | 10,616 | 3,343 | 17,997 | in two partitions |
-| The power cut and its backlog | typical | 35,063 | 3,099 | 10,542 | 863 | 49,567 | |
-| | slowest | 112,707 | 8,517 | 7,077 | 3,026 | 131,326 | in the partition that resumed last |
-| 250,000 offered | typical | 4 | 193 | 3,859 | 97 | 4,153 | |
-| | slowest | 29,374 | 2,299 | 42,743 | 278 | 74,693 | in one partition |
+| 80,000, warm | typical | 0.4 | 13 | 0.9 | 14 | 28 | |
+| | slowest | 0.4 | 11 | 102 | 186 | 300 | 51% on one worker, and 72% in one second |
+| 150,000 for five minutes | typical | 0.4 | 16 | 1.4 | 18 | 36 | |
+| | slowest | 322 | 1,102 | 292 | 143 | 1,860 | 89% in three partitions |
+| Steady peak, cold | typical | 0.5 | 21 | 1.6 | 23 | 47 | |
+| | slowest | 0.5 | 142 | 8 | 133 | 284 | 48% in three partitions |
+| A zone is out | typical | 0.6 | 20 | -0.5 | 19 | 39 | |
+| | slowest | 0.3 | 145 | 97 | 121 | 363 | 70% in three partitions of the more stolen nodes |
+| It catches up, and after | typical | 0.9 | 19 | -0.4 | 18 | 38 | |
+| | slowest | 36 | 2,524 | 3,783 | 2,967 | 9,309 | 97% in three partitions, most while a leader lost 39%, just before the power cut |
+| The power cut and its backlog | typical | 34,817 | 5,675 | 411 | 250 | 41,153 | |
+| | slowest | 77,953 | 2,769 | 331 | 242 | 81,295 | in one partition |
+| 250,000 offered | typical | 2 | 193 | 353 | 94 | 641 | |
+| | slowest | 13,486 | 1,933 | 335 | 201 | 15,955 | in one partition |
+
+A backlog now waits in the client. Before, the slowest at 250,000 waited 43 s between their push and a worker.
 
 ## What the nodes' machines did
 
-These are percent of their cores, up to the 90%. *Sending* is the tunnel's process and the kernel's soft interrupts. A node's own sending counts as computing, and is 11% of its profile.
+These are percent of their cores. *Sending* is the tunnel's process and the kernel's interrupts. A node's own sending counts as computing, and is 10% of its profile.
 *Disk* is idle time with a read or a write outstanding. The last column has the leaders' own [causes of slow entries](../../docs/monitoring.md#slow-entries).
 
-| phase | computing | sending | disk | stolen | idle | threads waiting for a core | what was waited for |
+| phase | computing | sending | disk | stolen | idle | time in which a thread waited for a core | what was waited for |
 |---|---|---|---|---|---|---|---|
-| Fill | 71 | 0 | 3 | 7 | 19 | 6 | |
-| 80,000, warm | 33 | 8 | 6 | 13 | 40 | 7 | more load |
-| Steady peak, cold | 42 | 7 | 10 | 16 | 24 | 21 | syncs 30%, the collector 23%, a core 23%, the network 12% |
-| A zone is out, four nodes | 43 | 7 | 7 | 15 | 26 | 14 | syncs 37%, a core 32%, the collector 10%, the network 9% |
-| It catches up | 45 | 7 | 9 | 15 | 22 | 23 | a core 32%, syncs 28%, the collector 14%, a follower's loop 10% |
-| Restart | 40 | 5 | 6 | 16 | 33 | 19 | the slowest follower |
-| Draining the backlog | 45 | 5 | 6 | 14 | 29 | 18 | the collector 25%, syncs 24%, the network 15%, applying 14% |
-| The top rate | 54 | 8 | 5 | 13 | 20 | 22 | mostly applying, and a core |
+| Fill | 58 | 0 | 2 | 13 | 26 | 14 | |
+| 80,000, warm | 36 | 9 | 2 | 10 | 44 | 21 | the network 71%, followers' syncs 12% |
+| 150,000 for five minutes | 44 | 8 | 2 | 13 | 33 | 28 | the network 49%, applying 17%, followers' syncs 17%, a core 11% |
+| Steady peak, cold | 44 | 8 | 9 | 13 | 25 | 34 | syncs 55%, a core 16%, the network 14% |
+| A zone is out, four nodes | 46 | 8 | 9 | 6 | 31 | 30 | syncs 57%, a core 13%, the network 13% |
+| It catches up, for 26 s | 49 | 8 | 9 | 6 | 27 | 34 | followers' syncs 47%, a core 16%, the network 12% |
+| Restart, for 10 s | 38 | 5 | 9 | 17 | 31 | 28 | logs to be applied, and disks to be proven |
+| Draining the backlog, until the load's end | 54 | 7 | 8 | 17 | 14 | 44 | followers' syncs 34%, a core 18%, applying 14%, the collector 11% |
+| The top rate | 66 | 8 | 1 | 6 | 19 | 43 | applying 53%, a core 21%, a follower's loop 11% |
 
-The workers' machines were idle for 61 to 72% of the time under the cold load, and for 46% at the top rate.
+The workers' machines were idle for 40 to 62% of the time under the cold load, and for 39% at the top rate. Their hosts took 12 to 29%.
 
 | the nodes' profile, % | applying | flushes, compactions | Raft, answers | sending | reads | collector | rows | other |
 |---|---|---|---|---|---|---|---|---|
-| Steady peak, cold | 36 | 13 | 14 | 11 | 10 | 5 | 2 | 9 |
-| The top rate | 49 | 16 | 9 | 11 | 1 | 4 | 4 | 8 |
+| Steady peak, cold | 41 | 12 | 16 | 10 | 7 | 4 | 5 | 5 |
+| Draining the backlog | 47 | 13 | 9 | 6 | 10 | 7 | 4 | 3 |
+| 200,000 offered | 48 | 8 | 18 | 10 | 0 | 6 | 6 | 4 |
+
+Stacks were sorted by their functions' names, which may draw the lines a little otherwise than the first version did.
 
 ## What stands in the way
 
-Cores are idle on some machines while threads wait on others. So this is a matter of the tail and of coordination first, and of the cost of a step second.
-
-1. Leads do not follow spare cores. They [pile up](../bugs/a-stalled-nodes-leads-pile-up.md), and a slow machine keeps its share.
-2. Nothing bounds how far a follower's state may trail its log, and [a restart waits for that](../bugs/a-power-cut-waits-for-the-slowest-follower.md).
-3. Applying is half of the CPU at the top rate.
-4. The top rate itself is a lower bound, since the gateway's tunnel held charges back.
+1. **A slow machine keeps its share, and sets the tail.** In run 13 a zone's loss had a p99 of 67 ms on the nodes that lost 1%, and of 267 on those that lost 10%. Leads do not follow spare cores.
+2. **A cold step costs 219 µs, and the nodes' processes got 23 of the 48 cores** while they drained. That gave 104,000 steps a second, of which the load took 81,000. Question 3 needs about 140,000.
+3. **Applying is half of the CPU**, and of the slow entries at the top rate. One node's loops fill at 200,000, while a quarter of all cores are idle.
+4. **A restart takes 8.6 s until its first leader**, even on the machine that lost nothing. We did not divide that between applying and the proof.
