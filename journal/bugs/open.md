@@ -15,6 +15,8 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - RW3, SE1, SE3, US28 and TD4 answer wrongly, as the known issues say. SH2, TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
+- TO1 to TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
+- TT2: [A wave of large runs trickles to a distant worker](TT2-a-wave-trickles-to-a-distant-worker.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
 - OD3: In Go and Python, a call that hangs under the default time-out holds up the run's other branches for good, once one of those has had its code abandoned. It is new in format 13, as the price of KN9's fix
 

@@ -53,3 +53,4 @@
 | [costs-of-format-14](costs-of-format-14.md) | What the first fixes of format 14 cost. |
 | [promises-before-format-14](promises-before-format-14.md) | The promises, before the fixes of format 14. |
 | [tests-of-format-14](tests-of-format-14.md) | Independent tests of format 14's first fixes. |
+| [behind-at-full-size](behind-at-full-size.md) | A cluster that is behind, at full size. |

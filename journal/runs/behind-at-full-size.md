@@ -15,7 +15,22 @@ Runs that had collapsed, and those made only to choose the next change, were cut
 
 ## The last runs
 
-FINAL
+These are `3af5117d`, built by `make build`, once each and in turn with the old. All of the new build's audits passed, and so did the old sprint's.
+
+| run | build | stolen, % | rate, in the last phase | its p50 and p99, ms | µs a step: nodes, workers |
+|---|---|---|---|---|---|
+| pause | old, cut off | 0.2 to 0.8 | 56, of 61.5 | the worst second's p99 had grown to 23,000 | about 270, 115 |
+| | new | 0.2 | 62 | 19, 100 | 196, 118 |
+| crowd | old, cut off | **44** | 8, of 81 | over 45,000 | |
+| | new | **3.4** | 48 | 13,400, 47,700 | 241, 216 |
+| sprint | old | 1.7 | 79.8 | 13, 74 | 105, 96 |
+| | new | 0.5 | 79.8 | 13, 25 | 116, 97 |
+
+- **The pause is met.** From 5 s after it, each 10 s did 73 to 83, though one second did 58. The backlog was gone after about 36 s, and no node passed 1,353 MB.
+- **The crowd is missed**, by two fifths of its rate. It drained, about 30 s after its load. Its slow entries mostly waited for a core, and 96% of the slowest 1% were in three partitions.
+  All three runs of the crowd on builds from before this work lost over 40% to their hosts, and no later one over 10%. So the collapse may itself cause that, by its wake-ups.
+- `peak.json` ran once on 32 Xeon cores, with `failover.json`'s faults 150 s later than there, and 0.03% stolen: `bin/tidewell bench FILE`. It passed its audit at 81,170 steps a second, and did 80,900 in its slowest 10 s.
+  The p50 was 12 ms, the p99 49 and the longest gap 1,399. A step cost the nodes 142 µs, and the workers 93.
 
 ## Where the time goes
 
