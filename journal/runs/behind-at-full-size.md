@@ -15,20 +15,32 @@ Runs that had collapsed, and those made only to choose the next change, were cut
 
 ## The last runs
 
-These are `3af5117d`, built by `make build`, once each and in turn with the old. All of the new build's audits passed, and so did the old sprint's.
+These are `3af5117d`, built by `make build`, in turn with the old. Every run that was not cut off passed its audit.
 
 | run | build | stolen, % | rate, in the last phase | its p50 and p99, ms | µs a step: nodes, workers |
 |---|---|---|---|---|---|
 | pause | old, cut off | 0.2 to 0.8 | 56, of 61.5 | the worst second's p99 had grown to 23,000 | about 270, 115 |
 | | new | 0.2 | 62 | 19, 100 | 196, 118 |
+| pause, again | old, cut off | 1.1 | 58 | had grown to 18,700 | |
+| | new | 0.3 | 64 | 19, **2,949** | 189, 117 |
+| rebuild | old | 1.2 | 61.7 | 28, 126 | 201, 113 |
+| | new | 0.1 | 60.6 | 51, **5,505** | 224, 111 |
 | crowd | old, cut off | **44** | 8, of 81 | over 45,000 | |
 | | new | **3.4** | 48 | 13,400, 47,700 | 241, 216 |
+| crowd, again | old, cut off | 2.8 | 24 | had grown to 43,000 | |
+| | new | 0.2 | 59.8 | 4,100, 33,000 | 215, 188 |
+| twice | old, cut off | 0.1 | 18 | had grown to 51,600 | |
+| | new | 0.9 | 45.1, and later 28 | 81,800, 163,600 | 265, 224 |
 | sprint | old | 1.7 | 79.8 | 13, 74 | 105, 96 |
 | | new | 0.5 | 79.8 | 13, 25 | 116, 97 |
 
-- **The pause is met.** From 5 s after it, each 10 s did 73 to 83, though one second did 58. The backlog was gone after about 36 s, and no node passed 1,353 MB.
-- **The crowd is missed**, by two fifths of its rate. It drained, about 30 s after its load. Its slow entries mostly waited for a core, and 96% of the slowest 1% were in three partitions.
-  All three runs of the crowd on builds from before this work lost over 40% to their hosts, and no later one over 10%. So the collapse may itself cause that, by its wake-ups.
+- **The pause was met in one run of two.** In the second, the backlog ended a few seconds into the last phase, whose p99 should be under 300 ms. In the first, from 5 s after the pause, each 10 s did 73 to 83, though one second did 58. The backlog was gone after about 36 s, and no node passed 1,353 MB.
+- **The rebuild is missed, and is worse than the old.** With one node of three wiped, the other two fell behind by 7 s. The split had a p99 of 61 ms, against 51.
+  A step costs more now that every entry is executed twice, which is the likely cause and was not shown.
+- **The crowd is missed**, by a quarter to two fifths of its rate. It drained, about 30 s after its load. Its slow entries mostly waited for a core, and 96% of the slowest 1% were in three partitions.
+  The first three runs of the crowd on builds from before this work lost over 40% to their hosts, and we guessed that the collapse itself causes that. The later, quiet runs of the old build refute it.
+  At twice the load it did 75% of its rate, where 85% was the aim, and drained.
+- `day.json` ran once, with 0.02% stolen. It passed its audit at 81,130 steps a second, with a p50 of 12 ms and a p99 of 20. A step cost the nodes 111 µs, and the workers 90.
 - `peak.json` ran once on 32 Xeon cores, with `failover.json`'s faults 150 s later than there, and 0.03% stolen: `bin/tidewell bench FILE`. It passed its audit at 81,170 steps a second, and did 80,900 in its slowest 10 s.
   The p50 was 12 ms, the p99 49 and the longest gap 1,399. A step cost the nodes 142 µs, and the workers 93.
 
