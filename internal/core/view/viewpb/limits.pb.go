@@ -227,6 +227,131 @@ func (x *Gate) GetUnheardUntilMs() int64 {
 	return 0
 }
 
+// RollCall goes through all partitions, and comes back if each has reported its permits since a loss. See roll_call.go.
+type RollCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Ask.
+	Recovered uint64 `protobuf:"varint,1,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// A slot of the partition that asks.
+	Slot          uint32 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Returning     bool   `protobuf:"varint,3,opt,name=returning,proto3" json:"returning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollCall) Reset() {
+	*x = RollCall{}
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollCall) ProtoMessage() {}
+
+func (x *RollCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
+func (*RollCall) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RollCall) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
+func (x *RollCall) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *RollCall) GetReturning() bool {
+	if x != nil {
+		return x.Returning
+	}
+	return false
+}
+
+// LastRollCall is a partition's row for the latest loss that one of its gates has asked about.
+type LastRollCall struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recovered uint64                 `protobuf:"varint,1,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// Its time on the agenda, which is 0 once a call has come back, and the steady time of that.
+	DueMs         int64 `protobuf:"varint,2,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	AnsweredMs    int64 `protobuf:"varint,3,opt,name=answered_ms,json=answeredMs,proto3" json:"answered_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastRollCall) Reset() {
+	*x = LastRollCall{}
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastRollCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastRollCall) ProtoMessage() {}
+
+func (x *LastRollCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastRollCall.ProtoReflect.Descriptor instead.
+func (*LastRollCall) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LastRollCall) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
+func (x *LastRollCall) GetDueMs() int64 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
+func (x *LastRollCall) GetAnsweredMs() int64 {
+	if x != nil {
+		return x.AnsweredMs
+	}
+	return 0
+}
+
 // Permit lies in the row of the job or run that has it, or has asked for it.
 type Permit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -251,7 +376,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[2]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +388,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[2]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +401,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Permit) GetScope() *api.LimitScope {
@@ -349,7 +474,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[3]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +486,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[3]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +499,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Asker) GetSlot() uint32 {
@@ -419,6 +544,7 @@ type LimitMessage struct {
 	//	*LimitMessage_Recall
 	//	*LimitMessage_Afresh
 	//	*LimitMessage_Kept
+	//	*LimitMessage_RollCall
 	Kind isLimitMessage_Kind `protobuf_oneof:"kind"`
 	// Set if the message leaves its partition.
 	Count         *LimitMessage_Count `protobuf:"bytes,9,opt,name=count,proto3" json:"count,omitempty"`
@@ -428,7 +554,7 @@ type LimitMessage struct {
 
 func (x *LimitMessage) Reset() {
 	*x = LimitMessage{}
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[4]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +566,7 @@ func (x *LimitMessage) String() string {
 func (*LimitMessage) ProtoMessage() {}
 
 func (x *LimitMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[4]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +579,7 @@ func (x *LimitMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitMessage.ProtoReflect.Descriptor instead.
 func (*LimitMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LimitMessage) GetKind() isLimitMessage_Kind {
@@ -544,6 +670,15 @@ func (x *LimitMessage) GetKept() *Permit {
 	return nil
 }
 
+func (x *LimitMessage) GetRollCall() *RollCall {
+	if x != nil {
+		if x, ok := x.Kind.(*LimitMessage_RollCall); ok {
+			return x.RollCall
+		}
+	}
+	return nil
+}
+
 func (x *LimitMessage) GetCount() *LimitMessage_Count {
 	if x != nil {
 		return x.Count
@@ -593,6 +728,11 @@ type LimitMessage_Kept struct {
 	Kept *Permit `protobuf:"bytes,10,opt,name=kept,proto3,oneof"`
 }
 
+type LimitMessage_RollCall struct {
+	// It is sent from format 14 on.
+	RollCall *RollCall `protobuf:"bytes,11,opt,name=roll_call,json=rollCall,proto3,oneof"`
+}
+
 func (*LimitMessage_Change) isLimitMessage_Kind() {}
 
 func (*LimitMessage_Ask_) isLimitMessage_Kind() {}
@@ -610,6 +750,8 @@ func (*LimitMessage_Recall) isLimitMessage_Kind() {}
 func (*LimitMessage_Afresh) isLimitMessage_Kind() {}
 
 func (*LimitMessage_Kept) isLimitMessage_Kind() {}
+
+func (*LimitMessage_RollCall) isLimitMessage_Kind() {}
 
 type LimitMessage_Ask struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -631,7 +773,7 @@ type LimitMessage_Ask struct {
 
 func (x *LimitMessage_Ask) Reset() {
 	*x = LimitMessage_Ask{}
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[5]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +785,7 @@ func (x *LimitMessage_Ask) String() string {
 func (*LimitMessage_Ask) ProtoMessage() {}
 
 func (x *LimitMessage_Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[5]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +798,7 @@ func (x *LimitMessage_Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitMessage_Ask.ProtoReflect.Descriptor instead.
 func (*LimitMessage_Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *LimitMessage_Ask) GetScope() *api.LimitScope {
@@ -725,7 +867,7 @@ type LimitMessage_Grant struct {
 
 func (x *LimitMessage_Grant) Reset() {
 	*x = LimitMessage_Grant{}
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[6]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +879,7 @@ func (x *LimitMessage_Grant) String() string {
 func (*LimitMessage_Grant) ProtoMessage() {}
 
 func (x *LimitMessage_Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[6]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +892,7 @@ func (x *LimitMessage_Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitMessage_Grant.ProtoReflect.Descriptor instead.
 func (*LimitMessage_Grant) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{4, 1}
+	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *LimitMessage_Grant) GetPermit() *Permit {
@@ -781,7 +923,7 @@ type LimitMessage_Count struct {
 
 func (x *LimitMessage_Count) Reset() {
 	*x = LimitMessage_Count{}
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[7]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +935,7 @@ func (x *LimitMessage_Count) String() string {
 func (*LimitMessage_Count) ProtoMessage() {}
 
 func (x *LimitMessage_Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[7]
+	mi := &file_internal_core_view_viewpb_limits_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +948,7 @@ func (x *LimitMessage_Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitMessage_Count.ProtoReflect.Descriptor instead.
 func (*LimitMessage_Count) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{4, 2}
+	return file_internal_core_view_viewpb_limits_proto_rawDescGZIP(), []int{6, 2}
 }
 
 func (x *LimitMessage_Count) GetPartition() uint32 {
@@ -859,7 +1001,16 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	" \x01(\x03R\x10recallingSinceMs\x12\x1c\n" +
 	"\tselective\x18\v \x01(\bR\tselective\x12\x18\n" +
 	"\aunheard\x18\f \x01(\x03R\aunheard\x12(\n" +
-	"\x10unheard_until_ms\x18\r \x01(\x03R\x0eunheardUntilMs\"\x89\x02\n" +
+	"\x10unheard_until_ms\x18\r \x01(\x03R\x0eunheardUntilMs\"Z\n" +
+	"\bRollCall\x12\x1c\n" +
+	"\trecovered\x18\x01 \x01(\x04R\trecovered\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1c\n" +
+	"\treturning\x18\x03 \x01(\bR\treturning\"d\n" +
+	"\fLastRollCall\x12\x1c\n" +
+	"\trecovered\x18\x01 \x01(\x04R\trecovered\x12\x15\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\x12\x1f\n" +
+	"\vanswered_ms\x18\x03 \x01(\x03R\n" +
+	"answeredMs\"\x89\x02\n" +
 	"\x06Permit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03ask\x18\x02 \x01(\x04R\x03ask\x12\x16\n" +
@@ -873,7 +1024,7 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xce\a\n" +
+	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\x85\b\n" +
 	"\fLimitMessage\x12,\n" +
 	"\x06change\x18\x01 \x01(\v2\x12.keelson.view.RuleH\x00R\x06change\x122\n" +
 	"\x03ask\x18\x02 \x01(\v2\x1e.keelson.view.LimitMessage.AskH\x00R\x03ask\x128\n" +
@@ -884,7 +1035,8 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	"\x06recall\x18\a \x01(\v2\x13.keelson.view.AskerH\x00R\x06recall\x12\x18\n" +
 	"\x06afresh\x18\b \x01(\x04H\x00R\x06afresh\x12*\n" +
 	"\x04kept\x18\n" +
-	" \x01(\v2\x14.keelson.view.PermitH\x00R\x04kept\x126\n" +
+	" \x01(\v2\x14.keelson.view.PermitH\x00R\x04kept\x125\n" +
+	"\troll_call\x18\v \x01(\v2\x16.keelson.view.RollCallH\x00R\brollCall\x126\n" +
 	"\x05count\x18\t \x01(\v2 .keelson.view.LimitMessage.CountR\x05count\x1a\x8d\x02\n" +
 	"\x03Ask\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12)\n" +
@@ -917,42 +1069,45 @@ func file_internal_core_view_viewpb_limits_proto_rawDescGZIP() []byte {
 	return file_internal_core_view_viewpb_limits_proto_rawDescData
 }
 
-var file_internal_core_view_viewpb_limits_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_core_view_viewpb_limits_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_core_view_viewpb_limits_proto_goTypes = []any{
 	(*Rule)(nil),               // 0: keelson.view.Rule
 	(*Gate)(nil),               // 1: keelson.view.Gate
-	(*Permit)(nil),             // 2: keelson.view.Permit
-	(*Asker)(nil),              // 3: keelson.view.Asker
-	(*LimitMessage)(nil),       // 4: keelson.view.LimitMessage
-	(*LimitMessage_Ask)(nil),   // 5: keelson.view.LimitMessage.Ask
-	(*LimitMessage_Grant)(nil), // 6: keelson.view.LimitMessage.Grant
-	(*LimitMessage_Count)(nil), // 7: keelson.view.LimitMessage.Count
-	(*api.Limit)(nil),          // 8: keelson.v1.Limit
-	(*api.LimitScope)(nil),     // 9: keelson.v1.LimitScope
+	(*RollCall)(nil),           // 2: keelson.view.RollCall
+	(*LastRollCall)(nil),       // 3: keelson.view.LastRollCall
+	(*Permit)(nil),             // 4: keelson.view.Permit
+	(*Asker)(nil),              // 5: keelson.view.Asker
+	(*LimitMessage)(nil),       // 6: keelson.view.LimitMessage
+	(*LimitMessage_Ask)(nil),   // 7: keelson.view.LimitMessage.Ask
+	(*LimitMessage_Grant)(nil), // 8: keelson.view.LimitMessage.Grant
+	(*LimitMessage_Count)(nil), // 9: keelson.view.LimitMessage.Count
+	(*api.Limit)(nil),          // 10: keelson.v1.Limit
+	(*api.LimitScope)(nil),     // 11: keelson.v1.LimitScope
 }
 var file_internal_core_view_viewpb_limits_proto_depIdxs = []int32{
-	8,  // 0: keelson.view.Rule.limit:type_name -> keelson.v1.Limit
-	9,  // 1: keelson.view.Gate.scope:type_name -> keelson.v1.LimitScope
-	9,  // 2: keelson.view.Permit.scope:type_name -> keelson.v1.LimitScope
-	3,  // 3: keelson.view.Permit.idle:type_name -> keelson.view.Asker
+	10, // 0: keelson.view.Rule.limit:type_name -> keelson.v1.Limit
+	11, // 1: keelson.view.Gate.scope:type_name -> keelson.v1.LimitScope
+	11, // 2: keelson.view.Permit.scope:type_name -> keelson.v1.LimitScope
+	5,  // 3: keelson.view.Permit.idle:type_name -> keelson.view.Asker
 	0,  // 4: keelson.view.LimitMessage.change:type_name -> keelson.view.Rule
-	5,  // 5: keelson.view.LimitMessage.ask:type_name -> keelson.view.LimitMessage.Ask
-	6,  // 6: keelson.view.LimitMessage.grant:type_name -> keelson.view.LimitMessage.Grant
-	2,  // 7: keelson.view.LimitMessage.used:type_name -> keelson.view.Permit
-	2,  // 8: keelson.view.LimitMessage.returned:type_name -> keelson.view.Permit
-	2,  // 9: keelson.view.LimitMessage.idle:type_name -> keelson.view.Permit
-	3,  // 10: keelson.view.LimitMessage.recall:type_name -> keelson.view.Asker
-	2,  // 11: keelson.view.LimitMessage.kept:type_name -> keelson.view.Permit
-	7,  // 12: keelson.view.LimitMessage.count:type_name -> keelson.view.LimitMessage.Count
-	9,  // 13: keelson.view.LimitMessage.Ask.scope:type_name -> keelson.v1.LimitScope
-	3,  // 14: keelson.view.LimitMessage.Ask.asker:type_name -> keelson.view.Asker
-	2,  // 15: keelson.view.LimitMessage.Grant.permit:type_name -> keelson.view.Permit
-	3,  // 16: keelson.view.LimitMessage.Grant.asker:type_name -> keelson.view.Asker
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 5: keelson.view.LimitMessage.ask:type_name -> keelson.view.LimitMessage.Ask
+	8,  // 6: keelson.view.LimitMessage.grant:type_name -> keelson.view.LimitMessage.Grant
+	4,  // 7: keelson.view.LimitMessage.used:type_name -> keelson.view.Permit
+	4,  // 8: keelson.view.LimitMessage.returned:type_name -> keelson.view.Permit
+	4,  // 9: keelson.view.LimitMessage.idle:type_name -> keelson.view.Permit
+	5,  // 10: keelson.view.LimitMessage.recall:type_name -> keelson.view.Asker
+	4,  // 11: keelson.view.LimitMessage.kept:type_name -> keelson.view.Permit
+	2,  // 12: keelson.view.LimitMessage.roll_call:type_name -> keelson.view.RollCall
+	9,  // 13: keelson.view.LimitMessage.count:type_name -> keelson.view.LimitMessage.Count
+	11, // 14: keelson.view.LimitMessage.Ask.scope:type_name -> keelson.v1.LimitScope
+	5,  // 15: keelson.view.LimitMessage.Ask.asker:type_name -> keelson.view.Asker
+	4,  // 16: keelson.view.LimitMessage.Grant.permit:type_name -> keelson.view.Permit
+	5,  // 17: keelson.view.LimitMessage.Grant.asker:type_name -> keelson.view.Asker
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_viewpb_limits_proto_init() }
@@ -960,7 +1115,7 @@ func file_internal_core_view_viewpb_limits_proto_init() {
 	if File_internal_core_view_viewpb_limits_proto != nil {
 		return
 	}
-	file_internal_core_view_viewpb_limits_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_core_view_viewpb_limits_proto_msgTypes[6].OneofWrappers = []any{
 		(*LimitMessage_Change)(nil),
 		(*LimitMessage_Ask_)(nil),
 		(*LimitMessage_Grant_)(nil),
@@ -970,6 +1125,7 @@ func file_internal_core_view_viewpb_limits_proto_init() {
 		(*LimitMessage_Recall)(nil),
 		(*LimitMessage_Afresh)(nil),
 		(*LimitMessage_Kept)(nil),
+		(*LimitMessage_RollCall)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -977,7 +1133,7 @@ func file_internal_core_view_viewpb_limits_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_viewpb_limits_proto_rawDesc), len(file_internal_core_view_viewpb_limits_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
