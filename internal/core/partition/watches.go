@@ -2,16 +2,18 @@ package partition
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/kv"
+	"keelson.dev/keelson/internal/core/view/state"
 )
 
 // A watch is woken only by the changes that it is for: see state.Watches.
 
 const (
-	// What no parked watch is for is forgotten every forgetUnwatched, and once there is spareWatched more of it than of reads that wait.
+	// What no watch here is for is forgotten every forgetUnwatched, and once there is spareWatched more of it than of reads that wait.
 	forgetUnwatched = api.MaxWait
 	spareWatched    = 1024
 )
@@ -20,13 +22,24 @@ const (
 func (p *Partition) tendWatches(now time.Duration) {
 	rs := &p.reads
 	if now >= rs.forgetAt || rs.watches.Len() > 2*(rs.parked.len()+rs.browsing.len()+len(rs.woken))+spareWatched {
-		rs.watches.KeepOnly(rs.parked.has)
+		rs.watches.KeepOnly(rs.awaited())
 		rs.forgetAt = now + forgetUnwatched
 	}
 	if untold := p.untold(); untold != rs.untold {
 		rs.untold = untold
 		rs.woken = append(rs.woken, rs.parked.takeAny(func(r *Request) bool { return r.query.GetChanges() != nil })...)
 	}
+}
+
+// awaited tells whether a watch is parked on a topic, or stands in line and will be.
+func (rs *reads) awaited() func(state.Topic) bool {
+	inLine := map[state.Topic]bool{}
+	for _, r := range slices.Concat(rs.woken, rs.browsing.byDeadline) {
+		if changes := r.query.GetChanges(); changes != nil {
+			inLine[kv.WatchTopic(r.query.Namespace, changes)] = true
+		}
+	}
+	return func(topic state.Topic) bool { return inLine[topic] || rs.parked.has(topic) }
 }
 
 func (p *Partition) untold() time.Duration {

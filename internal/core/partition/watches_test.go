@@ -71,21 +71,76 @@ func TestAWatchThatComesBackReadsOnlyItsOwnChanges(t *testing.T) {
 	want(t, "it has read its gap", d.p.ViewsWork()-before > 20_000, false)
 }
 
-// So they do after a change of leader.
-func TestWatchesThatComeFromFarBackReadTheirGapOnce(t *testing.T) {
-	d := newDesk(t)
-	from := d.put("first")
-	d.putMany(1000)
-	version := d.put("late")
-	d.putMany(1000)
-	before := d.p.ViewsWork()
-	d.watch("user", from)
-	once := d.p.ViewsWork() - before
-	for i := range 100 {
-		want(t, "an answer", d.reply(d.watch(fmt.Sprint("user", i), from+uint64(i))) != nil, false)
+// putAmong writes a key under each of some prefixes, with others between them.
+func (d *desk) putAmong(prefixes int) {
+	for i := range prefixes / 5 {
+		cmd := new(api.Command)
+		for j := range 100 {
+			key := fmt.Sprintf("{r}other/%d/%02d", i, j)
+			if j%20 == 0 {
+				key = fmt.Sprintf("{r}user%d/inbox", 5*i+j/20)
+			}
+			cmd.Effects = append(cmd.Effects, &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key}}})
+		}
+		d.send(cmd)
+		d.commit()
 	}
-	want(t, "the others have read it again", d.p.ViewsWork()-before > 2*once, false)
-	want(t, "a change within it", d.reply(d.watch("la", from)).GetChanges().Changes[0].Key.Version, version)
+}
+
+// catchUp has some watches come together, and go on until each has had so many changes. It gives the views' work for that.
+func (d *desk) catchUp(prefixes int, from uint64, changes int) (work int) {
+	before := d.p.ViewsWork()
+	tags, got := map[int]uint64{}, map[int]int{}
+	ask := func(i int, after uint64) {
+		q := &api.Query_Changes{Changes: &api.Changes{Key: fmt.Sprintf("{r}user%d/", i), Prefix: true, After: &after}}
+		tags[i] = d.ask(&api.Query{Namespace: "test", SlotEnd: api.Slots, Kind: q})
+	}
+	for i := range prefixes {
+		ask(i, from)
+	}
+	for len(tags) > 0 {
+		d.commit()
+		for i := range prefixes {
+			if page := d.reply(tags[i]).GetChanges(); page != nil {
+				delete(tags, i)
+				if got[i] += len(page.Changes); got[i] < changes {
+					ask(i, page.Position)
+				}
+			}
+		}
+	}
+	return d.p.ViewsWork() - before
+}
+
+// So they do after a change of leader. Each has changes of its own all over the gap.
+func TestWatchesThatComeFromFarBackReadTheirGapOnce(t *testing.T) {
+	const prefixes, changes = 200, 12
+	work := func(watches int) int {
+		d := newDesk(t)
+		from := d.put("first")
+		for range changes {
+			d.putAmong(prefixes)
+		}
+		return d.catchUp(watches, from, changes)
+	}
+	if one, all := work(1), work(prefixes); all > 3*one {
+		t.Errorf("one watch takes %d of work, and %d take %d", one, prefixes, all)
+	}
+}
+
+func TestAWaitingWatchReadsOnlyItsOwnChangesHoweverManyComeAtOnce(t *testing.T) {
+	d := newDesk(t)
+	tag := d.watch("{r}a", d.put("first"))
+	d.putMany(3000)
+	cmd := new(api.Command)
+	for i := range 20 {
+		cmd.Effects = append(cmd.Effects, &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprint("{r}a", i)}}})
+	}
+	before := d.p.ViewsWork()
+	d.send(cmd)
+	d.commit()
+	want(t, "changes", len(d.reply(tag).GetChanges().GetChanges()), 20)
+	want(t, "it has read its gap", d.p.ViewsWork()-before > d.putMany(200), false)
 }
 
 // Its client would otherwise resume at another leader from a position that has left the window.

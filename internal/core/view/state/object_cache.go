@@ -101,7 +101,7 @@ func (c *objectCache) shrink() {
 // followLimit lowers the limit a step at a time, so that no entry has to evict much.
 func (c *objectCache) followLimit() {
 	held := min(c.bytes.clean+c.bytes.dirty, c.limit) // The last item may have gone beyond it.
-	c.limit = max(c.tx.store.OverlayBytes()-c.tx.Watches.ListedBytes(), held-maxDirtyBytes, 0)
+	c.limit = max(c.tx.store.OverlayBytes()-c.tx.Watches.BorrowedBytes(), held-maxDirtyBytes, 0)
 }
 
 func (c *objectCache) largest(dirty bool) anyTable {

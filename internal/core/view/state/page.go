@@ -29,6 +29,8 @@ type Page struct {
 	late             func() bool
 	unbroken, paused bool
 	considered       int
+	// gaveWay counts down the time slices in which it will not do that again.
+	gaveWay int
 	// scannedTo is how far earlier time slices have come through deleted rows.
 	scannedTo Key
 	meter     *meter
@@ -57,6 +59,15 @@ func (tx *Tx) Page(limit uint32) *Page {
 // BeginSlice begins a time slice, which ends once it is late.
 func (p *Page) BeginSlice(late func() bool, unbroken bool) {
 	p.late, p.unbroken, p.paused, p.considered = late, unbroken, false, 0
+	p.gaveWay = max(p.gaveWay-1, 0)
+}
+
+// GiveWay ends the time slice at once, unless the one before has ended so, or there are none.
+func (p *Page) GiveWay() bool {
+	if p.late != nil && p.gaveWay == 0 {
+		p.paused, p.gaveWay = true, 2
+	}
+	return p.paused
 }
 
 func (p *Page) pause() bool {

@@ -7,59 +7,67 @@ import (
 )
 
 // Watches knows which keys and prefixes are watched on one replica, and when each has last changed. So a write wakes only the
-// watches that it is for, and a watch reads only that stretch of the change log in which it has something.
+// watches that it is for, and a watch reads only those stretches of the change log in which it has something (watched.go).
 //
 // No entry's result depends on it. It must hear of every change to the state: through Note, or else through Missed.
 type Watches struct {
-	namespaces  map[string]*watchedNamespace
-	count       int
-	woken       []Topic
-	listedBytes int
+	namespaces map[string]*watchedNamespace
+	count      int
+	woken      []Topic
+	// beginnings counts those of the Watched, and asked is what it was when the present watch came.
+	beginnings, asked uint64
+	// The Watched have borrowed so many bytes, and may borrow room.
+	borrowed, room int
 }
 
 type watchedNamespace struct {
+	all *Watches
 	// topic is woken by every change in it.
 	topic          Topic
 	keys, prefixes map[string]*Watched
 	// lengths are those of the prefixes, in order. Some may be of none any more.
-	lengths []int
-	// listings are in order, and do not overlap: see listings.go.
-	listings    []listing
-	listedBytes int
+	lengths  []int
+	readings readings
 }
 
-// recentChanges is how many versions are remembered for each key or prefix.
-const recentChanges = 4
-
-// Watched is a key or a prefix.
-type Watched struct {
-	Topic Topic
-	// recent has the version of every change above from, and perhaps of some that were undone. The newest is last.
-	from   uint64
-	recent [recentChanges]uint64
-}
-
-// Unseen bounds the versions of the changes after a position. There are none if first is above last.
-func (w *Watched) Unseen(after uint64) (first, last uint64) {
-	last = max(w.from, w.recent[recentChanges-1])
-	if i := slices.IndexFunc(w.recent[:], func(version uint64) bool { return version > after }); i >= 0 && after >= w.from {
-		return w.recent[i], last
+// match visits those that a key's change is for.
+func (n *watchedNamespace) match(key string, visit func(*Watched)) {
+	if w := n.keys[key]; w != nil {
+		visit(w)
 	}
-	return after + 1, last
+	for _, length := range n.lengths {
+		if length > len(key) {
+			break
+		}
+		if w := n.prefixes[key[:length]]; w != nil {
+			visit(w)
+		}
+	}
+}
+
+// BorrowedBytes is the memory that it takes from the replica's objects.
+func (ws *Watches) BorrowedBytes() int {
+	if ws == nil {
+		return 0
+	}
+	return ws.borrowed
 }
 
 // Len counts the keys and prefixes.
 func (ws *Watches) Len() int { return ws.count }
 
-// Watch gives nil if the Tx has no Watches. The table is that of the change log, whose topic for "" every change must wake.
-func (tx *Tx) Watch(table Table, key string, prefix bool) *Watched {
+// Watch is for a watch at a position, and gives nil if the Tx has no Watches.
+// The table is that of the change log, whose topic for "" every change must wake.
+func (tx *Tx) Watch(table Table, key string, prefix bool, position uint64) *Watched {
 	ws := tx.Watches
 	if ws == nil {
 		return nil
 	}
+	ws.asked, ws.room = ws.beginnings, min(tx.store.OverlayBytes()/borrowedShare, maxBorrowedBytes)
+	position = min(position, tx.Last())
 	n := ws.namespaces[tx.Namespace]
 	if n == nil {
-		n = &watchedNamespace{topic: TopicOf(table, tx.Namespace, ""), keys: map[string]*Watched{}, prefixes: map[string]*Watched{}}
+		n = &watchedNamespace{all: ws, topic: TopicOf(table, tx.Namespace, ""), keys: map[string]*Watched{}, prefixes: map[string]*Watched{}}
 		if ws.namespaces == nil {
 			ws.namespaces = map[string]*watchedNamespace{}
 		}
@@ -71,42 +79,29 @@ func (tx *Tx) Watch(table Table, key string, prefix bool) *Watched {
 	}
 	w := all[key]
 	if w == nil {
-		w = &Watched{Topic: TopicOf(table, tx.Namespace, key), from: tx.Last()}
+		w = &Watched{Topic: TopicOf(table, tx.Namespace, key), in: n, ceiling: never, least: never}
+		w.begin(position, tx.Last())
 		all[strings.Clone(key)] = w
 		ws.count++
 		if at, known := slices.BinarySearch(n.lengths, len(key)); prefix && !known {
 			n.lengths = slices.Insert(n.lengths, at, len(key))
 		}
 	}
+	w.least = min(w.least, position)
 	return w
 }
 
-// Note tells of a change. Its version is the highest so far.
+// Note tells of a change.
 func (ws *Watches) Note(namespace, key string, version uint64) {
 	if ws == nil || ws.count == 0 {
 		return
 	}
-	n := ws.namespaces[namespace]
-	if n == nil {
-		return
+	if n := ws.namespaces[namespace]; n != nil {
+		n.match(key, func(w *Watched) {
+			w.add(version)
+			ws.woken = append(ws.woken, w.Topic)
+		})
 	}
-	ws.change(n.keys[key], version)
-	for _, length := range n.lengths {
-		if length > len(key) {
-			break
-		}
-		ws.change(n.prefixes[key[:length]], version)
-	}
-}
-
-func (ws *Watches) change(w *Watched, version uint64) {
-	if w == nil {
-		return
-	}
-	w.from = max(w.from, w.recent[0])
-	copy(w.recent[:], w.recent[1:])
-	w.recent[recentChanges-1] = version
-	ws.woken = append(ws.woken, w.Topic)
 }
 
 // Missed is for entries that were not applied here, and have woken some topics. It wakes and forgets the namespaces that they have changed.
@@ -125,21 +120,31 @@ func (ws *Watches) TakeWoken() (woken []Topic) {
 	return woken
 }
 
-// KeepOnly forgets all that nobody waits on.
+// KeepOnly forgets all that nobody waits on, and gives back the room that the rest no longer need.
 func (ws *Watches) KeepOnly(awaited func(Topic) bool) {
 	ws.forget(func(*watchedNamespace) bool { return true }, func(w *Watched) bool { return !awaited(w.Topic) })
 }
 
 func (ws *Watches) forget(in func(*watchedNamespace) bool, goes func(*Watched) bool) {
+	leaves := func(_ string, w *Watched) bool {
+		if goes(w) {
+			w.resize(nil, 0)
+			return true
+		}
+		if cap(w.spans) > freeSpans {
+			w.dropSeen()
+			w.resize(w.spans, min(cap(w.spans), 2*len(w.spans)))
+		}
+		return false
+	}
 	maps.DeleteFunc(ws.namespaces, func(_ string, n *watchedNamespace) bool {
 		if !in(n) {
 			return false
 		}
-		ws.listedBytes -= n.listedBytes
-		n.listings, n.listedBytes = nil, 0
+		n.readings = nil
 		ws.count -= len(n.keys) + len(n.prefixes)
-		maps.DeleteFunc(n.keys, func(_ string, w *Watched) bool { return goes(w) })
-		maps.DeleteFunc(n.prefixes, func(_ string, w *Watched) bool { return goes(w) })
+		maps.DeleteFunc(n.keys, leaves)
+		maps.DeleteFunc(n.prefixes, leaves)
 		ws.count += len(n.keys) + len(n.prefixes)
 		return len(n.keys)+len(n.prefixes) == 0
 	})

@@ -223,10 +223,10 @@ var bugs = []bug{
 		{"internal/core/view/kv/changes.go", "tx.Watches.Note(tx.Namespace, e.name, write.Version)", ""},
 	}},
 	{"new-watch-has-missed-nothing", []edit{
-		{"internal/core/view/state/watches.go", ", from: tx.Last()}", "}"},
+		{"internal/core/view/state/watches.go", "w.begin(position, tx.Last())", "w.begin(position, 0)"},
 	}},
-	{"listing-lacks-a-key", []edit{
-		{"internal/core/view/state/listings.go", "slices.Sort(s.keys)", ""},
+	{"shared-reading-tells-no-watch", []edit{
+		{"internal/core/view/state/watched.go", "func(w *Watched) { w.add(version) }", "func(*Watched) {}"},
 	}},
 	{"stretch-wakes-no-watch", []edit{
 		{"internal/core/partition/recap.go", "return woken[topic]", "return false"},
