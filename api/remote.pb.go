@@ -257,7 +257,7 @@ type FromWorker_Stop struct {
 }
 
 type FromWorker_Outlived struct {
-	// The `suspect` of a run that an earlier link has brought. All its code has returned, and the worker lives.
+	// The `hold` of a run that an earlier link has brought. All its code has returned, and the worker lives.
 	Outlived *Hold `protobuf:"bytes,4,opt,name=outlived,proto3,oneof"`
 }
 
@@ -536,7 +536,9 @@ type RemoteStep struct {
 	FirstDelayMs int64  `protobuf:"varint,11,opt,name=first_delay_ms,json=firstDelayMs,proto3" json:"first_delay_ms,omitempty"`
 	MaxDelayMs   int64  `protobuf:"varint,12,opt,name=max_delay_ms,json=maxDelayMs,proto3" json:"max_delay_ms,omitempty"`
 	// For a call: a cancel of the run aborts its attempt, and a failure after that becomes the cancel's.
-	Cancelable    bool `protobuf:"varint,14,opt,name=cancelable,proto3" json:"cancelable,omitempty"`
+	Cancelable bool `protobuf:"varint,14,opt,name=cancelable,proto3" json:"cancelable,omitempty"`
+	// For a commit or a call, from format 14 on: the worker knows ToWorker.move.
+	Movable       bool `protobuf:"varint,15,opt,name=movable,proto3" json:"movable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (x *RemoteStep) GetMaxDelayMs() int64 {
 func (x *RemoteStep) GetCancelable() bool {
 	if x != nil {
 		return x.Cancelable
+	}
+	return false
+}
+
+func (x *RemoteStep) GetMovable() bool {
+	if x != nil {
+		return x.Movable
 	}
 	return false
 }
@@ -869,6 +878,7 @@ type ToWorker struct {
 	//	*ToWorker_Offer
 	//	*ToWorker_Outcome
 	//	*ToWorker_Evict
+	//	*ToWorker_Move
 	//	*ToWorker_Observation
 	//	*ToWorker_Log
 	//	*ToWorker_Stopped
@@ -977,6 +987,15 @@ func (x *ToWorker) GetEvict() bool {
 	return false
 }
 
+func (x *ToWorker) GetMove() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ToWorker_Move); ok {
+			return x.Move
+		}
+	}
+	return 0
+}
+
 func (x *ToWorker) GetObservation() *RemoteObservation {
 	if x != nil {
 		if x, ok := x.Kind.(*ToWorker_Observation); ok {
@@ -1040,6 +1059,11 @@ type ToWorker_Evict struct {
 	Evict bool `protobuf:"varint,7,opt,name=evict,proto3,oneof"`
 }
 
+type ToWorker_Move struct {
+	// The attempt has been abandoned, and the branch goes on under this new tag. The old one stays the attempt's, until its `evict`.
+	Move uint64 `protobuf:"varint,8,opt,name=move,proto3,oneof"`
+}
+
 type ToWorker_Observation struct {
 	Observation *RemoteObservation `protobuf:"bytes,10,opt,name=observation,proto3,oneof"`
 }
@@ -1068,6 +1092,8 @@ func (*ToWorker_Outcome) isToWorker_Kind() {}
 
 func (*ToWorker_Evict) isToWorker_Kind() {}
 
+func (*ToWorker_Move) isToWorker_Kind() {}
+
 func (*ToWorker_Observation) isToWorker_Kind() {}
 
 func (*ToWorker_Log) isToWorker_Kind() {}
@@ -1085,8 +1111,8 @@ type RemoteBranch struct {
 	Workflow     string  `protobuf:"bytes,4,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Input        []byte  `protobuf:"bytes,5,opt,name=input,proto3" json:"input,omitempty"`
 	InputVersion *uint32 `protobuf:"varint,6,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
-	// Is set if the run is being tried alone, so that the loss of this link would count as a crash.
-	Suspect *Hold `protobuf:"bytes,9,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// For FromWorker.outlived. Nodes of format 13 give it only for a run that is being tried alone.
+	Hold *Hold `protobuf:"bytes,9,opt,name=hold,proto3" json:"hold,omitempty"`
 	// For an arm.
 	Parent uint64 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`
 	Index  uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
@@ -1170,9 +1196,9 @@ func (x *RemoteBranch) GetInputVersion() uint32 {
 	return 0
 }
 
-func (x *RemoteBranch) GetSuspect() *Hold {
+func (x *RemoteBranch) GetHold() *Hold {
 	if x != nil {
-		return x.Suspect
+		return x.Hold
 	}
 	return nil
 }
@@ -1463,7 +1489,7 @@ const file_api_remote_proto_rawDesc = "" +
 	"blocked_by\x18\x03 \x01(\x04R\tblockedBy\"\"\n" +
 	"\n" +
 	"RemoteStop\x12\x14\n" +
-	"\x05hurry\x18\x01 \x01(\bR\x05hurry\"\xc3\x03\n" +
+	"\x05hurry\x18\x01 \x01(\bR\x05hurry\"\xdd\x03\n" +
 	"\n" +
 	"RemoteStep\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.keelson.v1.StepKindR\x04kind\x12\x12\n" +
@@ -1484,7 +1510,8 @@ const file_api_remote_proto_rawDesc = "" +
 	"maxDelayMs\x12\x1e\n" +
 	"\n" +
 	"cancelable\x18\x0e \x01(\bR\n" +
-	"cancelable\"l\n" +
+	"cancelable\x12\x18\n" +
+	"\amovable\x18\x0f \x01(\bR\amovable\"l\n" +
 	"\n" +
 	"RemoteRead\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12$\n" +
@@ -1499,7 +1526,7 @@ const file_api_remote_proto_rawDesc = "" +
 	"\x04sent\x18\x05 \x03(\v2\x12.keelson.v1.EffectR\x04sent\x12\x12\n" +
 	"\x04late\x18\x06 \x01(\bR\x04late\x12\x1d\n" +
 	"\n" +
-	"used_token\x18\a \x01(\bR\tusedToken\"\xc4\x03\n" +
+	"used_token\x18\a \x01(\bR\tusedToken\"\xda\x03\n" +
 	"\bToWorker\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.keelson.v1.RemoteBranchH\x00R\x05begin\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x19.keelson.v1.RemoteAttemptH\x00R\aattempt\x12'\n" +
@@ -1507,20 +1534,21 @@ const file_api_remote_proto_rawDesc = "" +
 	"\x05abort\x18\x04 \x01(\bH\x00R\x05abort\x121\n" +
 	"\x05offer\x18\x05 \x01(\v2\x19.keelson.v1.RemoteOutcomeH\x00R\x05offer\x125\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x19.keelson.v1.RemoteOutcomeH\x00R\aoutcome\x12\x16\n" +
-	"\x05evict\x18\a \x01(\bH\x00R\x05evict\x12A\n" +
+	"\x05evict\x18\a \x01(\bH\x00R\x05evict\x12\x14\n" +
+	"\x04move\x18\b \x01(\x04H\x00R\x04move\x12A\n" +
 	"\vobservation\x18\n" +
 	" \x01(\v2\x1d.keelson.v1.RemoteObservationH\x00R\vobservation\x12\x12\n" +
 	"\x03log\x18\v \x01(\tH\x00R\x03log\x12-\n" +
 	"\astopped\x18\f \x01(\v2\x11.keelson.v1.ErrorH\x00R\astoppedB\x06\n" +
-	"\x04kind\"\xf4\x02\n" +
+	"\x04kind\"\xee\x02\n" +
 	"\fRemoteBranch\x12+\n" +
 	"\ahistory\x18\x01 \x03(\v2\x11.keelson.v1.EventR\ahistory\x12\x1a\n" +
 	"\bcanceled\x18\x02 \x01(\bR\bcanceled\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x04 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05input\x18\x05 \x01(\fR\x05input\x12(\n" +
-	"\rinput_version\x18\x06 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12*\n" +
-	"\asuspect\x18\t \x01(\v2\x10.keelson.v1.HoldR\asuspect\x12\x16\n" +
+	"\rinput_version\x18\x06 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12$\n" +
+	"\x04hold\x18\t \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x16\n" +
 	"\x06parent\x18\a \x01(\x04R\x06parent\x12\x14\n" +
 	"\x05index\x18\b \x01(\rR\x05index\x12\x1b\n" +
 	"\tpassed_on\x18\n" +
@@ -1615,7 +1643,7 @@ var file_api_remote_proto_depIdxs = []int32{
 	12, // 21: keelson.v1.ToWorker.observation:type_name -> keelson.v1.RemoteObservation
 	22, // 22: keelson.v1.ToWorker.stopped:type_name -> keelson.v1.Error
 	23, // 23: keelson.v1.RemoteBranch.history:type_name -> keelson.v1.Event
-	13, // 24: keelson.v1.RemoteBranch.suspect:type_name -> keelson.v1.Hold
+	13, // 24: keelson.v1.RemoteBranch.hold:type_name -> keelson.v1.Hold
 	23, // 25: keelson.v1.RemoteOutcome.event:type_name -> keelson.v1.Event
 	0,  // 26: keelson.v1.RemoteObservation.phase:type_name -> keelson.v1.RemoteObservation.Phase
 	17, // 27: keelson.v1.RemoteObservation.kind:type_name -> keelson.v1.StepKind
@@ -1661,6 +1689,7 @@ func file_api_remote_proto_init() {
 		(*ToWorker_Offer)(nil),
 		(*ToWorker_Outcome)(nil),
 		(*ToWorker_Evict)(nil),
+		(*ToWorker_Move)(nil),
 		(*ToWorker_Observation)(nil),
 		(*ToWorker_Log)(nil),
 		(*ToWorker_Stopped)(nil),

@@ -472,6 +472,16 @@ func (m *RemoteStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Movable {
+		i--
+		if m.Movable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Cancelable {
 		i--
 		if m.Cancelable {
@@ -934,6 +944,18 @@ func (m *ToWorker_Evict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x38
 	return len(dAtA) - i, nil
 }
+func (m *ToWorker_Move) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ToWorker_Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Move))
+	i--
+	dAtA[i] = 0x40
+	return len(dAtA) - i, nil
+}
 func (m *ToWorker_Observation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1030,8 +1052,8 @@ func (m *RemoteBranch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if m.Suspect != nil {
-		size, err := m.Suspect.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Hold != nil {
+		size, err := m.Hold.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1553,6 +1575,9 @@ func (m *RemoteStep) SizeVT() (n int) {
 	if m.Cancelable {
 		n += 2
 	}
+	if m.Movable {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1723,6 +1748,15 @@ func (m *ToWorker_Evict) SizeVT() (n int) {
 	n += 2
 	return n
 }
+func (m *ToWorker_Move) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.Move))
+	return n
+}
 func (m *ToWorker_Observation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1793,8 +1827,8 @@ func (m *RemoteBranch) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.Suspect != nil {
-		l = m.Suspect.SizeVT()
+	if m.Hold != nil {
+		l = m.Hold.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.PassedOn)
@@ -3099,6 +3133,26 @@ func (m *RemoteStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cancelable = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Movable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Movable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3781,6 +3835,26 @@ func (m *ToWorker) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &ToWorker_Evict{Evict: b}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &ToWorker_Move{Move: v}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Observation", wireType)
@@ -4158,7 +4232,7 @@ func (m *RemoteBranch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Hold", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4185,10 +4259,10 @@ func (m *RemoteBranch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Suspect == nil {
-				m.Suspect = &Hold{}
+			if m.Hold == nil {
+				m.Hold = &Hold{}
 			}
-			if err := m.Suspect.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Hold.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6002,6 +6076,26 @@ func (m *RemoteStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Cancelable = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Movable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Movable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6689,6 +6783,26 @@ func (m *ToWorker) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &ToWorker_Evict{Evict: b}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &ToWorker_Move{Move: v}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Observation", wireType)
@@ -7075,7 +7189,7 @@ func (m *RemoteBranch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Hold", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7102,10 +7216,10 @@ func (m *RemoteBranch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Suspect == nil {
-				m.Suspect = &Hold{}
+			if m.Hold == nil {
+				m.Hold = &Hold{}
 			}
-			if err := m.Suspect.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Hold.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

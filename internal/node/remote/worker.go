@@ -189,7 +189,7 @@ func (w *Worker) configure(hello *api.RemoteHello) (worker.Config, *api.Error) {
 		config.Handlers[source.Workflow] = func(main *worker.Branch, input []byte) *api.Finish {
 			version, passedOn, givenNames := main.InputOrigin()
 			return w.play(main, nil, &api.RemoteBranch{
-				RunId: main.RunID(), Workflow: source.Workflow, Input: input, Suspect: main.Suspect(),
+				RunId: main.RunID(), Workflow: source.Workflow, Input: input, Hold: main.Suspect(),
 				InputVersion: version, PassedOn: passedOn, GivenNames: givenNames,
 			})
 		}

@@ -167,8 +167,8 @@ class WorkerLink:
             content = self._clearances[tag] = Clearance(self, content)
         elif kind == "begin":
             self._unbegun.add(tag)
-            if content.HasField("suspect"):
-                self._suspects.append(Request(worker={"outlived": content.suspect}).SerializeToString())
+            if content.HasField("hold"):
+                self._suspects.append(Request(worker={"outlived": content.hold}).SerializeToString())
         elif kind in ("outcome", "evict") or (kind == "abort" and not content):
             self._unbegun.discard(tag)
             self._revoke(tag)
