@@ -107,6 +107,7 @@ func (r *Replica) finishFlush(flush *store.Flush, state *replicapb.State, made c
 	r.store.Finish(flush)
 	r.flusher.running, r.flusher.heldTicks = false, 0
 	r.flusher.flushed, r.flusher.format = state.Applied.Index, state.Format
+	r.noteFlushedFormat()
 	for _, s := range made.snapshots {
 		r.inspectSnapshot(s, state)
 	}

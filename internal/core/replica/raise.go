@@ -38,6 +38,16 @@ func (r *Replica) Format() uint32 {
 // FlushedFormat is the one that a restart would begin with.
 func (r *Replica) FlushedFormat() uint32 { return r.flusher.format }
 
+// rewritesBlobsSince is the first format whose builds know that a blob file can change its name.
+const rewritesBlobsSince = 14
+
+// noteFlushedFormat lets the store do what no older build could read.
+func (r *Replica) noteFlushedFormat() {
+	if r.flusher.format >= rewritesBlobsSince {
+		r.store.AllowBlobRewrites()
+	}
+}
+
 // Raise names the format that the group should have. A leader goes on to it once every member has said
 // that it knows it. Only one that has long been silent is not waited for, so call this only for a format
 // that every node has claimed, and that it will refuse to run without.

@@ -13,6 +13,8 @@ const (
 	crampedTidyAfter = 2 * time.Second
 	// A file is worth it once one of so many of its samples is dead.
 	crampedSamplesPerDead = 8
+	// crampedRowsPerTombstone takes the place of rowsPerTombstone.
+	crampedRowsPerTombstone = 32
 )
 
 // SetCramped says whether the disk is nearly full.
@@ -28,18 +30,16 @@ func (s *Store) SetCramped(cramped bool) {
 	for _, table := range tables {
 		d.segments.suspect(table)
 	}
+	d.tidier.suspectAll()
 	d.tidier.mu.Lock()
 	defer d.tidier.mu.Unlock()
-	if d.tidier.setTimer(); d.tidier.timer != nil && d.tidier.timer.Stop() {
+	if d.tidier.timer != nil && d.tidier.timer.Stop() {
 		d.tidier.timer.Reset(0)
 	}
 }
 
 // squeeze rewrites a file that may be mostly alive. The copy needs room, so a node's stores make one at a time.
 func (d *disk) squeeze(ctx context.Context, file *segmentFile, dead, of int) error {
-	if turns := d.paces.compaction.turns; turns != nil {
-		turns.squeezing.Lock()
-		defer turns.squeezing.Unlock()
-	}
+	defer d.scheduler.node.awaitSqueeze()()
 	return d.sift(ctx, file, dead, of)
 }

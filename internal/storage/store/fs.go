@@ -104,6 +104,12 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if syncs := fs.ofClone(fs.PathDir(name)); syncs != nil {
 		return syncs.FS(fs.FS).Create(name, category)
 	}
+	if category == blobRewrites {
+		if err := fs.scheduler.blobs.admit(); err != nil {
+			return nil, err
+		}
+		category = compactionWrites
+	}
 	f, err := fs.FS.Create(name, category)
 	bulk := strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)
 	inCheckpoint := fs.late.inCheckpoint(fs.PathDir(name))

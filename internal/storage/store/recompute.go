@@ -200,8 +200,9 @@ func (d *disk) catalogImages(id *shelfID, mostBytes int, visit func(key, value [
 func (d *disk) firstTableIn(names map[string]bool) (int, error) {
 	levels, err := d.db.SSTables(pebble.WithKeyRangeFilter(tableStart(0), ownSpan.Start))
 	first := ownTable
+	blobs := d.blobFiles()
 	for _, table := range slices.Concat(levels...) {
-		if slices.ContainsFunc(namesOf(table), func(name string) bool { return names[name] }) {
+		if slices.ContainsFunc(namesOf(table, blobs), func(name string) bool { return names[name] }) {
 			first = min(first, int(table.Smallest.UserKey[0]))
 		}
 	}

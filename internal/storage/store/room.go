@@ -143,6 +143,8 @@ type output struct {
 	// freeBefore is the room that it began with, and gaveUp says that it has run short.
 	freeBefore atomic.Int64
 	gaveUp     atomic.Bool
+	// mustFinish is set for a blob file that is rewritten. No table follows it, from which Pebble could hear that it is not whole.
+	mustFinish atomic.Bool
 
 	mu    sync.Mutex
 	names []string
@@ -182,7 +184,7 @@ func (f outputFile) note(err error) error {
 
 func (f outputFile) Write(p []byte) (int, error) {
 	size := int64(len(p))
-	if written := f.of.bytes.Add(size); written/lookEveryBytes != (written-size)/lookEveryBytes {
+	if written := f.of.bytes.Add(size); written/lookEveryBytes != (written-size)/lookEveryBytes && !f.of.mustFinish.Load() {
 		if space := f.s.space; space.free()-size < space.floor(f.of.freeBefore.Load()) {
 			f.of.gaveUp.Store(true)
 		}

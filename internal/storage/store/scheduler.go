@@ -21,6 +21,7 @@ type scheduler struct {
 	// output is that of the running compaction, and failed that of one which could not write it.
 	output, failed atomic.Pointer[output]
 
+	blobs *blobRewriter // nil in a store that never rewrites any
 	space *space
 	// No compaction begins while it is resting, for want of room.
 	resting atomic.Bool
@@ -106,6 +107,7 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 // Done gives the node's turn back, since another store may need it more.
 func (s *scheduler) Done() {
 	s.noteNeed()
+	s.afterRewrite()
 	if last := s.output.Swap(new(output)); last.gaveUp.Load() {
 		s.restUntil(last.freeBefore.Load() / 2 * 3)
 	}
@@ -115,6 +117,16 @@ func (s *scheduler) Done() {
 	defer s.mu.Unlock()
 	s.turns, s.yielded = s.turns+1, 0
 	s.changed.Broadcast()
+}
+
+// afterRewrite brings the store's size up to date, since no flush may follow.
+func (s *scheduler) afterRewrite() {
+	s.offering.Lock()
+	defer s.offering.Unlock()
+	if s.db != nil && s.blobs != nil && s.blobs.ended.Swap(false) {
+		s.blobs.disk.noteFreed()
+		s.blobs.disk.tidier.noteFlush(nil)
+	}
 }
 
 func (s *scheduler) seekTurn() {

@@ -59,19 +59,21 @@ func (s *Store) VerifyFile(fs vfs.FS, path string) error {
 func (d *disk) liveFiles(filter ...pebble.SSTablesOption) map[string]bool {
 	levels, err := d.db.SSTables(filter...)
 	must(err) // It reads nothing.
-	names := map[string]bool{}
+	names, blobs := map[string]bool{}, d.blobFiles()
 	for _, table := range slices.Concat(levels...) {
-		for _, name := range namesOf(table) {
+		for _, name := range namesOf(table, blobs) {
 			names[name] = true
 		}
 	}
 	return names
 }
 
-func namesOf(table pebble.SSTableInfo) []string {
+func namesOf(table pebble.SSTableInfo, blobs map[uint64]blobFile) []string {
 	names := []string{table.BackingSSTNum.String() + tableSuffix}
-	for _, id := range table.GetBlobReferenceFiles() { // No blob file is rewritten, so its id is its number.
-		names = append(names, fmt.Sprintf("%06d%s", uint64(id), blobSuffix))
+	for _, id := range table.GetBlobReferenceFiles() {
+		if file, live := blobs[uint64(id)]; live {
+			names = append(names, file.name)
+		}
 	}
 	return names
 }

@@ -165,3 +165,28 @@ func TestAScanReadsNoSegmentForRowsThatWereShed(t *testing.T) {
 		}
 	}
 }
+
+func TestEachHalfOfASplitGivesBackTheRoomOfTheOther(t *testing.T) {
+	t.Parallel()
+	for _, keep := range []Slots{{0, 3}, {3, testSlots}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, err := Open(vfs.NewMem(), dir, Options{MinSegmentBytes: 1})
+			succeed(t, err)
+			defer s.Close()
+			s.AllowBlobRewrites()
+			for n := range 400 {
+				slot := uint16(n / 50)
+				s.Put(runIn(slot, n), noise(n, 5000))
+				s.Append(binary.BigEndian.AppendUint16(recordKey(fmt.Sprint(slot), n), slot), noise(n, 5000), 1)
+			}
+			mustFlush(t, s)
+			s.disk.measure()
+			share := s.Bytes() / testSlots * uint64(keep.End-keep.From)
+			shed(s, keep)
+			mustFlush(t, s)
+			if time.Sleep(2 * defaultTidyAfter); s.Bytes() > share*11/10 {
+				t.Errorf("slots %v take %d bytes, and their share was %d", keep, s.Bytes(), share)
+			}
+		})
+	}
+}

@@ -50,6 +50,12 @@ func (s *space) canLend(bytes uint64) bool {
 	return free-int64(bytes) >= s.floor(free)
 }
 
+// hasRoomToSift tells whether the living bytes of a file may be copied. While another store has the same file, as the other
+// half of a split does, that frees nothing.
+func (s *space) hasRoomToSift(alive uint64, isShared func() bool) bool {
+	return s.canSpare(alive) || s.canLend(alive) && !isShared()
+}
+
 func (s *space) awaitLoan(ctx context.Context, bytes uint64) {
 	for ctx.Err() == nil && !s.canLend(bytes) {
 		select {
@@ -62,5 +68,19 @@ func (s *space) awaitLoan(ctx context.Context, bytes uint64) {
 func (d *disk) failUnlessPutOff(err error) {
 	if !errors.Is(err, errNoRoom) {
 		d.guard.fail(err)
+	}
+}
+
+// noteFreed follows work that has replaced files in order to give their room back.
+func (d *disk) noteFreed() {
+	d.measure()
+	d.freed.Store(!d.repeatable)
+}
+
+// DropFreedFiles closes the iterators that keep such files on the disk. The end of a flush does so too, but an idle store makes none.
+// No flush may be running.
+func (s *Store) DropFreedFiles() {
+	if freed := &s.disk.freed; freed.Load() && freed.Swap(false) {
+		s.closeIterators()
 	}
 }

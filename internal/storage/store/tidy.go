@@ -40,13 +40,20 @@ type tidier struct {
 func newTidier(d *disk, after time.Duration, held bool) *tidier {
 	t := &tidier{disk: d, after: after, held: held}
 	t.ctx, t.stop = context.WithCancel(d.guard.working)
-	if d.bytes.Load() >= tidyBytes { // The last process may not have come to it.
+	t.suspectAll() // The last process may not have come to it.
+	return t
+}
+
+// suspectAll has the next round look at each table.
+func (t *tidier) suspectAll() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.disk.bytes.Load() >= tidyBytes {
 		for table := range t.untidy {
 			t.untidy[table] = true
 		}
 	}
-	t.noteFlush(nil)
-	return t
+	t.setTimer()
 }
 
 func (t *tidier) noteFlush(parts []*part) {
@@ -73,7 +80,7 @@ func (t *tidier) release() {
 
 // setTimer needs mu.
 func (t *tidier) setTimer() {
-	if t.timer == nil && !t.held && !t.disk.repeatable && t.ctx.Err() == nil && (slices.Contains(t.untidy[:], true) || t.disk.segments.needCollecting()) {
+	if t.timer == nil && !t.held && !t.disk.repeatable && t.ctx.Err() == nil && (slices.Contains(t.untidy[:], true) || t.disk.segments.needCollecting() || t.disk.blobs.putOff.Load()) {
 		t.written = [ownTable]bool{}
 		t.busy.Add(1)
 		after := t.after
@@ -88,13 +95,17 @@ func (t *tidier) run() {
 	defer t.busy.Done()
 	t.disk.collect(t.ctx)
 	for table := range ownTable {
+		due, quiet := t.take(table)
 		// The guard has heard of any other error that matters.
-		if t.take(table) && errors.Is(t.tidy(tableStart(table), tableStart(table+1)), errNoRoom) {
+		if due && errors.Is(t.tidy(tableStart(table), tableStart(table+1)), errNoRoom) {
 			t.mu.Lock()
 			t.untidy[table] = true
 			t.mu.Unlock()
+		} else if due && quiet {
+			t.disk.blobs.wanted.Store(true)
 		}
 	}
+	t.disk.blobs.offerTurn()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.timer = nil
@@ -102,15 +113,16 @@ func (t *tidier) run() {
 }
 
 // take tells whether a table's turn has come.
-func (t *tidier) take(table int) bool {
+func (t *tidier) take(table int) (due, quiet bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// To wait for a resting scheduler would keep the collector from making room.
-	due := t.untidy[table] && t.ctx.Err() == nil && !t.disk.scheduler.resting.Load() && (!t.written[table] || t.isMostlyTombstones(table))
+	due = t.untidy[table] && t.ctx.Err() == nil && !t.disk.scheduler.resting.Load() &&
+		(!t.written[table] || t.disk.cramped.Load() || t.isMostlyTombstones(table))
 	if due {
 		t.untidy[table], t.tombstoneBytes[table] = false, 0
 	}
-	return due
+	return due, !t.written[table]
 }
 
 // isMostlyTombstones needs mu, and reads no file.
@@ -125,17 +137,28 @@ func (t *tidier) isMostlyTombstones(table int) bool {
 
 func (t *tidier) tidy(from, to []byte) error {
 	levels, err := t.disk.db.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(from, to))
-	var entries, tombstones, bytes uint64
-	for _, file := range slices.Concat(levels...) {
-		p := file.Properties
-		entries, tombstones, bytes = entries+p.NumEntries, tombstones+p.NumDeletions, bytes+p.RawKeySize+p.RawValueSize
-	}
-	if err != nil || bytes < tidyBytes || tombstones*rowsPerTombstone < entries {
+	if err != nil || !isWorthTidying(slices.Concat(levels...), t.disk.cramped.Load()) {
 		return err
 	}
-	defer t.disk.measure()
+	defer t.disk.noteFreed()
 	// The end is inclusive, so it must stay clear of the next table. In parts, other compactions get their turns in between.
 	return t.disk.db.Compact(t.ctx, from, []byte{from[0], 0xFF, 0xFF, 0xFF, 0xFF}, true)
+}
+
+// isWorthTidying compares what a table's tombstones may free with the files that would be written again. Those leave out large values.
+func isWorthTidying(files []pebble.SSTableInfo, cramped bool) bool {
+	var entries, tombstones, large, rawBytes, fileBytes uint64
+	for _, file := range files {
+		p := file.Properties
+		entries, tombstones, large = entries+p.NumEntries, tombstones+p.NumDeletions, large+p.NumValuesInBlobFiles
+		rawBytes, fileBytes = rawBytes+p.RawKeySize+p.RawValueSize, fileBytes+file.Size
+	}
+	if rawBytes < tidyBytes || !cramped {
+		return rawBytes >= tidyBytes && tombstones*rowsPerTombstone >= entries
+	}
+	// Nothing tells which rows they delete, so those may be the large ones.
+	mayFree := min(tombstones, large) * ((rawBytes - min(fileBytes, rawBytes)) / max(large, 1))
+	return tombstones*crampedRowsPerTombstone >= entries || mayFree*rowsPerTombstone >= max(fileBytes, tidyBytes)
 }
 
 // close waits for the compaction that is running, if any.

@@ -34,7 +34,7 @@ type Turns struct {
 	needs       map[*scheduler]int64
 	compactions int
 
-	squeezing sync.Mutex // See disk.squeeze.
+	squeezing sync.Mutex
 }
 
 type waiter struct {
@@ -59,6 +59,15 @@ func (t *Turns) awaitFlush() (end func()) {
 		}
 	}
 	return func() {}
+}
+
+// awaitSqueeze gives what ends the turn at copying the living part of a file.
+func (t *Turns) awaitSqueeze() (end func()) {
+	if t == nil {
+		return func() {}
+	}
+	t.squeezing.Lock()
+	return t.squeezing.Unlock
 }
 
 // take gives a turn at compacting. If there is none, it calls the scheduler's useTurn once there is.
