@@ -1387,6 +1387,8 @@ type NodeStatus struct {
 	DiskFailure string `protobuf:"bytes,70,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
 	// The free room on its disk, less what it keeps for itself. Below 0 the disk is nearly full. Not set if that is unknown.
 	DiskSpareBytes *int64 `protobuf:"zigzag64,71,opt,name=disk_spare_bytes,json=diskSpareBytes,proto3,oneof" json:"disk_spare_bytes,omitempty"`
+	// How many replicas its memory holds. 0 if nothing limits that.
+	MostReplicas   uint32 `protobuf:"varint,72,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"`
 	Build          *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	LayoutTimeline uint64 `protobuf:"fixed64,80,opt,name=layout_timeline,json=layoutTimeline,proto3" json:"layout_timeline,omitempty"`
 	// If the cluster has two histories, what this node knows of that.
@@ -1488,6 +1490,13 @@ func (x *NodeStatus) GetDiskFailure() string {
 func (x *NodeStatus) GetDiskSpareBytes() int64 {
 	if x != nil && x.DiskSpareBytes != nil {
 		return *x.DiskSpareBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMostReplicas() uint32 {
+	if x != nil {
+		return x.MostReplicas
 	}
 	return 0
 }
@@ -3057,7 +3066,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\btotal_us\x18\x03 \x01(\x04R\atotalUs\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xac\x04\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd1\x04\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -3069,7 +3078,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x120\n" +
 	"\x14saved_layout_version\x18\a \x01(\x04R\x12savedLayoutVersion\x12!\n" +
 	"\fdisk_failure\x18F \x01(\tR\vdiskFailure\x12-\n" +
-	"\x10disk_spare_bytes\x18G \x01(\x12H\x00R\x0ediskSpareBytes\x88\x01\x01\x12'\n" +
+	"\x10disk_spare_bytes\x18G \x01(\x12H\x00R\x0ediskSpareBytes\x88\x01\x01\x12#\n" +
+	"\rmost_replicas\x18H \x01(\rR\fmostReplicas\x12'\n" +
 	"\x05build\x18\x1e \x01(\v2\x11.keelson.v1.BuildR\x05build\x12'\n" +
 	"\x0flayout_timeline\x18P \x01(\x06R\x0elayoutTimeline\x12\x1e\n" +
 	"\n" +

@@ -1302,6 +1302,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x81
 	}
+	if m.MostReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostReplicas))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.DiskSpareBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.DiskSpareBytes)<<1)^uint64((*m.DiskSpareBytes>>63))))
 		i--
@@ -3177,6 +3184,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.DiskSpareBytes != nil {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.DiskSpareBytes))
+	}
+	if m.MostReplicas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MostReplicas))
 	}
 	if m.LayoutTimeline != 0 {
 		n += 10
@@ -7362,6 +7372,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.DiskSpareBytes = &v2
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostReplicas", wireType)
+			}
+			m.MostReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LayoutTimeline", wireType)
@@ -14165,6 +14194,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.DiskSpareBytes = &v2
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostReplicas", wireType)
+			}
+			m.MostReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LayoutTimeline", wireType)

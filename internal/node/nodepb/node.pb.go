@@ -99,7 +99,9 @@ type Reservation struct {
 	// For a cluster that is being restored: the partitions whose copies the node has.
 	Staged []uint32 `protobuf:"varint,2,rep,packed,name=staged,proto3" json:"staged,omitempty"`
 	// The node's clock.
-	TimeMs        int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// As in NodeStatus.
+	MostReplicas  uint32 `protobuf:"varint,4,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Reservation) GetStaged() []uint32 {
 func (x *Reservation) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Reservation) GetMostReplicas() uint32 {
+	if x != nil {
+		return x.MostReplicas
 	}
 	return 0
 }
@@ -727,11 +736,12 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
 	"\x06halted\x18\x03 \x01(\tR\x06halted\x12\x1f\n" +
 	"\vmust_branch\x18\x04 \x01(\bR\n" +
-	"mustBranch\"R\n" +
+	"mustBranch\"w\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
 	"\x06staged\x18\x02 \x03(\rR\x06staged\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"u\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12#\n" +
+	"\rmost_replicas\x18\x04 \x01(\rR\fmostReplicas\"u\n" +
 	"\vApplication\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +

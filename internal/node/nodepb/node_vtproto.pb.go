@@ -129,6 +129,11 @@ func (m *Reservation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MostReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostReplicas))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
 		i--
@@ -776,6 +781,9 @@ func (m *Reservation) SizeVT() (n int) {
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
+	if m.MostReplicas != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MostReplicas))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1312,6 +1320,25 @@ func (m *Reservation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostReplicas", wireType)
+			}
+			m.MostReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostReplicas |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2982,6 +3009,25 @@ func (m *Reservation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostReplicas", wireType)
+			}
+			m.MostReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostReplicas |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
