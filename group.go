@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/solo"
 )
 
 // maxSyncGap bounds the time between a member's syncs, and so how much is handled twice after a crash.
@@ -361,19 +362,23 @@ func (m *member[T]) read(ctx, handling context.Context, stream string, r *reader
 				case <-ctx.Done():
 				}
 			}
-			if err := cmp.Or(err, ctx.Err()); err != nil {
+			if err != nil {
 				return err
 			}
-			if driver.Until(*m.leaseEnd.Load()) <= 0 {
-				return errLapsed
-			}
 			record.Stream = strings.TrimPrefix(stream, m.streams.prefix)
-			if err := runHandler(func() error { return m.handle(handling, record) }); err != nil {
+			if err := solo.Do(ctx, func() error { return m.handleWithinLease(handling, record) }); err != nil {
 				return err
 			}
 			r.moveTo(record.Offset+1, record.Epoch, record.Provenance)
 		}
 	}
+}
+
+func (m *member[T]) handleWithinLease(ctx context.Context, record Record[T]) error {
+	if driver.Until(*m.leaseEnd.Load()) <= 0 {
+		return errLapsed
+	}
+	return runHandler(func() error { return m.handle(ctx, record) })
 }
 
 // GroupStream is a consumer group's place in one stream.

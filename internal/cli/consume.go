@@ -20,6 +20,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/solo"
 )
 
 // killPatience is how long a command of --exec has between SIGTERM and SIGKILL.
@@ -114,17 +115,7 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int, ha
 	signal.Notify(brokenPipes, syscall.SIGPIPE)
 	defer signal.Stop(brokenPipes)
 	var failure error
-	turn := make(chan struct{}, 1)
-	err = keelson.NewStreams[[]byte]("").Consume(ctx, client, group, opts, func(handling context.Context, r consumed) error {
-		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
-		case <-handling.Done():
-			return handling.Err()
-		}
-		if err := cmp.Or(ctx.Err(), handling.Err()); err != nil {
-			return err
-		}
+	err = keelson.NewStreams[[]byte]("").Consume(solo.With(ctx), client, group, opts, func(handling context.Context, r consumed) error {
 		s.wrote = s.wrote || len(opts.Streams) > 0 // The group has them now.
 		if err := handle(handling, r); err != nil {
 			if handling.Err() == nil { // Otherwise only this stream or this lease has gone.

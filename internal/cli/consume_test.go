@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -222,4 +223,57 @@ func TestWhatACommandRunsUnderTimeoutIsEndedToo(t *testing.T) {
 	}
 	in.Close()
 	wantNothingMore("the end of its lease", out)
+}
+
+func TestWhatACommandRunsInAnotherSessionIsEndedToo(t *testing.T) {
+	if _, err := exec.LookPath("setsid"); err != nil || runtime.GOOS != "linux" {
+		t.Skip("it needs setsid and /proc")
+	}
+	const work = `sh -c 'trap "" TERM; echo begun; sleep 30; echo late'`
+	for name, command := range map[string]string{
+		"a child without its environment": "env -i setsid -w " + work + "; true",
+		"an orphan":                       "(setsid " + work + " &); sleep 30",
+	} {
+		t.Run(name, func(t *testing.T) {
+			cmd := consumer(t, withEvents(t, "first"), "--exec", "sleep 0.5; "+command)
+			_, lines := started(t, cmd)
+			if err := cmd.Process.Kill(); err != nil {
+				t.Fatal(err)
+			}
+			if rest, _ := io.ReadAll(lines); len(rest) > 0 { // It returns once no process holds the pipe.
+				t.Errorf("it has gone on with %q", rest)
+			}
+			_ = cmd.Wait() // It was killed.
+		})
+	}
+}
+
+// Each stream's first record blocks whoever gets it. The second member can begin only if the stream that waited has let go of its place in line.
+func TestAStreamThatWaitsForItsTurnMovesAtOnceAndBeginsNoCommand(t *testing.T) {
+	addr := withEvents(t, "first")
+	first := consumer(t, addr, "another", "--exec", `echo "$KEELSON_STREAM"; until test -e go; do sleep 0.05; done`)
+	_, lines := started(t, first)
+	piped(t, addr, "", "stream", "append", "another", "second")
+	time.Sleep(time.Second) // The record comes to wait for its turn. If it is later, the test only proves less.
+	second := consumer(t, addr, "--limit", "1", "--exec", "cat")
+	if err := second.Start(); err != nil {
+		t.Fatal(err)
+	}
+	ended := make(chan error)
+	go func() { ended <- second.Wait() }()
+	select {
+	case err := <-ended:
+		if err != nil {
+			t.Error(err, second.Stderr)
+		}
+	case <-time.After(20 * time.Second): // less than the time that a handler has to finish
+		t.Error("the stream has not moved")
+	}
+	if err := errors.Join(os.WriteFile(filepath.Join(first.Dir, "go"), nil, 0o600), first.Process.Signal(syscall.SIGINT)); err != nil {
+		t.Fatal(err)
+	}
+	if rest, _ := io.ReadAll(lines); len(rest) > 0 {
+		t.Errorf("the first member has begun a command for %q", rest)
+	}
+	_ = first.Wait()
 }

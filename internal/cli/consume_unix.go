@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os/exec"
 	"syscall"
@@ -11,25 +12,46 @@ import (
 
 // guardScript follows orders about a command's session, and ends that if its input ends before the order "over". That happens when
 // this process dies, however it does, and the command would otherwise go on beside the next member's.
-// A program such as timeout makes a process group of its own. Only /proc tells which groups a session has.
-var guardScript = fmt.Sprintf(`
-signal() {
-	kill -s "$1" -- "-$session"
-	for stat in /proc/[0-9]*/stat; do
-		read -r line <"$stat" && set -- "$1" ${line##*) } && test "$5" = "$session" && test "$4" != "$session" && kill -s "$1" -- "-$4"
-	done
+//
+// A process is the command's if its session or its parent is, or if it has the mark, $1, in its environment, as one that has
+// detached itself still does. Only /proc tells those. All are found before the first is signaled, since orphans get another parent.
+var guardScript = `
+mark=$1 found=' ' newline='
+'
+has() { case $1 in *" $2 "*) ;; *) false ;; esac; }
+judge() {
+	IFS=' ' && set -- "${1%% *}" ${1##*) } # pid, state, parent, group, session
+	! has "$found" "$1" && { has "$sessions" "$5" || has "$found" "$3" || has "$marked" "/proc/$1/environ"; } || return
+	found="$found$1 "
+	test "$1" = "$5" && sessions="$sessions$5 "
+	has "$sessions" "$5" && target=-$4 || target=$1
+	has "$targets" "$target" || targets="$targets$target "
 }
-session=
+signal() {
+	marked=" $(echo $(grep -lsF "$mark" /proc/[0-9]*/environ)) " stats=$(cat /proc/[0-9]*/stat)
+	sessions=${sessions:- $session } targets=${targets:- -$session } before=
+	set -f
+	while test "$before" != "$found"; do
+		before=$found
+		IFS=$newline
+		for stat in $stats; do judge "$stat"; done
+	done
+	set +f && unset IFS
+	for target in $targets; do kill -s "$1" -- "$target"; done
+}
+sessions= targets= session=
 while read -r order id; do
 	session=$id
 	case $order in over) exit ;; TERM | KILL) signal "$order" ;; esac
 done
 test "$session" || exit
-signal TERM; sleep %.0f; signal KILL`, killPatience.Seconds())
+signal TERM; sleep ` + fmt.Sprint(killPatience.Seconds()) + `; signal KILL`
 
 // runInSession gives a command of ctx a session of its own. So Ctrl-C lets it finish, and the end of ctx reaches all that it has started.
 func runInSession(ctx context.Context, cmd *exec.Cmd) error {
-	guard := exec.CommandContext(context.WithoutCancel(ctx), "sh", "-c", guardScript)
+	mark := "KEELSON_EXEC_" + rand.Text() + "=1"
+	cmd.Env = append(cmd.Environ(), mark)
+	guard := exec.CommandContext(context.WithoutCancel(ctx), "sh", "-c", guardScript, "guard", mark)
 	guard.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	orders, err := guard.StdinPipe()
 	if err != nil {
