@@ -14,3 +14,6 @@ func (n *Node) Clients() lobby.Usage { return n.lobby.Usage() }
 
 // TakePlace is the last step of joining.
 func (n *Node) TakePlace(layout *api.Layout) error { return n.takePlace(layout) }
+
+// LeavesAGroupShort is what the node has last found by itself.
+func (n *Node) LeavesAGroupShort() bool { return n.member.Load().LeavesAGroupShort() }

@@ -53,22 +53,18 @@ func (n *Node) status(ctx context.Context) *api.NodeStatus {
 // its last node out of a load balancer, though that still serves all the other partitions.
 // But a node is not ready while it leaves a group short, since readiness is all that a disruption budget counts.
 type readiness struct {
-	caughtUp, leavesShort atomic.Bool
+	caughtUp atomic.Bool
 	// looking has all probes share the questions to other nodes, since anybody may probe.
 	looking singleflight.Group
 }
 
 func (n *Node) ready() bool {
 	m, r := n.member.Load(), &n.readiness
-	if m == nil || n.stopping.Load() || m.Halted() != "" {
+	if m == nil || n.stopping.Load() || m.Halted() != "" || m.LeavesAGroupShort() {
 		return false
 	}
 	if r.caughtUp.Load() {
-		r.looking.DoChan("stops", func() (any, error) { // The next probe has the answer, so that no hung replica holds one up.
-			r.leavesShort.Store(m.LeavesAGroupShort(n.ctx))
-			return nil, nil
-		})
-		return !r.leavesShort.Load()
+		return true
 	}
 	looked := r.looking.DoChan("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(n.ctx, lookTime)

@@ -28,10 +28,13 @@ func TestANodeWhoseReplicaStaysStoppedIsUnreadyWhileItsGroupIsLed(t *testing.T) 
 	await("it to be ready", yes)
 	c.Restart(1)
 	connect(t, c.Addrs[0]).put("key", "value")
-	c.Await("it to be unready", func() bool {
+	c.Await("it to find that it leaves the group short, though nobody probes it", func() bool {
 		ahead.Add(int64(100 * time.Millisecond))
-		return fetch(t, c.Addrs[2], "/readyz") == notReady
+		return c.Node(2).LeavesAGroupShort()
 	})
+	if answer := fetch(t, c.Addrs[2], "/readyz"); answer != notReady {
+		t.Errorf("the first probe gets %q", answer)
+	}
 	c.Stop(1)
 	await("it to be ready, as one of the last", yes)
 	c.Restart(1)

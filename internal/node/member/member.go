@@ -140,7 +140,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 		lone:     loneVoters{directoryWaits: make(chan struct{}, 1), anyWaits: make(chan struct{}, 1)},
 	}
 	m.process = rand.Text()
-	m.processes = processes{life: life, whoIsAt: m.whoIsAt, byNode: map[uint32]map[string]*process{}, cutOff: func(node uint32) {
+	m.processes = processes{life: life, whoIsAt: m.whoIsAt, byNode: map[uint32]map[string]*process{}, livesOn: func(node uint32) {
 		cfg.Logger.Warn("a process runs as a node whose address leads to another, so it is refused: stop it", "peer", node)
 	}}
 	m.freezes = freezes{now: cfg.Now, noticed: make(chan struct{}, 1)}
@@ -193,7 +193,7 @@ func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
 		m.callUnheard, m.hearTails, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers, m.checkPlace, m.keepInTouch,
-		m.watchDrained, m.freezes.watch,
+		m.watchDrained, m.watchStops, m.freezes.watch,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

@@ -31,8 +31,9 @@ type processes struct {
 	life context.Context
 	// whoIsAt names the process that answers at a node's address.
 	whoIsAt func(ctx context.Context, node uint32) (string, error)
-	// cutOff hears of a replaced process that had links.
-	cutOff func(node uint32)
+	// livesOn hears, once, of a process that still dials well after it was replaced. That it has links says nothing, since
+	// a machine that loses power closes none.
+	livesOn func(node uint32)
 
 	mu      sync.Mutex
 	byNode  map[uint32]map[string]*process
@@ -44,6 +45,9 @@ type process struct {
 	// placed says that the last call back has led to it, and replaced that the last to be answered has led to another.
 	placed, replaced bool
 	cutAt            time.Time
+	// refusedAt is when it was first refused since it was last placed, and reported is set once livesOn has heard of it.
+	refusedAt time.Time
+	reported  bool
 	// metAt is when it first dialed, and placedAt when the last call began that led to it.
 	metAt, placedAt time.Time
 	// called ends with the newest call back, or after callBackWait. It is nil while no call is due.
@@ -76,6 +80,15 @@ func (all *processes) admit(node uint32, name string, wait bool) (_ *process, ok
 		all.mu.Unlock()
 		<-called.Done()
 		all.mu.Lock()
+	}
+	switch {
+	case !dialer.replaced:
+		dialer.refusedAt, dialer.reported = time.Time{}, false
+	case dialer.refusedAt.IsZero():
+		dialer.refusedAt = time.Now()
+	case !dialer.reported && time.Since(dialer.refusedAt) >= drainTime:
+		dialer.reported = true
+		all.livesOn(node)
 	}
 	return dialer, !dialer.replaced
 }
@@ -134,7 +147,6 @@ func (all *processes) judge(node uint32, p *process, asked time.Time, atAddress 
 		p.placedAt = asked
 	}
 	if p.replaced && p.hasLinks() {
-		all.cutOff(node)
 		p.cut()
 	}
 	for _, other := range all.byNode[node] { // This answer may be older than theirs, so each gets its own call.

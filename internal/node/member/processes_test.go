@@ -20,7 +20,7 @@ import (
 func TestAProcessLosesItsLinksOnceAnotherAnswersAtItsAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var atAddress atomic.Pointer[string]
-		all := &processes{life: t.Context(), byNode: map[uint32]map[string]*process{}, cutOff: func(uint32) {}}
+		all := &processes{life: t.Context(), byNode: map[uint32]map[string]*process{}, livesOn: func(uint32) {}}
 		all.whoIsAt = func(context.Context, uint32) (string, error) {
 			if name := atAddress.Load(); name != nil {
 				return *name, nil
@@ -53,6 +53,33 @@ func TestAProcessLosesItsLinksOnceAnotherAnswersAtItsAddress(t *testing.T) {
 		time.Sleep(2 * drainTime)
 		if back == nil || !successor.Ended() {
 			t.Fatal("the address leads to the old process again, which has not got its place back")
+		}
+	})
+}
+
+func TestAReplacedProcessIsReportedOnlyIfItLivesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var atAddress atomic.Pointer[string]
+		var reports atomic.Int32
+		all := &processes{life: t.Context(), byNode: map[uint32]map[string]*process{}, livesOn: func(uint32) { reports.Add(1) }}
+		all.whoIsAt = func(context.Context, uint32) (string, error) { return *atAddress.Load(), nil }
+		t.Cleanup(all.wait)
+		for _, name := range []string{"before the power cut", "after it"} {
+			atAddress.Store(&name)
+			p, _ := all.admit(3, name, true)
+			conn, _ := transport.Pipe()
+			all.own(3, p, conn)
+			time.Sleep(2 * drainTime)
+		}
+		all.admit(3, "before the power cut", true) // This dial has been on its way.
+		if time.Sleep(2 * drainTime); reports.Load() != 0 {
+			t.Fatal("a process that has died is reported")
+		}
+		for range 3 {
+			all.admit(3, "before the power cut", true)
+		}
+		if reports.Load() != 1 {
+			t.Fatalf("one that goes on dialing is reported %d times", reports.Load())
 		}
 	})
 }

@@ -3,26 +3,29 @@ package member
 import (
 	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
 )
 
-// stoppedFor is how long a replica may be out before its node says so. Most are open again within seconds.
-const stoppedFor = 30 * time.Second
+const (
+	// stoppedFor is how long a replica may be out before its node says so. Most are open again within seconds.
+	stoppedFor = 30 * time.Second
+	// lookForStopsEvery separates the node's own looks, so that its answer does not depend on how often it is asked.
+	lookForStopsEvery = 2 * time.Second
+)
 
-// stops has, by partition, when each replica was first seen stopped, of those that have not taken part since.
+// stops belongs to watchStops, but for leavesShort.
 type stops struct {
-	mu    sync.Mutex
-	since map[uint32]time.Time
+	// since has, by partition, when each replica was first seen stopped, of those that have not taken part since.
+	since       map[uint32]time.Time
+	leavesShort atomic.Bool
 }
 
 // note gives the partitions whose replicas have been out for stoppedFor.
 func (s *stops) note(own *api.NodeStatus, now time.Time) (lasting []uint32) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	before := s.since
 	s.since = map[uint32]time.Time{}
 	for _, r := range own.Replicas {
@@ -41,7 +44,15 @@ func isStopped(r *api.ReplicaStatus) bool { return r.Role == string(replica.Role
 
 // LeavesAGroupShort tells whether a replica here has been out for long, so that its group can spare no other node. It is false unless
 // that group has a leader, and a node on which nothing is stopped. So it is never true of all nodes, or of the last ones of a group.
-func (m *Member) LeavesAGroupShort(ctx context.Context) bool {
+func (m *Member) LeavesAGroupShort() bool { return m.stops.leavesShort.Load() }
+
+func (m *Member) watchStops(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, lookForStopsEvery) {
+		m.stops.leavesShort.Store(m.findsAGroupShort(ctx))
+	}
+}
+
+func (m *Member) findsAGroupShort(ctx context.Context) bool {
 	layout := m.Layout()
 	lasting := m.stops.note(m.Status(ctx), m.cfg.Now())
 	var hosts []uint32
