@@ -24,8 +24,8 @@ kind: PodDisruptionBudget
 metadata:
   name: keelson
 spec:
+  # The default policy also keeps an unready pod while another is down. It may be unready for one replica, and vote for all others.
   maxUnavailable: 1
-  unhealthyPodEvictionPolicy: AlwaysAllow # Otherwise no rollout could mend two pods that keep crashing.
   selector:
     matchLabels: {app: keelson}
 ---

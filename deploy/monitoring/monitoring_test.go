@@ -88,10 +88,19 @@ func startShipper(t *testing.T, cluster *nodetest.Cluster) string {
 	return server.Listener.Addr().String()
 }
 
+// The steps of docs/operations.md start three nodes and nothing else. Any other target would be down, and its alert would fire.
+func TestPrometheusLooksOnlyForWhatTheSetUpStarts(t *testing.T) {
+	lists := regexp.MustCompile(`(?m)^[^#\n]*targets: (.*)`).FindAllStringSubmatch(read("prometheus.yml"), -1)
+	if len(lists) != 1 || lists[0][1] != "[db1:7420, db2:7420, db3:7420]" {
+		t.Errorf("its targets are %q", lists)
+	}
+}
+
 // startPrometheus takes the configuration in this folder, with the cluster's addresses and a quicker pace.
 func startPrometheus(t *testing.T, cluster *nodetest.Cluster, token string) prometheus {
 	dir := t.TempDir()
-	config := strings.NewReplacer("db1:7420, db2:7420, db3:7420", strings.Join(cluster.Addrs, ", "), "15s", "1s", "backup1:7421", startShipper(t, cluster)).Replace(read("prometheus.yml"))
+	config := strings.NewReplacer("db1:7420, db2:7420, db3:7420", strings.Join(cluster.Addrs, ", "), "15s", "1s", "backup1:7421", startShipper(t, cluster),
+		"  #-", "  -", "  #  ", "    ").Replace(read("prometheus.yml"))
 	for name, text := range map[string]string{
 		"prometheus.yml": config, "alerts.yml": read("alerts.yml"), "ca.crt": read(filepath.Join(cluster.CertsDir, trust.CAFile)), "keelson.token": token + "\n",
 	} {

@@ -14,7 +14,7 @@ scrape_configs:
     static_configs:
       - targets: [db1:7420, db2:7420, db3:7420]
 
-  # The shipper. Leave this out if you keep no archive. Its job must have "archive" in its name, and not "keelson".
-  - job_name: archive
-    static_configs:
-      - targets: [backup1:7421]
+  # If you keep an archive, uncomment this for its shipper. The job must have "archive" in its name, and not "keelson".
+  #- job_name: archive
+  #  static_configs:
+  #    - targets: [backup1:7421]
