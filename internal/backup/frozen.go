@@ -13,16 +13,13 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 )
 
-// transferUnlessFrozen leaves a source that has fallen silent while another host has its copy. It does so only for chunkTime,
-// since to begin an older transfer again would cost more than the wait for a chunk.
+// transferUnlessFrozen leaves a source that has fallen silent while another host has its copy.
 func (f *fetch) transferUnlessFrozen(ctx context.Context) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer giveUp(nil)
 	watching.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, chunkTime)
-		defer cancel()
 		canStepIn := func(addr string) bool {
 			if addr == f.source {
 				return false
