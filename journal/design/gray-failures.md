@@ -46,6 +46,6 @@ Links count as slow only if they are slower than that replica's own commits once
 ## Left out
 
 - A replica that is first elected while its links are already slow has no better time to compare with, and keeps the lead.
-- A starved leader does not see lost packets, and so stays behind a lossy link. A client does not leave such a link either.
+- A client does not leave a lossy link.
 - A detour has one stop. Two leaders that each reach only their own followers cannot reach each other, until one has handed over.
 - None of this is in the simulator, which has no gateways or sockets. It was not run on separate machines.

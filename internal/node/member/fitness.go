@@ -4,16 +4,19 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // A round trip is the shortest of up to so many pings on one connection, so neither the handshake nor a busy moment counts.
@@ -32,6 +35,8 @@ const (
 	lossPings  = 32
 	lossTime   = time.Second
 	resendTime = 150 * time.Millisecond
+	// leastResendWait is the kernel's shortest time-out for a packet.
+	leastResendWait = 200 * time.Millisecond
 )
 
 var paddedPing = http.Header{"Keelson-Padding": {strings.Repeat("x", 3000)}}
@@ -100,11 +105,35 @@ func (m measured) meanResend(ctx context.Context, client *http.Client, node uint
 	defer cancel()
 	var waited, pings time.Duration
 	for err := ctx.Err(); pings < lossPings && err == nil; pings++ {
-		if late := timeAwake(func() { _, err = m.pingWith(ctx, client, node, paddedPing) }) - shortest; late >= resendTime {
+		var resent uint32
+		began := time.Now()
+		took := timeAwake(func() { resent, err = m.pingForLoss(ctx, client, node) })
+		if resent > 0 { // The wait was real, though a starved process has slept through it.
+			took = max(took, min(time.Since(began), shortest+time.Duration(resent)*leastResendWait))
+		}
+		if late := took - shortest; late >= resendTime {
 			waited += late
 		}
 	}
 	return waited / max(pings, 1)
+}
+
+// pingForLoss sends a padded ping, and gives the kernel's count of the packets that it has sent again for that.
+func (m measured) pingForLoss(ctx context.Context, client *http.Client, node uint32) (resent uint32, err error) {
+	var count atomic.Pointer[func() uint32]
+	count.Store(new(func() uint32 { return 0 }))
+	// The end of its context closes the connection, so the kernel is asked first.
+	pinging, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	end := sync.OnceValue(func() uint32 {
+		defer cancel()
+		return (*count.Load())()
+	})
+	defer context.AfterFunc(ctx, func() { end() })()
+	_, err = m.pingWith(httptrace.WithClientTrace(pinging, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		before := transport.PathOf(got.Conn).Resent
+		count.Store(new(func() uint32 { return max(transport.PathOf(got.Conn).Resent, before) - before }))
+	}}), client, node, paddedPing)
+	return end(), err
 }
 
 // pingTimes are each the least of several tries: a whole ping, its timeAwake, and a timeEcho.

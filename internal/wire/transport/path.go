@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"crypto/tls"
+	"net"
+	"time"
+)
 
 // Path is what the kernel knows of the network under a connection. It times packets itself, so busy processes do not move these figures.
 type Path struct {
@@ -19,6 +23,21 @@ func (c *Conn) Path() Path {
 	if sealed, ok := socket.(*sealedSocket); ok {
 		socket = sealed.eagerSocket
 	}
+	return pathOf(socket)
+}
+
+// PathOf is Conn.Path for what a Network has dialed.
+func PathOf(socket net.Conn) Path {
+	if secured, ok := socket.(*tls.Conn); ok {
+		socket = secured.NetConn()
+	}
+	if carried, ok := socket.(*carrier); ok {
+		socket = carried.Conn
+	}
+	return pathOf(bare(socket))
+}
+
+func pathOf(socket eagerSocket) Path {
 	if measured, ok := socket.(measuredSocket); ok {
 		return measured.path()
 	}
