@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime/debug"
 )
 
@@ -19,4 +21,27 @@ func watchForCrash(dir string) (lastDidNotCrash bool) {
 		_ = debug.SetCrashOutput(file, debug.CrashOptions{})
 	}
 	return lastDidNotCrash
+}
+
+// memoryKillsFile is in a node's folder, and has what the kernel had counted when the last process began.
+const memoryKillsFile = "memory-kills"
+
+var memoryKillsLine = regexp.MustCompile(`(?m)^oom_kill \d+\n`)
+
+// watchForMemoryKills tells whether the kernel has killed no process at all for want of memory since the last one that watched this
+// folder began. It is false if that cannot be known. proc is where the kernel tells.
+func watchForMemoryKills(dir, proc string) (none bool) {
+	path := filepath.Join(dir, memoryKillsFile)
+	last, _ := os.ReadFile(path)
+	boot, _ := os.ReadFile(filepath.Join(proc, "sys/kernel/random/boot_id"))
+	counts, _ := os.ReadFile(filepath.Join(proc, "vmstat"))
+	count := memoryKillsLine.Find(counts)
+	if len(boot) == 0 || count == nil {
+		return false
+	}
+	now := append(boot, count...)
+	if none = bytes.Equal(last, now); !none {
+		_ = os.WriteFile(path, now, 0o600) // Failing that, the next process cannot know.
+	}
+	return none
 }

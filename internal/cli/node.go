@@ -121,6 +121,7 @@ func runNode(ctx context.Context, cfg node.Config, listen, certs string, adjust 
 	collector.KeepWithin(cfg.Memory)
 	go collector.Run(ctx, cfg.Memory)
 	cfg.WasKilled = watchForCrash(cfg.Dir) // A folder that has yet to be made is watched from the next start on.
+	cfg.KilledFromOutside = watchForMemoryKills(cfg.Dir, "/proc") && cfg.WasKilled
 	n, err := node.Start(cfg)
 	if errors.Is(err, node.ErrRemoved) {
 		cfg.Logger.Warn(err.Error())

@@ -67,7 +67,7 @@ func (n *Node) become(identity *nodepb.Identity, founded bool) error {
 	n.revokeKeys(identity.Layout)
 	m, err := member.New(n.ctx, member.Config{
 		Machine: replicas.Machine{
-			Folder: n.folder, WitnessDir: n.cfg.WitnessDir, WasKilled: n.cfg.WasKilled,
+			Folder: n.folder, WitnessDir: n.cfg.WitnessDir, WasKilled: n.cfg.WasKilled, KilledFromOutside: n.cfg.KilledFromOutside,
 			Now: n.cfg.Now, Tune: n.cfg.Tune, ScrubEvery: n.cfg.ScrubEvery, Rows: n.cfg.Rows, Logger: n.logger,
 			Memory: n.cfg.Memory, CachesSharedBy: n.cfg.CachesSharedBy, KeepLog: n.cfg.KeepLog,
 		},

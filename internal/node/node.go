@@ -60,6 +60,8 @@ type Config struct {
 	WitnessDir string
 	// WasKilled says that the last process on Dir is known not to have crashed by itself. A quarantine is then tried sooner.
 	WasKilled bool
+	// KilledFromOutside adds that the kernel has not killed it for want of memory either. A quarantine then takes more deaths.
+	KilledFromOutside bool
 	// Certs secure the node: it then speaks only TLS, and asks clients for tokens.
 	//
 	// They keep out strangers, for 3 to 8% more CPU. They are off because somebody must make them first, and without them a

@@ -103,3 +103,17 @@ func TestALoneReplicasQuarantineEndsByItselfAfterWaitsThatDouble(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestAQuarantinedDirectoryOpensAgainByItself(t *testing.T) {
+	t.Parallel()
+	b := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 1, Partitions: 1})}
+	b.Stop(0)
+	file := filepath.Join(b.Dir(0), "partition-0", "quarantine.json")
+	check(t, os.WriteFile(file, []byte(`{"item": {"index": 3}, "applied": {}}`), 0o600))
+	check(t, os.Chtimes(file, time.Time{}, time.Now().Add(-5*time.Second)))
+	b.Restart(0)
+	b.Await("a change of the layout", func() bool {
+		_, err := b.admin(0).Configure(t.Context(), &api.Configure{BalanceAfterMs: new(int64(12_000))})
+		return err == nil
+	})
+}

@@ -15,6 +15,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/storage/durable"
 	"keelson.dev/keelson/internal/storage/witness"
 )
@@ -28,11 +29,14 @@ const (
 	deathsBeforeQuarantine = 2
 	// deathsOnAppliedEntry is for an entry that this node may have applied before. If so, that can kill it only if it now has less
 	// memory. More likely it is being killed from outside at the same moment of each start, and so in the same entry of its replay.
+	// It is also for kills that are known to come from outside. Those still count, since a supervisor may kill for what an entry takes.
 	deathsOnAppliedEntry = 6
 	// askPeersEvery separates the questions whether a peer has applied the entry.
 	askPeersEvery = 2 * time.Second
-	// reopenAfter is when a quarantine ends unasked, once for each entry. By then a series of kills from outside is likely to be over.
+	// reopenAfter is when a quarantine ends unasked. By then a series of kills from outside is likely to be over.
 	reopenAfter = 5 * time.Minute
+	// After kills, that wait doubles with each further try, up to most of a day.
+	mostDoublings = 8
 	// A group's only replica has no peer to show that the entry is sound. It is tried so many times, each after twice the wait.
 	loneReopenings, firstReopening = 6, 5 * time.Second
 	// quarantineFile is in the replica's folder. It carries the quarantine across a reboot, which erases witness.Progress.
@@ -89,8 +93,7 @@ func (h *Hosted) awaitRelease(ctx context.Context, q *api.Quarantine) bool {
 			h.change(func() { h.problem = reason })
 		}
 		waiting, cancel := context.WithTimeout(ctx, askPeersEvery)
-		h.reopenIfDue(waiting, q)
-		reopened := h.await(waiting, func(*loop) bool { return h.reopenings() > q.Reopenings })
+		reopened := h.reopenIfDue(waiting, q) || h.await(waiting, func(*loop) bool { return h.reopenings() > q.Reopenings })
 		cancel()
 		if reopened {
 			h.logger.Warn("the replica's quarantine has ended")
@@ -105,19 +108,24 @@ func (h *Hosted) awaitRelease(ctx context.Context, q *api.Quarantine) bool {
 	return true
 }
 
-// reopenIfDue goes through the directory as an operator does, so that no refusal of the entry can cross it.
-func (h *Hosted) reopenIfDue(ctx context.Context, q *api.Quarantine) {
-	wait, again := waitToReopen(len(h.layout.Load().Partition(h.cfg.Replica.Group).Hosts()), h.timesReopened(q), h.beganWithAKill(q))
-	if !again || h.cfg.Reopen == nil {
-		return
+// reopenIfDue goes through the directory as an operator does, so that no refusal of the entry can cross it. It is true if there is no need:
+// an entry is refused only while its group has no majority, and the directory then cannot take the order for one of its own.
+func (h *Hosted) reopenIfDue(ctx context.Context, q *api.Quarantine) (atOnce bool) {
+	group := h.cfg.Replica.Group
+	wait, again := waitToReopen(len(h.layout.Load().Partition(group).Hosts()), h.timesReopened(q), h.beganWithAKill(q))
+	file, err := h.cfg.Replica.FS.Stat(h.quarantinePath())
+	if !again || h.cfg.Reopen == nil || err != nil || time.Since(file.ModTime()).Abs() < wait {
+		return false
 	}
-	if file, err := h.cfg.Replica.FS.Stat(h.quarantinePath()); err == nil && time.Since(file.ModTime()).Abs() >= wait {
-		h.cfg.Reopen(ctx, h.cfg.Replica.Group, q)
+	if group != directory.ID {
+		h.cfg.Reopen(ctx, group, q)
 	}
+	return group == directory.ID
 }
 
 // waitToReopen is patient with a group of several, since an entry that does kill would take all of their nodes down each time.
 // It has one early try, unless the process has crashed. No more, since the kernel also kills from outside when an entry takes all memory.
+// But kills prove nothing against an entry, so after those the tries never end.
 func waitToReopen(hosts, timesReopened int, wasKilled bool) (wait time.Duration, again bool) {
 	early := 0
 	if hosts == 1 {
@@ -128,7 +136,7 @@ func waitToReopen(hosts, timesReopened int, wasKilled bool) (wait time.Duration,
 	if timesReopened < early {
 		return firstReopening << timesReopened, true
 	}
-	return reopenAfter, timesReopened == 0 || hosts > 1 && timesReopened == early
+	return reopenAfter << min(timesReopened-early, mostDoublings), wasKilled || timesReopened == 0
 }
 
 // timesReopened is kept in a file that the first time makes, and that each later one makes a byte longer.
@@ -176,7 +184,7 @@ func (h *Hosted) findQuarantine() (*api.Quarantine, error) {
 		progress.ForgetBoot() // The deaths are kept, or an entry that kills a replica in doubt would do so for ever.
 	}
 	_, mayHaveApplied := progress.EverApplied() // A reboot erases the lower bound.
-	if deaths < deathsBeforeQuarantine || at.Index <= mayHaveApplied && deaths < deathsOnAppliedEntry {
+	if deaths < deathsBeforeQuarantine || (at.Index <= mayHaveApplied || h.cfg.KilledFromOutside) && deaths < deathsOnAppliedEntry {
 		return h.loadQuarantine()
 	}
 	q := &api.Quarantine{

@@ -49,9 +49,13 @@ func TestAnEntryThatIsReplayedAfterARebootTakesMoreDeathsToQuarantine(t *testing
 }
 
 func TestAGroupIsTriedEarlyOnlyOnceAndOnlyAfterAKill(t *testing.T) {
-	for wasKilled, want := range map[bool][]time.Duration{true: {5 * time.Second, 5 * time.Minute}, false: {5 * time.Minute}} {
+	afterKills := []time.Duration{5 * time.Second}
+	for _, minutes := range []time.Duration{5, 10, 20, 40, 80, 160, 320, 640, 1280, 1280} {
+		afterKills = append(afterKills, minutes*time.Minute)
+	}
+	for wasKilled, want := range map[bool][]time.Duration{true: afterKills, false: {5 * time.Minute}} {
 		var waits []time.Duration
-		for times := range 10 {
+		for times := range 11 {
 			if wait, again := waitToReopen(3, times, wasKilled); again {
 				waits = append(waits, wait)
 			}
