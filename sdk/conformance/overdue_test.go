@@ -88,3 +88,30 @@ func TestARaceIsWonBesideAnAbandonedCall(t *testing.T) {
 		user.begin(`result {"run": "r"}`).want(`"won"`)
 	})
 }
+
+// Only the branch whose code has been abandoned can end the call that hangs, and it needs further attempts and steps for that.
+func TestBranchesGoOnBesideAHungCallAfterCodeWasAbandoned(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	const hung, fallback = `{"op": "call", "name": "road", "hang": true}`, `{"op": "call", "name": "list price"}`
+	deaf := func(op string, attempts int) string {
+		return fmt.Sprintf(`{"op": %q, "name": "rail", "deaf": true, "timeoutMs": 50, "maxAttempts": %d, "catch": true}`, op, attempts)
+	}
+	cases := map[string]string{
+		"call":    fmt.Sprintf(`[%s, %s]`, deaf("call", 2), fallback),
+		"commit":  fmt.Sprintf(`[%s, %s]`, deaf("commit", 2), fallback),
+		"sibling": fmt.Sprintf(`[%s], [{"op": "sleep", "name": "patience", "ms": 4000}, %s]`, deaf("call", 0), fallback),
+		"loser": fmt.Sprintf(`[{"op": "race", "name": "inner", "branches": [[%s], [{"op": "sleep", "name": "patience", "ms": 500}]]}, %s]`,
+			deaf("call", 0), fallback),
+	}
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		defer user.begin("work").stop()
+		for run, branches := range cases {
+			user.begin(`start {"run": %q, "steps": [{"op": "race", "name": "first", "branches": [[%s], %s]}]}`, run, hung, branches).value()
+		}
+		for run := range cases {
+			user.begin(`result {"run": %q}`, run).value()
+		}
+	})
+}

@@ -22,6 +22,8 @@ type Policy struct {
 	MaxAttempts int
 	FirstDelay  time.Duration
 	MaxDelay    time.Duration
+	// TakesBranch is for remote code whose branch cannot go on beside it.
+	TakesBranch bool
 }
 
 // DefaultCallTimeout is long, since a call that is cut off may have had its effect, and then has it again. Only tests change it.
@@ -40,6 +42,7 @@ func (p Policy) WithDefaults(timeout time.Duration) Policy {
 		MaxAttempts:  p.MaxAttempts,
 		FirstDelay:   first,
 		MaxDelay:     cmp.Or(max(p.MaxDelay, 0), max(first, time.Minute)),
+		TakesBranch:  p.TakesBranch,
 	}
 }
 
@@ -93,7 +96,7 @@ type Attempt struct {
 // attemptUntilRecorded makes attempts until one is recorded, or is sure to be.
 func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) steps.Action) *api.Event {
 	defer s.endAttempt(nil) // The run may stop in the middle of one.
-	return s.complete(s.begin(), func(conflict *api.Error) steps.Action {
+	event := s.complete(s.begin(), func(conflict *api.Error) steps.Action {
 		if conflict != nil {
 			s.conflicts++
 		}
@@ -106,6 +109,10 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) steps.Acti
 		}
 		return attempt(conflict)
 	})
+	if s.abandoned != nil && s.run.mustStandDown() {
+		s.standDown()
+	}
+	return event
 }
 
 // submit gives the machine an attempt's command, unless the code may run ahead of it.
@@ -147,8 +154,8 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	return attempt
 }
 
-// execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.
-func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attempt Attempt) {
+// execute calls the step's code. It returns only if that returns, panics on a stale read, or runs apart and is abandoned.
+func (s *step) execute(policy Policy, code func(context.Context) Attempt) Attempt {
 	if policy.TimeoutGrows && s.failures > 0 {
 		policy.Timeout = policy.timeoutAfter(s.failures, s.dueFor().Round(time.Second))
 	}
@@ -156,12 +163,22 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 	e.owner = e
 	e.parent, e.began, e.timeout, e.unlisted = s.beginAttempt(), time.Now(), policy.Timeout, !hasStrays.Load()
 	e.within, e.timerCanWait = s.callScope(), policy.Timeout >= surelyWatchedAfter
+	if e.runsApart() {
+		e.wasAbandoned = make(chan struct{})
+	}
 	if !s.run.worker.executions.add(e) {
 		s.standDown()
 	}
 	if s.kind == api.StepKind_STEP_KIND_CALL {
 		s.noteCalled()
 	}
+	if e.runsApart() {
+		return e.callApart(code)
+	}
+	return e.call(code)
+}
+
+func (e *execution) call(code func(context.Context) Attempt) (attempt Attempt) {
 	defer func() { e.end(recover(), &attempt) }()
 	attempt = e.callMetered(code)
 	attempt.heldUp = attempt.Failure != nil && e.wasHeldUp()

@@ -80,7 +80,7 @@ func (s *step) putOff(awaited, why string) steps.Action {
 // Track is called by a commit's code before its first read. The reads are needed even if the code never returns.
 func (b *Branch) Track(reads *driver.Reads) { b.reads.Store(reads) }
 
-// Interrupted is called by a commit's code that does not return, as after a panic, with what is known of its attempt.
+// Interrupted is called by a commit's code that ends in time without returning, as after a panic, with what is known of its attempt.
 // The worker passes the turn on.
 func (b *Branch) Interrupted(attempt Attempt) { b.interrupted = &attempt }
 

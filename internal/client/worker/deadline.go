@@ -53,6 +53,8 @@ type attemptClock struct {
 	cutShort bool
 	// usedToken says that the code may checkpoint, and givenUp that it has been abandoned. See checkpoint.go.
 	usedToken, givenUp bool
+	// endsInTime says that it no longer may be.
+	endsInTime bool
 	// returnedAt is when the user's code has returned, if it has. The clock has stood still since.
 	returnedAt time.Time
 }

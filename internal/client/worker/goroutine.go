@@ -2,6 +2,7 @@ package worker
 
 import (
 	"runtime"
+	"strconv"
 
 	"keelson.dev/keelson/api"
 )
@@ -30,9 +31,13 @@ func FrameOf(call func(func())) uintptr {
 
 // refuseOutsideBranch blocks the run, and gives the step a failure. It must not end the goroutine while the workflow's
 // code may be waiting to hear from that: the code would never return, and the worker would hold the run for ever.
-func (r *run) refuseOutsideBranch(s *step) *api.Event {
+func (b *Branch) refuseOutsideBranch(s *step) *api.Event {
+	r := b.run
 	failure := api.Errorf(api.Code_CODE_INVALID, "the step %q was started in a goroutine of the workflow's own, "+
 		"where its order could differ at a replay: use Parallel", s.name).AsFailure()
+	if OnStack(stepFrame) { // That code runs apart.
+		failure = misuse("the step "+strconv.Quote(s.name), b.busyWith())
+	}
 	r.stop(r.panicked(failure.Message))
 	if r.lease != nil && r.failure() == nil { // It is too late to block the run, so this line is the only sign.
 		r.worker.Logger.Error("a step has not run, since a goroutine of the workflow's own started it after the run had ended "+

@@ -17,8 +17,8 @@ import (
 // maxLateBytes bounds the results in lateSuccesses. The oldest make room.
 const maxLateBytes = 32 << 20
 
-// lateSuccesses has the results of calls that succeeded after they had been abandoned. The run has been let go by then. If the
-// worker has it again while the call is still open, it records such a result, and does not make the call once more.
+// lateSuccesses has the results of calls that succeeded after they had been abandoned. If the worker comes to another
+// attempt while the call is still open, it records such a result, and does not make the call once more.
 type lateSuccesses struct {
 	mu      sync.Mutex
 	results []lateSuccess

@@ -67,7 +67,7 @@ func (b *Branch) BlockIfNeverFits(more int) {
 
 // Detach gives nil unless the attempt that has ctx has been abandoned. Its goroutine must then return a late attempt, and so lets
 // go of the run. The remote code still counts as abandoned, and keeps its call's slot, until ended is called.
-func Detach(ctx context.Context) (ended func(result []byte, succeeded bool)) {
+func Detach(ctx context.Context) (ended func(result []byte, succeeded bool), branchGoesOn bool) {
 	e := ctx.Value(clockKey{}).(*attemptClock).owner
 	w := e.step.run.worker
 	x, name, key, isCall := &w.executions, e.step.name, e.step.key, e.step.kind == api.StepKind_STEP_KIND_CALL
@@ -80,7 +80,7 @@ func Detach(ctx context.Context) (ended func(result []byte, succeeded bool)) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if e.replaced == nil {
-		return nil
+		return nil, false
 	}
 	if count(1); isCall { // The goroutine gives its own back.
 		w.calls.takeAnother(name)
@@ -102,7 +102,7 @@ func Detach(ctx context.Context) (ended func(result []byte, succeeded bool)) {
 		if isForHome {
 			w.sendLate(late, key, result)
 		}
-	}
+	}, e.runsApart()
 }
 
 // Recorded gives the events of the branch that its code has yet to ask for.
@@ -129,16 +129,6 @@ func (b *Branch) Stop() { b.run.stop(b.run.handBack()) }
 
 // Leave is Stop, and unwinds the calling branch. It does not return.
 func (b *Branch) Leave() { b.run.leave(b.run.handBack()) }
-
-// BeginStandingDown has the run handed back once the steps in progress have ended.
-func (b *Branch) BeginStandingDown() { b.run.standingDown.Store(true) }
-
-// StandDown is BeginStandingDown for a branch that is between steps. It does not return.
-func (b *Branch) StandDown() {
-	b.inStep.Store(true) // It is not stuck, however long the other branches take.
-	b.recordPending()
-	(&step{Branch: b}).standDown()
-}
 
 // RemoteMismatch is Mismatch with a message that must stay as it is, since it may have been through a codec.
 func (b *Branch) RemoteMismatch(message string) {

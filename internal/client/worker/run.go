@@ -40,8 +40,7 @@ type run struct {
 	// lenders counts the steps that have lent the run's credit back.
 	lenders  atomic.Int32
 	versions versions
-	// standingDown is set once a branch waits for the others to finish their steps, so that the run can be handed back.
-	standingDown atomic.Bool
+	standing standing
 	// probation is set before the code begins, if the activation asks for one.
 	probation  *probation
 	firstReads FirstReads
@@ -252,7 +251,7 @@ func (r *run) stopIfBlockedLocked() {
 	case r.isReplayingLocked() && r.stalled+len(r.idle) >= r.live:
 		r.stopLocked(r.handBack())
 	case len(r.idle) < r.live:
-	case r.worker.isStopping() || r.standingDown.Load():
+	case r.worker.isStopping() || r.standing.isDown():
 		r.stopLocked(r.handBack())
 	default:
 		least := uint64(math.MaxUint64)

@@ -21,7 +21,7 @@ const maxClearance = 750 * time.Millisecond
 func policyOf(step *api.RemoteStep, timeout time.Duration) worker.Policy {
 	return worker.Policy{
 		Timeout: durationOf(step.TimeoutMs), MaxAttempts: int(step.MaxAttempts),
-		FirstDelay: durationOf(step.FirstDelayMs), MaxDelay: durationOf(step.MaxDelayMs), Cancelable: step.Cancelable,
+		FirstDelay: durationOf(step.FirstDelayMs), MaxDelay: durationOf(step.MaxDelayMs), Cancelable: step.Cancelable, TakesBranch: !step.Movable,
 	}.WithDefaults(timeout)
 }
 
@@ -47,7 +47,7 @@ func (b *branch) commit(step *api.RemoteStep) worker.Outcome {
 		last = a
 		a.reader.BeginStep(ctx, b.Branch, slot)
 		defer func() {
-			if a.reader.EndStep(&made); !returned {
+			if a.reader.EndStep(&made); worker.EndsInTime(ctx) && !returned {
 				b.Interrupted(made)
 			}
 		}()
@@ -107,8 +107,8 @@ func (a *attempt) run(key, token string) worker.Attempt {
 			ended, overdue = nil, time.Tick(quietTime/4)
 			a.abort()
 		case <-overdue:
-			if ended := worker.Detach(a.ctx); ended != nil {
-				a.leaveBehind(ended)
+			if ended, goesOn := worker.Detach(a.ctx); ended != nil {
+				a.leaveBehind(ended, goesOn)
 				return worker.Attempt{Late: true}
 			}
 		case <-jam:
@@ -123,33 +123,33 @@ func (a *attempt) run(key, token string) worker.Attempt {
 	}
 }
 
-// leaveBehind has a stand-in, which knows nothing of the run, wait for the result of code that has been abandoned.
-func (b *branch) leaveBehind(ended func(result []byte, succeeded bool)) {
-	w := b.worker
-	standIn := &branch{worker: w, tag: b.tag, inbox: b.inbox, gone: b.gone, free: func() {}}
-	b.markGone.Do(func() {})
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.branches[b.tag] = standIn
-	go standIn.awaitResult(ended)
+// leaveBehind leaves the branch's port, which knows nothing of the run, to wait for the result of code that has been abandoned.
+func (b *branch) leaveBehind(ended func(result []byte, succeeded bool), goesOn bool) {
+	old := b.port
+	if b.port = b.worker.newPort(); goesOn {
+		old.send(&api.ToWorker{Kind: &api.ToWorker_Move{Move: b.tag}})
+	} else {
+		b.markGone.Do(b.forget)
+	}
+	go old.awaitResult(ended)
 }
 
 var errAbandoned = api.Errorf(api.Code_CODE_UNAVAILABLE, "the attempt has outlasted its time-out")
 
-func (b *branch) awaitResult(ended func(result []byte, succeeded bool)) {
-	defer contain.Panic(b.worker.link.HangUp)
-	defer b.evict()
+func (p *port) awaitResult(ended func(result []byte, succeeded bool)) {
+	defer contain.Panic(p.worker.link.HangUp)
+	defer p.evict()
 	for {
-		b.freeFrame()
+		p.freeFrame()
 		select {
-		case frame := <-b.inbox:
-			b.free = frame.Free
+		case frame := <-p.inbox:
+			p.free = frame.Free
 			if result := frame.GetResult(); frame.GetRead() == nil {
 				ended(result.GetResult(), result != nil && result.Failure == nil && !result.Late && !result.UsedToken)
 				return
 			}
-			b.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: &api.Reply{Error: errAbandoned}}})
-		case <-b.worker.dead:
+			p.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: &api.Reply{Error: errAbandoned}}})
+		case <-p.worker.dead:
 			return
 		}
 	}

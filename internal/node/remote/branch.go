@@ -3,36 +3,24 @@ package remote
 import (
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/worker"
 )
 
-// maxQueuedFrames bounds the replayed steps by which the process may be ahead of a branch.
-const maxQueuedFrames = 8
-
 // branch stands in for the code of a run's main line, or of an arm.
 type branch struct {
 	*worker.Branch
-	worker *Worker
+	*port
 	// main is the tag of the run's main line.
-	tag, main uint64
-	inbox     chan Frame
-	// gone is closed once the process has no more to do with the branch.
-	gone     chan struct{}
-	markGone sync.Once
-	// free is that of the last frame, which is in use until the branch waits for the next.
-	free func()
-	// requests is told of at once, since the branch's goroutine may be busy with a read, and the link must not wait for that.
-	requests requests
+	main uint64
 }
 
 // play has the process run a branch's code, and takes the steps that it asks for.
 func (w *Worker) play(own *worker.Branch, parent *branch, begin *api.RemoteBranch) *api.Finish {
 	b := w.newBranch(own, parent)
-	defer b.evict()
+	defer func() { b.evict() }() // The port may change.
 	begin.History, begin.Canceled = b.Recorded(), b.Canceled()
 	b.send(&api.ToWorker{Kind: &api.ToWorker_Begin{Begin: begin}})
 	for {
@@ -60,72 +48,11 @@ func (w *Worker) play(own *worker.Branch, parent *branch, begin *api.RemoteBranc
 }
 
 func (w *Worker) newBranch(own *worker.Branch, parent *branch) *branch {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.lastTag++
-	b := &branch{
-		Branch: own, worker: w, tag: w.lastTag, main: w.lastTag,
-		inbox: make(chan Frame, maxQueuedFrames), gone: make(chan struct{}), free: func() {},
-	}
-	if parent != nil {
+	b := &branch{Branch: own, port: w.newPort()}
+	if b.main = b.tag; parent != nil {
 		b.main = parent.main
 	}
-	w.branches[b.tag] = b
 	return b
-}
-
-func (b *branch) send(message *api.ToWorker) { b.worker.link.Send(b.tag, message) }
-
-func (b *branch) deliver(frame Frame) {
-	if held, ok := frame.GetKind().(*api.FromWorker_HeldUp); ok {
-		b.requests.note(held.HeldUp, durationOf(frame.WaitedUs/1000))
-		frame.Free()
-		return
-	}
-	select {
-	case b.inbox <- frame:
-	case <-b.gone:
-		frame.Free()
-	case <-b.worker.closed.Done():
-	}
-	select {
-	case <-b.gone:
-		b.drain()
-	default:
-	}
-}
-
-func (b *branch) drain() {
-	for {
-		select {
-		case frame := <-b.inbox:
-			frame.Free()
-		default:
-			return
-		}
-	}
-}
-
-// freeFrame must come before each wait for a frame, which may lie in the socket behind one that needs this memory.
-func (b *branch) freeFrame() {
-	b.free()
-	b.free = func() {}
-}
-
-func (b *branch) evict() {
-	b.markGone.Do(func() {
-		b.forget()
-		b.send(&api.ToWorker{Kind: &api.ToWorker_Evict{Evict: true}})
-	})
-}
-
-func (b *branch) forget() {
-	b.worker.mu.Lock()
-	delete(b.worker.branches, b.tag)
-	b.worker.mu.Unlock()
-	close(b.gone)
-	b.drain()
-	b.freeFrame()
 }
 
 // awaitCode gives the next word of the code between steps. It does not return if the run is left or blocked first.
@@ -145,7 +72,7 @@ func (b *branch) awaitCode() Frame {
 			if b.waitsForThread() {
 				b.KeptWaiting()
 			}
-			if w.jammedFor(b.main) < jamTime {
+			if w.jammedFor(b.main) < jamTime || !b.BeginStandingDown() {
 				continue
 			}
 		case <-w.hurried.Done():

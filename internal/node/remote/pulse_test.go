@@ -50,7 +50,7 @@ func TestADismissedWorkerKeepsItsLeaseWhileCodeMayBegin(t *testing.T) {
 
 func TestAnArmWaitsForTheThreadThatItsSiblingBlocks(t *testing.T) {
 	w := New(t.Context(), Link{})
-	arm := &branch{worker: w, main: 1, tag: 2}
+	arm := &branch{port: &port{worker: w, tag: 2}, main: 1}
 	for blocker, want := range []bool{0: true, 1: false, 2: false, 3: true} {
 		if w.notePing(&api.RemotePing{BlockedMs: 250, BlockedBy: uint64(blocker)}); arm.waitsForThread() != want {
 			t.Errorf("whether it waits for branch %d must be %v", blocker, want)
@@ -64,7 +64,7 @@ func TestOnlyAStallOfTheLinkExcusesATimeOut(t *testing.T) {
 		for sentAfter, want := range map[time.Duration]bool{250 * time.Millisecond: true, stall: false} {
 			w := New(t.Context(), Link{})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			a := &attempt{branch: &branch{worker: w}, ctx: ctx, began: time.Now(), hasRead: true}
+			a := &attempt{branch: &branch{port: &port{worker: w}}, ctx: ctx, began: time.Now(), hasRead: true}
 			w.notePing(new(api.RemotePing))
 			time.Sleep(stall)
 			if w.notePing(&api.RemotePing{ClockUs: sentAfter.Microseconds()}); a.lostTimeToLag() != want {
@@ -107,7 +107,7 @@ func TestAShortStallExcusesATimeOutOnlyIfItTookItsEnd(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 0)
 	defer cancel()
 	w := New(t.Context(), Link{Send: func(uint64, *api.ToWorker) {}})
-	a := &attempt{branch: &branch{worker: w}, ctx: ctx, began: time.Now().Add(-time.Hour), hasRead: true}
+	a := &attempt{branch: &branch{port: &port{worker: w}}, ctx: ctx, began: time.Now().Add(-time.Hour), hasRead: true}
 	w.lagUs.Add(time.Second.Microseconds())
 	if a.abort(); a.lostTimeToLag() {
 		t.Error("an earlier stall has excused it")

@@ -1,8 +1,8 @@
 // Package remote runs the Go worker for a process that has only the workflows' code. docs/thin-protocol.md has the protocol.
 //
 // Each branch of a run has a goroutine here that stands in for its code, and takes the steps which that asks for.
-// worker.go has one worker's life, and pulse.go what ties its leases to the process. branch.go relays steps, and attempt.go
-// their code. memory.go keeps the runs within the node's budget, and roster.go hands them back when the node stops.
+// worker.go has one worker's life, and pulse.go what ties its leases to the process. branch.go relays steps through a port, and
+// attempt.go their code. memory.go keeps the runs within the node's budget, and roster.go hands them back when the node stops.
 package remote
 
 import (
@@ -68,14 +68,14 @@ type Worker struct {
 	pulse
 	room
 
-	mu       sync.Mutex
-	branches map[uint64]*branch
-	lastTag  uint64
+	mu      sync.Mutex
+	ports   map[uint64]*port
+	lastTag uint64
 }
 
 // New makes a worker for a link that lasts as long as ctx.
 func New(ctx context.Context, link Link) *Worker {
-	w := &Worker{link: link, closed: ctx, dead: make(chan struct{}), overdue: make(chan struct{}), branches: map[uint64]*branch{}}
+	w := &Worker{link: link, closed: ctx, dead: make(chan struct{}), overdue: make(chan struct{}), ports: map[uint64]*port{}}
 	w.stopping, w.stop = context.WithCancel(context.Background())
 	w.hurried, w.hurry = context.WithCancel(context.Background())
 	w.outlived = make(chan *api.Hold, maxOutlived)
@@ -214,10 +214,10 @@ func durationOf(ms int64) time.Duration {
 // Deliver takes each frame after the hello. It waits while the frame's branch is behind.
 func (w *Worker) Deliver(frame Frame) {
 	w.mu.Lock()
-	b := w.branches[frame.Tag]
+	p := w.ports[frame.Tag]
 	w.mu.Unlock()
-	if b != nil {
-		b.deliver(frame)
+	if p != nil {
+		p.deliver(frame)
 		return
 	}
 	defer frame.Free()

@@ -91,7 +91,8 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		sum, err := result.Get()
 		return fmt.Sprint(sum), err
 	case "commit":
-		return keelson.Commit(run, step.Name, func(tx *keelson.Tx) (string, error) { return commit(tx, step) }, keelson.StepOptions{MaxAttempts: step.MaxAttempts})
+		return keelson.Commit(run, step.Name, func(tx *keelson.Tx) (string, error) { return commit(tx, step) },
+			keelson.StepOptions{MaxAttempts: step.MaxAttempts, Timeout: step.TimeoutMs.duration()})
 	case "call", "pages":
 		code := w.call
 		if step.Op == "pages" {
@@ -260,6 +261,7 @@ func (w *worker) amount(run *keelson.Run, step request) (answer string, err erro
 
 // commit answers with what its swaps have left. Its Branches go through the outbox.
 func commit(tx *keelson.Tx, step request) (sums string, err error) {
+	ignoreContext(step)
 	for _, op := range step.Steps {
 		answer, err := apply(tx, op)
 		if op.Catch {
@@ -311,10 +313,8 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 	switch {
 	case step.Crash && w.Edition == 0:
 		os.Exit(1)
-	case step.Deaf: // It ignores its context, and succeeds only once there is a file with the name Key.
-		for _, err := os.Stat(step.Key); err != nil; _, err = os.Stat(step.Key) {
-			time.Sleep(250 * time.Millisecond)
-		}
+	case step.Deaf:
+		ignoreContext(step)
 	case step.Hang || label == w.Value:
 		<-ctx.Done()
 		w.pass("aborted "+step.Name, key)
@@ -327,6 +327,13 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 		return "", errBoom
 	}
 	return "ok", nil
+}
+
+// ignoreContext has a step that is Deaf go on only once there is a file with the name Key.
+func ignoreContext(step request) {
+	for step.Deaf && !exists(step.Key) {
+		time.Sleep(250 * time.Millisecond)
+	}
 }
 
 // tour pops a job for each of Steps in one commit, sleeps, and acks the first in another.

@@ -31,7 +31,14 @@ async def add(tx, step) -> keelson.Pending[int]:
     return await apply(tx, step)
 
 
+async def ignore_cancels(step):
+    while step["deaf"] and not os.path.exists(step["key"] or ""):  # noqa: ASYNC240
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(0.25)
+
+
 async def commit(tx, step) -> str:
+    await ignore_cancels(step)
     sums = ""
     for op in map(fields, step["steps"] or ()):
         try:
@@ -118,7 +125,7 @@ class Scripts:
             case "add":
                 return str((await run.commit(name, add, step)).value)
             case "commit":
-                return await run.commit(name, commit, step, max_attempts=attempts)
+                return await run.commit(name, commit, step, max_attempts=attempts, timeout=seconds(step["timeoutMs"]))
             case "call" | "pages":
                 times = {"first_delay": seconds(step["ms"] or 1), "timeout": seconds(step["timeoutMs"])}
                 code = self.call if step["op"] == "call" else self.pages
@@ -271,9 +278,7 @@ class Scripts:
         if step["crash"] and not self.edition:
             os._exit(1)
         time.sleep(seconds(step["blocksMs"]) or 0)  # noqa: ASYNC251
-        while step["deaf"] and not os.path.exists(step["key"] or ""):  # noqa: ASYNC240
-            with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.sleep(0.25)
+        await ignore_cancels(step)
         if step["hang"] or label == self.request["value"]:
             try:
                 await asyncio.Event().wait()

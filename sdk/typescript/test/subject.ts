@@ -407,7 +407,7 @@ class Worker {
           }),
         );
       case "commit":
-        return run.commit(name, (tx) => commit(tx, step), { codec: text, maxAttempts: step.maxAttempts });
+        return run.commit(name, (tx) => commit(tx, step), { codec: text, maxAttempts: step.maxAttempts, timeoutMs: step.timeoutMs });
       case "call":
       case "pages":
         return run.call(name, (context) => (step.op === "call" ? this.#call(step, context) : this.#pages(step, context)), {
@@ -562,7 +562,7 @@ class Worker {
     this.#pass(`called ${label}`, idempotencyKey);
     if (step.crash && this.request.edition === 0) process.exit(1);
     if (step.blocksMs) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, step.blocksMs);
-    while (step.deaf && !existsSync(step.key ?? "")) await takeTime(250);
+    if (step.deaf) await ignoreSignal(step);
     if (step.hang || label === this.request.value) {
       await once(signal, "abort");
       this.#pass(`aborted ${step.name}`, idempotencyKey);
@@ -606,6 +606,7 @@ async function choose(run: Run, step: Request): Promise<string> {
 
 /** Answers with what its swaps have left. Its branches go through the outbox. */
 async function commit(tx: Tx, step: Request): Promise<string> {
+  if (step.deaf) await ignoreSignal(step);
   let sums = "";
   for (const op of step.steps ?? []) {
     if (op.catch) {
@@ -683,3 +684,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   );
 }
 process.exit();
+
+async function ignoreSignal(step: Request): Promise<void> {
+  while (!existsSync(step.key ?? "")) await takeTime(250);
+}

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from . import _failures
-from ._branch import Branch, between_steps
+from ._branch import Branch, between_steps, frame_of
 from ._connection import MAX_COMMAND_BYTES, stopwatch
 from ._services import NotBegun, is_async, settle
 from ._values import Values
@@ -98,17 +98,19 @@ def outside_a_call() -> KeelsonError:
     return invalid("only the function of a run.call can checkpoint, and the tasks and threads that have its context")
 
 
-def branch_of(task: asyncio.Task[Any] | None) -> Branch | None:
-    """Gives the branch whose attempt runs in a task, or has made that. It may be called on any thread."""
+def attempt_of(task: asyncio.Task[Any] | None) -> "Attempt | None":
+    """Gives the attempt that runs in a task, or has made that. It may be called on any thread."""
     # Before Python 3.12, a task does not tell its context.
     held = [task.get_context()] if task and hasattr(task, "get_context") else gc.get_referents(task)
     attempt = next((each.get(_within) for each in held if isinstance(each, Context)), None)
-    return attempt._branch if attempt and not attempt._ended else None
+    return attempt if attempt and not attempt._ended else None
 
 
 class Attempt:
     def __init__(self, branch: Branch, code: StepCode, clearance: Clearance) -> None:
         self._branch, self._code, self._clearance, self._link = branch, code, clearance, branch.dispatcher.link
+        self.dispatcher, self.tag = branch.dispatcher, branch.tag
+        """The tag stays the attempt's if the branch moves on."""
         self._started = self._owes_result = self._ended = self._aborted = self._timed_out = self._used_token = self._has_outcome = False
         self._tx: Tx | None = None
         self._reply: asyncio.Future[Message] | None = None
@@ -137,7 +139,7 @@ class Attempt:
 
     def _send(self, **message: Any) -> None:
         if not self._ended:
-            self._link.send(self._branch.frame(message))
+            self._link.send(frame_of(self.tag, message))
 
     async def read(self, **read: Any) -> Message:
         if self._ended or self._reply:  # An answer to a read that was canceled could be taken for this one's.
@@ -252,21 +254,21 @@ class Attempt:
             outcome, self._has_outcome = await self._outcome(), True
             if self._used_token:
                 outcome["used_token"] = True
-            if len(frame := branch.frame({"result": outcome})) > MAX_COMMAND_BYTES:
+            if len(frame := frame_of(self.tag, {"result": outcome})) > MAX_COMMAND_BYTES:
                 error = KeelsonError("too_large", f"the step has {len(frame)} bytes, and the limit is {MAX_COMMAND_BYTES}")
                 if not self._code.is_commit:  # The call has had its effect, and must not seem to have failed.
                     raise error
-                frame = branch.frame({"result": self._failed(error)})
+                frame = frame_of(self.tag, {"result": self._failed(error)})
             self._link.send(frame)
         except NotBegun:
             if self._owes_result:
-                self._link.send_late(branch.tag, used_token=self._used_token)
+                self._link.send_late(self.tag, used_token=self._used_token)
         except GeneratorExit:
             raise
         except BaseException as bug:
             if _failures.stops_the_program(bug):
                 if self._owes_result:
-                    self._link.send_late(branch.tag, used_token=self._used_token)
+                    self._link.send_late(self.tag, used_token=self._used_token)
                 raise
             why = branch.sealer.seal_text(f'the step "{self._code.name}": {_failures.describe_bug(bug)}')
             self._send(result={"failure": {"kind": "KIND_PANIC", "message": why}})

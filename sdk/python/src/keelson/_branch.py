@@ -28,6 +28,11 @@ _MAX_REFUSALS = 64
 between_steps: ContextVar["Branch | None"] = ContextVar("keelson_branch", default=None)
 
 
+def frame_of(tag: int, message: dict[str, Any]) -> bytes:
+    data: bytes = build(Request, tag=tag, worker=message).SerializeToString()
+    return data
+
+
 class Branch:
     def __init__(self, dispatcher: "Dispatcher", tag: int, begin: Message, context: Context, parent: "Branch | None") -> None:
         self.dispatcher, self.sealer, self.context = dispatcher, dispatcher.client._sealer, context
@@ -56,6 +61,13 @@ class Branch:
         while len(self.recorded) > outcome.recorded:
             self.recorded.popleft()
         self._resume(outcome)
+
+    def move(self, tag: int) -> None:
+        """Leaves its tag to the attempt, which has been abandoned."""
+        branches, abandoned = self.dispatcher.branches, self.dispatcher.abandoned
+        if self.attempt:
+            abandoned[self.tag] = self.attempt
+        branches[tag], self.tag, self.attempt = branches.pop(self.tag), tag, None
 
     def _resume(self, value: object) -> None:
         self.dispatcher.driving = self
@@ -126,13 +138,9 @@ class Branch:
         if is_new and is_escaping(raised, Branch._resume.__code__, (yield exits_within)):
             raise self.block(describe_bug(raised))
 
-    def frame(self, message: dict[str, Any]) -> bytes:
-        data: bytes = build(Request, tag=self.tag, worker=message).SerializeToString()
-        return data
-
     def tell(self, **message: Any) -> None:
         if not self._gone:
-            if len(frame := self.frame(message)) > MAX_COMMAND_BYTES:
+            if len(frame := frame_of(self.tag, message)) > MAX_COMMAND_BYTES:
                 self.block(f"a step or the run's end has {len(frame)} bytes, and the limit is {MAX_COMMAND_BYTES}")
             else:
                 self.dispatcher.link.send(frame)

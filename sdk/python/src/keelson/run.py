@@ -31,7 +31,7 @@ T = TypeVar("T")
 In = TypeVar("In")
 Args = TypeVarTuple("Args")
 P = ParamSpec("P")
-_UNDO_ERRORS_SINCE = 14
+_UNDO_ERRORS_SINCE = _MOVES_SINCE = 14
 _GIVEN_NAMES_SINCE = 14
 _MAX_VALUE_BYTES = 1 << 20
 # These end a run. Any other exception is taken for a bug, and blocks it.
@@ -215,6 +215,8 @@ class Run:
                 if cancelable is not True:
                     raise invalid(f'the option "cancelable" of the step "{name}" is {cancelable!r}, and must be True or False')
                 policy["cancelable"] = True
+            if branch.dispatcher.link.format >= _MOVES_SINCE:
+                policy["movable"] = True
             branch.new_attempt = functools.partial(Attempt, branch, StepCode(name, kind == StepKind.COMMIT, function, args, results))
             event = await branch.take(kind, name, **policy)
         return self._decode(results, name, self._checked(event), own=True)

@@ -11,7 +11,7 @@ from functools import partial
 from operator import call
 from typing import Any, Literal, TypeVar
 
-from ._attempt import StepCode, branch_of
+from ._attempt import Attempt, StepCode, attempt_of
 from ._branch import Branch
 from ._services import STOP_TIMEOUT
 from ._wire import Duration, Message, Request, build, millis, word
@@ -120,14 +120,15 @@ class Dispatcher:
         self.client, self.link, self._worker = worker._client, link, worker
         self.is_observed = worker._observe is not None
         self.branches: dict[int, Branch] = {}
+        self.abandoned: dict[int, Attempt] = {}
         self.driving: Branch | None = None
         """The branch whose code between steps is running."""
         self.tasks: set[asyncio.Task[None]] = set()
         """The loop alone would not keep the tasks of attempts from the garbage collector."""
 
     def running_now(self) -> int:
-        branch = self.driving or branch_of(asyncio.current_task(self.client._loop))
-        return branch.tag if branch and branch.dispatcher is self else 0
+        code = self.driving or attempt_of(asyncio.current_task(self.client._loop))
+        return code.tag if code and code.dispatcher is self else 0
 
     def lose_link(self, returned: Callable[[], object]) -> None:
         for branch in reversed(list(self.branches.values())):
@@ -145,6 +146,10 @@ class Dispatcher:
             self._begin(tag, content)
         elif branch := self.branches.get(tag):
             self._pass_on(branch, kind, content)
+        elif kind == "read" and tag in self.abandoned:
+            self.abandoned[tag].answer_read(content)
+        elif kind == "evict":
+            self.abandoned.pop(tag, None)
 
     def _pass_on(self, branch: Branch, kind: str, content: Any) -> None:
         if kind in ("outcome", "offer"):
@@ -153,6 +158,8 @@ class Dispatcher:
             branch.attempt = branch.new_attempt(content)
         elif kind == "evict":
             branch.evict()
+        elif kind == "move":
+            branch.move(content)
         elif kind == "read" and branch.attempt:
             branch.attempt.answer_read(content)
         elif kind == "abort" and branch.attempt:
