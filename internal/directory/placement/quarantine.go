@@ -21,6 +21,9 @@ func Refuse(layout *api.Layout, statuses Statuses, wish *api.Refuse) (*api.Quara
 	if err != nil {
 		return nil, err
 	}
+	if p.Slot == api.DirectorySlot { // It could take the order only once it had opened again by itself, and had applied the entry.
+		return nil, api.Errorf(api.Code_CODE_CONFLICT, "the directory cannot refuse an entry of its own: restart its nodes with a build that has the bug fixed")
+	}
 	s := newSurvey(layout, statuses)
 	q, err := s.findQuarantine(p, wish.Index)
 	if err != nil {

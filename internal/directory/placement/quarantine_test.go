@@ -52,6 +52,7 @@ func TestAnItemIsRefusedOnlyIfNobodyCanHaveHeardOfIt(t *testing.T) {
 		"a majority is open":        {func(p *poisoned) { p.open(2) }, "most replicas", false},
 		"they are being reopened":   {func(p *poisoned) { p.layout.Partitions[0].Reopenings++ }, "no replica of partition 1 is quarantined", false},
 		"it is outside any command": {func(p *poisoned) { p.replica(2).Quarantine.Item = &api.EntryItem{Index: 10} }, "nothing to refuse", false},
+		"it is the directory's":     {func(p *poisoned) { p.wish.Partition = 0 }, "cannot refuse an entry of its own", false},
 		"one is silent":             {func(p *poisoned) { p.statuses[3] = &api.NodeStatus{Error: "down"} }, "node 3 does not say", true},
 		"one has rebooted":          {func(p *poisoned) { p.replica(3).EverApplied.AtMost = 10 }, "node 3 has rebooted", true},
 		"one was left behind":       {func(p *poisoned) { p.replica(1).EverApplied.Lives, p.replica(2).EverApplied.Lives = 2, 2 }, "node 3 has an old folder", true},
