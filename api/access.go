@@ -88,6 +88,22 @@ func (c *Command) Permitted(g *Grant) *Error {
 	return nil
 }
 
+// MayUseLeases is false for one who may only read.
+func (g *Grant) MayUseLeases() bool { return g == nil || g.Right >= Right_RIGHT_WRITE }
+
+// HideLeases gives the secret 0, which no lease has, to each job that a step of a history has popped. A replay works all the same.
+func (r *Reply) HideLeases() {
+	for _, event := range r.GetHistory().GetEvents() {
+		for _, effect := range event.Effects {
+			for _, job := range effect.Jobs {
+				if job.Lease != "" {
+					job.Lease = string(AppendLease(nil, 0, job.Id))
+				}
+			}
+		}
+	}
+}
+
 // Allows says why the grant does not give this right in a namespace, if it does not. A nil grant gives all.
 func (g *Grant) Allows(right Right, namespace string) *Error {
 	switch {
@@ -126,6 +142,15 @@ func (c *CreateToken) Check() *Error {
 	k.require(c.Right >= Right_RIGHT_MONITOR && c.Right <= Right_RIGHT_ADMIN, "the right must be monitor, read, write, worker or admin")
 	k.require(c.Right != Right_RIGHT_MONITOR || c.Namespace == AllNamespaces, "the right to monitor is about the cluster, so it needs all namespaces")
 	k.duration("TTL", c.TtlMs)
+	return k.err
+}
+
+// Check says why this can revoke nothing, if it cannot.
+func (r *RevokeToken) Check() *Error {
+	var k checker
+	k.size("name", len(r.Name), MaxTokenNameBytes)
+	k.require(r.Name != "", "give the name of the token or the operator")
+	k.require(MadeTokens_name[int32(r.MadeTokens)] != "", "the tokens that it has made can only be ended or kept")
 	return k.err
 }
 

@@ -81,6 +81,58 @@ func (Right) EnumDescriptor() ([]byte, []int) {
 	return file_api_access_proto_rawDescGZIP(), []int{0}
 }
 
+// MadeTokens says what becomes of the tokens that a revoked token or operator has made.
+type MadeTokens int32
+
+const (
+	MadeTokens_MADE_TOKENS_UNSPECIFIED MadeTokens = 0
+	// As after a theft.
+	MadeTokens_MADE_TOKENS_END MadeTokens = 1
+	// As in a rotation.
+	MadeTokens_MADE_TOKENS_KEEP MadeTokens = 2
+)
+
+// Enum value maps for MadeTokens.
+var (
+	MadeTokens_name = map[int32]string{
+		0: "MADE_TOKENS_UNSPECIFIED",
+		1: "MADE_TOKENS_END",
+		2: "MADE_TOKENS_KEEP",
+	}
+	MadeTokens_value = map[string]int32{
+		"MADE_TOKENS_UNSPECIFIED": 0,
+		"MADE_TOKENS_END":         1,
+		"MADE_TOKENS_KEEP":        2,
+	}
+)
+
+func (x MadeTokens) Enum() *MadeTokens {
+	p := new(MadeTokens)
+	*p = x
+	return p
+}
+
+func (x MadeTokens) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MadeTokens) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_access_proto_enumTypes[1].Descriptor()
+}
+
+func (MadeTokens) Type() protoreflect.EnumType {
+	return &file_api_access_proto_enumTypes[1]
+}
+
+func (x MadeTokens) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MadeTokens.Descriptor instead.
+func (MadeTokens) EnumDescriptor() ([]byte, []int) {
+	return file_api_access_proto_rawDescGZIP(), []int{1}
+}
+
 // Token is what the cluster keeps of a token. The secret is not part of it.
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -98,7 +150,10 @@ type Token struct {
 	// The SHA-256 of the secret. Only between nodes.
 	Hash []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
 	// It comes from a backup or a recovered directory, and may have been revoked since. It is refused until it has been reinstated.
-	Suspended     bool `protobuf:"varint,9,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,9,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Who made it, as "token NAME", "operator NAME" or "node", after those who made that one: the first of all, and the last three.
+	// It is set from format 14 on.
+	Makers        []string `protobuf:"bytes,10,rep,name=makers,proto3" json:"makers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +249,13 @@ func (x *Token) GetSuspended() bool {
 		return x.Suspended
 	}
 	return false
+}
+
+func (x *Token) GetMakers() []string {
+	if x != nil {
+		return x.Makers
+	}
+	return nil
 }
 
 // Grant is the part of a Token that goes along with each of its calls.
@@ -427,8 +489,12 @@ func (x *TokenList) GetTokens() []*Token {
 }
 
 type RevokeToken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The name is that of an operator. No certificate with it is accepted again. This needs format 14.
+	Operator bool `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// It must be given if tokens that are still good may have been made by this one, or by those that it has made.
+	MadeTokens    MadeTokens `protobuf:"varint,3,opt,name=made_tokens,json=madeTokens,proto3,enum=keelson.v1.MadeTokens" json:"made_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +534,20 @@ func (x *RevokeToken) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RevokeToken) GetOperator() bool {
+	if x != nil {
+		return x.Operator
+	}
+	return false
+}
+
+func (x *RevokeToken) GetMadeTokens() MadeTokens {
+	if x != nil {
+		return x.MadeTokens
+	}
+	return MadeTokens_MADE_TOKENS_UNSPECIFIED
 }
 
 type ReinstateTokens struct {
@@ -525,9 +605,12 @@ func (x *ReinstateTokens) GetAll() bool {
 
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Not set for an operator.
+	Token *Token `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The addresses of the nodes that did not confirm it. Each may accept the token until it hears from another node.
-	Unconfirmed   []string `protobuf:"bytes,2,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed []string `protobuf:"bytes,2,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The tokens that it has made, and that this request has ended or kept.
+	Made          []*Token `protobuf:"bytes,3,rep,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +659,13 @@ func (x *Revocation) GetUnconfirmed() []string {
 	return nil
 }
 
+func (x *Revocation) GetMade() []*Token {
+	if x != nil {
+		return x.Made
+	}
+	return nil
+}
+
 // Rights are what a caller may do.
 type Rights struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -583,7 +673,9 @@ type Rights struct {
 	// "*" means all.
 	Namespace string `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// Not set for a caller with a certificate of the cluster's, or on a node that asks for no tokens.
-	Token         *Token `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Token *Token `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// The name in the caller's certificate, if that is an operator's.
+	Operator      string `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,12 +731,19 @@ func (x *Rights) GetToken() *Token {
 	return nil
 }
 
+func (x *Rights) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
 var File_api_access_proto protoreflect.FileDescriptor
 
 const file_api_access_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/access.proto\x12\n" +
-	"keelson.v1\"\x90\x02\n" +
+	"keelson.v1\"\xa8\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -654,7 +753,9 @@ const file_api_access_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rrevoked_at_ms\x18\a \x01(\x03R\vrevokedAtMs\x12\x12\n" +
 	"\x04hash\x18\b \x01(\fR\x04hash\x12\x1c\n" +
-	"\tsuspended\x18\t \x01(\bR\tsuspended\"d\n" +
+	"\tsuspended\x18\t \x01(\bR\tsuspended\x12\x16\n" +
+	"\x06makers\x18\n" +
+	" \x03(\tR\x06makers\"d\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12'\n" +
 	"\x05right\x18\x02 \x01(\x0e2\x11.keelson.v1.RightR\x05right\x12\x1c\n" +
@@ -668,20 +769,25 @@ const file_api_access_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x11.keelson.v1.TokenR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\"6\n" +
 	"\tTokenList\x12)\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x11.keelson.v1.TokenR\x06tokens\"!\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x11.keelson.v1.TokenR\x06tokens\"v\n" +
 	"\vRevokeToken\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\bR\boperator\x127\n" +
+	"\vmade_tokens\x18\x03 \x01(\x0e2\x16.keelson.v1.MadeTokensR\n" +
+	"madeTokens\"9\n" +
 	"\x0fReinstateTokens\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"W\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\"~\n" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.keelson.v1.TokenR\x05token\x12 \n" +
-	"\vunconfirmed\x18\x02 \x03(\tR\vunconfirmed\"x\n" +
+	"\vunconfirmed\x18\x02 \x03(\tR\vunconfirmed\x12%\n" +
+	"\x04made\x18\x03 \x03(\v2\x11.keelson.v1.TokenR\x04made\"\x94\x01\n" +
 	"\x06Rights\x12'\n" +
 	"\x05right\x18\x01 \x01(\x0e2\x11.keelson.v1.RightR\x05right\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12'\n" +
-	"\x05token\x18\x03 \x01(\v2\x11.keelson.v1.TokenR\x05token*u\n" +
+	"\x05token\x18\x03 \x01(\v2\x11.keelson.v1.TokenR\x05token\x12\x1a\n" +
+	"\boperator\x18\x04 \x01(\tR\boperator*u\n" +
 	"\x05Right\x12\x15\n" +
 	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRIGHT_MONITOR\x10\x01\x12\x0e\n" +
@@ -689,7 +795,12 @@ const file_api_access_proto_rawDesc = "" +
 	"RIGHT_READ\x10\x02\x12\x0f\n" +
 	"\vRIGHT_WRITE\x10\x03\x12\x10\n" +
 	"\fRIGHT_WORKER\x10\x04\x12\x0f\n" +
-	"\vRIGHT_ADMIN\x10\x05B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\vRIGHT_ADMIN\x10\x05*T\n" +
+	"\n" +
+	"MadeTokens\x12\x1b\n" +
+	"\x17MADE_TOKENS_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fMADE_TOKENS_END\x10\x01\x12\x14\n" +
+	"\x10MADE_TOKENS_KEEP\x10\x02B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_access_proto_rawDescOnce sync.Once
@@ -703,34 +814,37 @@ func file_api_access_proto_rawDescGZIP() []byte {
 	return file_api_access_proto_rawDescData
 }
 
-var file_api_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_access_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_access_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_access_proto_goTypes = []any{
 	(Right)(0),              // 0: keelson.v1.Right
-	(*Token)(nil),           // 1: keelson.v1.Token
-	(*Grant)(nil),           // 2: keelson.v1.Grant
-	(*CreateToken)(nil),     // 3: keelson.v1.CreateToken
-	(*NewToken)(nil),        // 4: keelson.v1.NewToken
-	(*TokenList)(nil),       // 5: keelson.v1.TokenList
-	(*RevokeToken)(nil),     // 6: keelson.v1.RevokeToken
-	(*ReinstateTokens)(nil), // 7: keelson.v1.ReinstateTokens
-	(*Revocation)(nil),      // 8: keelson.v1.Revocation
-	(*Rights)(nil),          // 9: keelson.v1.Rights
+	(MadeTokens)(0),         // 1: keelson.v1.MadeTokens
+	(*Token)(nil),           // 2: keelson.v1.Token
+	(*Grant)(nil),           // 3: keelson.v1.Grant
+	(*CreateToken)(nil),     // 4: keelson.v1.CreateToken
+	(*NewToken)(nil),        // 5: keelson.v1.NewToken
+	(*TokenList)(nil),       // 6: keelson.v1.TokenList
+	(*RevokeToken)(nil),     // 7: keelson.v1.RevokeToken
+	(*ReinstateTokens)(nil), // 8: keelson.v1.ReinstateTokens
+	(*Revocation)(nil),      // 9: keelson.v1.Revocation
+	(*Rights)(nil),          // 10: keelson.v1.Rights
 }
 var file_api_access_proto_depIdxs = []int32{
-	0, // 0: keelson.v1.Token.right:type_name -> keelson.v1.Right
-	0, // 1: keelson.v1.Grant.right:type_name -> keelson.v1.Right
-	0, // 2: keelson.v1.CreateToken.right:type_name -> keelson.v1.Right
-	1, // 3: keelson.v1.NewToken.token:type_name -> keelson.v1.Token
-	1, // 4: keelson.v1.TokenList.tokens:type_name -> keelson.v1.Token
-	1, // 5: keelson.v1.Revocation.token:type_name -> keelson.v1.Token
-	0, // 6: keelson.v1.Rights.right:type_name -> keelson.v1.Right
-	1, // 7: keelson.v1.Rights.token:type_name -> keelson.v1.Token
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: keelson.v1.Token.right:type_name -> keelson.v1.Right
+	0,  // 1: keelson.v1.Grant.right:type_name -> keelson.v1.Right
+	0,  // 2: keelson.v1.CreateToken.right:type_name -> keelson.v1.Right
+	2,  // 3: keelson.v1.NewToken.token:type_name -> keelson.v1.Token
+	2,  // 4: keelson.v1.TokenList.tokens:type_name -> keelson.v1.Token
+	1,  // 5: keelson.v1.RevokeToken.made_tokens:type_name -> keelson.v1.MadeTokens
+	2,  // 6: keelson.v1.Revocation.token:type_name -> keelson.v1.Token
+	2,  // 7: keelson.v1.Revocation.made:type_name -> keelson.v1.Token
+	0,  // 8: keelson.v1.Rights.right:type_name -> keelson.v1.Right
+	2,  // 9: keelson.v1.Rights.token:type_name -> keelson.v1.Token
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_access_proto_init() }
@@ -743,7 +857,7 @@ func file_api_access_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_access_proto_rawDesc), len(file_api_access_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

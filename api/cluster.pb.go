@@ -92,7 +92,7 @@ type Layout struct {
 	Configured uint64 `protobuf:"varint,8,opt,name=configured,proto3" json:"configured,omitempty"`
 	// Oldest first. Only between nodes.
 	Tokens []*Token `protobuf:"bytes,15,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	// The version in which a token was last revoked, or 0. The gateway of a node with an older layout is granted no link.
+	// The version in which a token or an operator was last revoked, or 0. The gateway of a node with an older layout is granted no link.
 	Revoked uint64 `protobuf:"varint,16,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The version in which groups were last recovered, or 0. A node with an older layout may be one that was given up.
 	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
@@ -119,9 +119,11 @@ type Layout struct {
 	// When the format was last raised, or 0. It is set from format 13 on.
 	RaisedMs int64 `protobuf:"varint,130,opt,name=raised_ms,json=raisedMs,proto3" json:"raised_ms,omitempty"`
 	// The version leaps to the time in milliseconds plus this, which rises with each restore and each recovery of the directory.
-	VersionLead   uint64 `protobuf:"varint,145,opt,name=version_lead,json=versionLead,proto3" json:"version_lead,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VersionLead uint64 `protobuf:"varint,145,opt,name=version_lead,json=versionLead,proto3" json:"version_lead,omitempty"`
+	// The names of the operators whose certificates give no rights, oldest first, and at most 1,024. It is set from format 14 on. Only between nodes.
+	RevokedOperators []string `protobuf:"bytes,170,rep,name=revoked_operators,json=revokedOperators,proto3" json:"revoked_operators,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Layout) Reset() {
@@ -313,6 +315,13 @@ func (x *Layout) GetVersionLead() uint64 {
 		return x.VersionLead
 	}
 	return 0
+}
+
+func (x *Layout) GetRevokedOperators() []string {
+	if x != nil {
+		return x.RevokedOperators
+	}
+	return nil
 }
 
 // Ancestor names an earlier layout.
@@ -2925,7 +2934,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xce\x06\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xfc\x06\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2956,7 +2965,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\fformer_addrs\x18a \x03(\tR\vformerAddrs\x12L\n" +
 	"\x12lowered_retentions\x18x \x03(\v2\x1d.keelson.v1.LoweredRetentionsR\x11loweredRetentions\x12\x1c\n" +
 	"\traised_ms\x18\x82\x01 \x01(\x03R\braisedMs\x12\"\n" +
-	"\fversion_lead\x18\x91\x01 \x01(\x04R\vversionLead\"@\n" +
+	"\fversion_lead\x18\x91\x01 \x01(\x04R\vversionLead\x12,\n" +
+	"\x11revoked_operators\x18\xaa\x01 \x03(\tR\x10revokedOperators\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +

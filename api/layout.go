@@ -83,9 +83,9 @@ func (l *Layout) PartitionsOn(node uint32) []*Partition {
 
 // Public is the layout without what only nodes may see, or have a use for.
 func (l *Layout) Public() *Layout {
-	if len(l.GetTokens())+len(l.GetAncestors())+len(l.GetChanges()) > 0 {
+	if len(l.GetTokens())+len(l.GetAncestors())+len(l.GetChanges())+len(l.GetRevokedOperators()) > 0 {
 		l = proto.CloneOf(l)
-		l.Tokens, l.Ancestors, l.Changes, l.FormerAddrs = nil, nil, nil, nil
+		l.Tokens, l.Ancestors, l.Changes, l.FormerAddrs, l.RevokedOperators = nil, nil, nil, nil, nil
 	}
 	return l
 }

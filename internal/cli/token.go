@@ -61,8 +61,12 @@ func (g *globals) tokenList() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printList(s, listOf(list.Tokens), 0, []any{"NAME", "RIGHT", "NAMESPACE", "CREATED", "STATE"}, func(t *api.Token) []any {
-				return []any{printable([]byte(t.Name)), t.Right.Name(), printable([]byte(t.Namespace)), stamp(t.CreatedAtMs), tokenState(t)}
+			return printList(s, listOf(list.Tokens), 0, []any{"NAME", "RIGHT", "NAMESPACE", "CREATED", "STATE", "MADE BY"}, func(t *api.Token) []any {
+				maker := "unknown"
+				if len(t.Makers) > 0 {
+					maker = printable([]byte(t.Makers[len(t.Makers)-1]))
+				}
+				return []any{printable([]byte(t.Name)), t.Right.Name(), printable([]byte(t.Namespace)), stamp(t.CreatedAtMs), tokenState(t), maker}
 			})
 		})
 }
@@ -82,25 +86,50 @@ func tokenState(t *api.Token) string {
 }
 
 func (g *globals) tokenRevoke() *cobra.Command {
-	cmd := g.bareVerb("revoke NAME", cobra.ExactArgs(1), "End a token, and all of its connections", "  keelson token revoke bookings",
+	var operator bool
+	var made string
+	cmd := g.bareVerb("revoke NAME", cobra.ExactArgs(1), "End a token or an operator's certificate, and all of its connections",
+		"  keelson token revoke bookings\n  keelson token revoke ada --operator --made-tokens end",
 		func(s *session, args []string) error {
-			revocation, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.Revoke, &api.RevokeToken{Name: args[0]})
+			choice, known := map[string]api.MadeTokens{
+				"": api.MadeTokens_MADE_TOKENS_UNSPECIFIED, "end": api.MadeTokens_MADE_TOKENS_END, "keep": api.MadeTokens_MADE_TOKENS_KEEP,
+			}[made]
+			if !known {
+				return errors.New("--made-tokens must be end or keep")
+			}
+			wish := &api.RevokeToken{Name: args[0], Operator: operator, MadeTokens: choice}
+			revocation, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.Revoke, wish)
 			if err != nil {
 				return err
+			}
+			if !s.json {
+				tellOfRevocation(s, wish, revocation)
 			}
 			silent := revocation.Unconfirmed
 			if len(silent) == 0 {
 				return s.print(revocation, "revoked, and every node has confirmed it")
 			}
 			unconfirmed := api.Errorf(api.Code_CODE_UNAVAILABLE,
-				"revoked, but %s did not confirm it, and may accept the token until in touch with another node: %s. Repeat this to ask again",
-				counted(len(silent), "node"), strings.Join(silent, ", "))
+				"revoked, but %s did not confirm it, and may accept the %s until in touch with another node: %s. Repeat this to ask again",
+				counted(len(silent), "node"), choose(operator, "certificate", "token"), strings.Join(silent, ", "))
 			unconfirmed.OutcomeUnknown = true
 			return errors.Join(s.print(revocation, ""), unconfirmed)
 		})
-	cmd.Long = `End a token, and all of its connections, streams and waiting requests.
-The exit code is 0 once every node has confirmed that. It is 3 if some have not, and the command can then be repeated.`
+	cmd.Long = `End a token or an operator's certificate, and all of its connections, streams and waiting requests.
+If it has made tokens that are still good, this lists them, and revokes nothing until you choose what becomes of them.
+The exit code is 0 once every node has confirmed it. It is 3 if some have not, and the command can then be repeated.`
+	cmd.Flags().BoolVar(&operator, "operator", false, "end every operator's certificate with this name, for good")
+	cmd.Flags().StringVar(&made, "made-tokens", "", "end, as after a theft, or keep, as in a rotation")
 	return cmd
+}
+
+func tellOfRevocation(s *session, wish *api.RevokeToken, revocation *api.Revocation) {
+	if wish.Operator {
+		s.cmd.PrintErrf("The cluster has no list of certificates, so check that %q is the name that `keelson certs` was given.\n", wish.Name)
+	}
+	for _, t := range revocation.Made {
+		s.cmd.PrintErrf("The token %q is %s.\n", t.Name, choose(t.RevokedAtMs != 0, "revoked with it", "kept"))
+	}
 }
 
 func (g *globals) tokenReinstate() *cobra.Command {
@@ -130,6 +159,8 @@ func (g *globals) tokenWhoAmI() *cobra.Command {
 			by := "without a token"
 			if t := rights.Token; t != nil {
 				by = fmt.Sprintf("by the token %q, which is %s", t.Name, tokenState(t))
+			} else if rights.Operator != "" {
+				by += fmt.Sprintf(", as the operator %q", rights.Operator)
 			}
 			return s.print(rights, "%s, %s", rights.Right.On(rights.Namespace), by)
 		})

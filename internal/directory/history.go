@@ -75,7 +75,7 @@ func salvage(recovered, logged *api.Layout) *api.Layout {
 	next := proto.CloneOf(recovered)
 	next.Settings, next.Tokens, next.Changes = logged.Settings, proto.CloneOf(logged).Tokens, logged.Changes
 	placement.SuspendTokens(next)
-	next.LoweredRetentions = logged.LoweredRetentions
+	next.LoweredRetentions, next.RevokedOperators = logged.LoweredRetentions, logged.RevokedOperators
 	if logged.Revoked > recovered.Revoked {
 		next.Revoked = recovered.Version + 1
 	}

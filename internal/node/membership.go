@@ -93,6 +93,7 @@ func (n *Node) revokeKeys(layout *api.Layout) {
 	if certs := n.cfg.Certs; certs != nil {
 		certs.SetRevoked(layout.RevokedKeys)
 		n.peerKeys.EndRevoked(certs.IsRevoked)
+		n.operators.SetRevoked(layout.RevokedOperators)
 	}
 }
 

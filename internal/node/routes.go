@@ -76,7 +76,10 @@ func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
 		}
 		return caller, refusal
 	case secret == "" && role == trust.Operator:
-		return n.operators.Until(trust.ExpiryOf(r))
+		if m != nil {
+			m.Keyring.CatchUpOnce(r.Context())
+		}
+		return n.operators.Holder(trust.NameOf(r), trust.ExpiryOf(r))
 	case secret == "":
 		return access.Caller{}, errNoToken
 	case m == nil:

@@ -878,3 +878,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [an-old-node-vouches-before-applying](an-old-node-vouches-before-applying.md) | In a rolling upgrade, a vouch could check the clocks against an unapplied counter. |
 | [a-snapshots-test-depended-on-real-time](a-snapshots-test-depended-on-real-time.md) | The test of a large snapshot failed its premise now and then. |
 | [TT2](TT2-a-wave-trickles-to-a-distant-worker.md) | A wave of large runs trickles to a distant worker. |
+| [KN45, KN46](KN45-KN46-stolen-credentials.md) | A stolen operator's certificate, and a stolen token's own tokens, could not be ended. |
+| [KN48](KN48-a-reader-saw-a-leases-secret.md) | A token that may only read saw the secret of a job's lease. |

@@ -90,7 +90,7 @@ func (r *Request) takeQuery(d *flat.Decoder, call *api.Call) *api.Error {
 	if query.WaitMs > 0 {
 		query = apart(new(api.Query), data)
 	}
-	r.query, r.waitingWeight = query, waitingWeight(len(data), needs.Fields)
+	r.query, r.waitingWeight, r.hidesLeases = query, waitingWeight(len(data), needs.Fields), !call.Grant.MayUseLeases()
 	return nil
 }
 

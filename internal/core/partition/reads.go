@@ -233,6 +233,9 @@ func (p *Partition) answerOrPark(r *Request, o *outcome, now time.Duration) {
 		if run := o.reply.GetRun(); run != nil && p.leader != nil {
 			p.leader.describeRoom(r.query.Namespace, run)
 		}
+		if r.hidesLeases {
+			o.reply.HideLeases()
+		}
 		o.encoded = api.Encode(o.reply)
 	}
 	p.out.add(r, &api.Answer{Reply: o.encoded, Index: p.ShownIndex()})

@@ -30,6 +30,8 @@ type Request struct {
 	cutOrder *api.CutOrder
 	refusal  *api.Error
 
+	// hidesLeases is for the query of one who may only read.
+	hidesLeases bool
 	// busy is for a read that takes no turn yet, and only asks whether it would need one; and for a count behind which others wait.
 	busy bool
 	// told is set for a count whose turn has come.

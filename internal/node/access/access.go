@@ -55,11 +55,13 @@ const (
 type Caller struct {
 	// Token is nil for a caller with a certificate of the cluster's, who may do all that a token can.
 	Token *api.Token
+	// Operator is the name in the caller's certificate, if that is an operator's.
+	Operator string
 	// Peer is a node of the cluster. On a node that asks for no credentials, everyone is.
 	Peer bool
 	// Removed is set for a Peer whose key is revoked, on the one route by which it learns of its removal.
 	Removed bool
-	// Standing ends when the token or the node's key is revoked, or the token or an operator's certificate expires, with an *api.Error as its cause.
+	// Standing ends when the caller's token, name or key is revoked, or the token or an operator's certificate expires, with an *api.Error as its cause.
 	Standing context.Context
 }
 

@@ -61,7 +61,7 @@ func (c cluster) token(name string, right api.Right) trust.Client {
 // revoke gives the nodes that did not confirm.
 func (c cluster) revoke(name string) []string {
 	c.t.Helper()
-	revocation, err := apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Revoke(c.ctx, &api.RevokeToken{Name: name})
+	revocation, err := apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Revoke(c.ctx, &api.RevokeToken{Name: name, MadeTokens: api.MadeTokens_MADE_TOKENS_END})
 	c.must(err)
 	return revocation.Unconfirmed
 }

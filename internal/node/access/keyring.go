@@ -80,7 +80,7 @@ func (k *Keyring) Identify(ctx context.Context, secret string) (Caller, *api.Err
 			return Caller{}, errUnheard
 		}
 	} else {
-		k.firstUse.Do(func() { k.catchUp(ctx) })
+		k.CatchUpOnce(ctx)
 	}
 	caller, refusal := k.admit(id, hash(secret))
 	if refusal != errSuspended {
@@ -92,6 +92,9 @@ func (k *Keyring) Identify(ctx context.Context, secret string) (Caller, *api.Err
 	}
 	return caller, refusal
 }
+
+// CatchUpOnce comes before a credential is judged by the layout that the node had on its disk.
+func (k *Keyring) CatchUpOnce(ctx context.Context) { k.firstUse.Do(func() { k.catchUp(ctx) }) }
 
 func (k *Keyring) hasHeardOf(id uint64) bool {
 	k.mu.Lock()

@@ -70,6 +70,16 @@ func putByGRPC(c cluster, holder trust.Client, addr string, put *api.Put) (await
 }
 
 func putByThinLink(c cluster, holder trust.Client, addr string, put *api.Put) (await func()) {
+	session := make([]byte, api.SessionBytes)
+	copy(session, put.Value)
+	answer := c.sendByThinLink(holder, addr, &api.ThinRequest{
+		Id:   &api.RequestId{Session: session, Number: 1, FirstSentMs: time.Now().UnixMilli()},
+		Kind: &api.ThinRequest_Command{Command: &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}}},
+	})
+	return func() { answer() }
+}
+
+func (c cluster) sendByThinLink(holder trust.Client, addr string, wish *api.ThinRequest) (await func() *api.Reply) {
 	request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, trust.URL(addr)+thin.Path, nil)
 	c.must(err)
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {transport.Protocol}}
@@ -78,20 +88,18 @@ func putByThinLink(c cluster, holder trust.Client, addr string, put *api.Put) (a
 	c.t.Cleanup(func() { response.Body.Close() })
 	c.want("the link's status", response.StatusCode, http.StatusSwitchingProtocols)
 	link := response.Body.(io.ReadWriter)
-	session := make([]byte, api.SessionBytes)
-	copy(session, put.Value)
-	frame := api.Encode(&api.ThinRequest{
-		Tag: 1, TimeoutMs: 30_000, Id: &api.RequestId{Session: session, Number: 1, FirstSentMs: time.Now().UnixMilli()},
-		Kind: &api.ThinRequest_Command{Command: &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}}},
-	})
+	wish.Tag, wish.TimeoutMs = 1, 30_000
+	frame := api.Encode(wish)
 	c.must(errorOf(link.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...))))
-	return func() {
+	return func() *api.Reply {
 		var size uint32
-		for answer := new(api.ThinResponse); answer.Tag != 1 && binary.Read(link, binary.BigEndian, &size) == nil; {
+		answer := new(api.ThinResponse)
+		for answer.Tag != 1 && binary.Read(link, binary.BigEndian, &size) == nil {
 			frame := make([]byte, size)
 			if _, err := io.ReadFull(link, frame); err == nil {
 				c.must(answer.UnmarshalVT(frame))
 			}
 		}
+		return answer.Reply
 	}
 }

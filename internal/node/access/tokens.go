@@ -31,7 +31,7 @@ func idOf(secret string) (id uint64, ok bool) {
 }
 
 // Create adds a token to a layout that is about to become the next version.
-func Create(layout *api.Layout, wish *api.CreateToken, now time.Time) (*api.NewToken, *api.Error) {
+func Create(layout *api.Layout, wish *api.CreateToken, maker Caller, now time.Time) (*api.NewToken, *api.Error) {
 	if refusal := wish.Check(); refusal != nil {
 		return nil, refusal
 	}
@@ -53,23 +53,13 @@ func Create(layout *api.Layout, wish *api.CreateToken, now time.Time) (*api.NewT
 	if wish.TtlMs > 0 {
 		token.ExpiresAtMs = token.CreatedAtMs + wish.TtlMs
 	}
+	if layout.Format >= 14 {
+		token.Makers = maker.lineage()
+	}
 	secret := fmt.Sprintf("%s%d_%s", secretPrefix, token.Id, rand.Text())
 	token.Hash = hash(secret)
 	layout.Tokens = append(layout.Tokens, token)
 	return &api.NewToken{Token: Public(token), Secret: secret}, nil
-}
-
-// Revoke marks a token in a layout that is about to become the next version, unless it is marked already.
-func Revoke(layout *api.Layout, name string, now time.Time) (*api.Token, *api.Error) {
-	i := named(layout, name)
-	if i < 0 {
-		return nil, errNoSuchName
-	}
-	token := layout.Tokens[i]
-	if token.RevokedAtMs == 0 {
-		token.RevokedAtMs, layout.Revoked = now.UnixMilli(), layout.Version+1
-	}
-	return Public(token), nil
 }
 
 // Reinstate ends the suspension of tokens in a layout that is about to become the next version. A revoked one stays revoked.
@@ -105,8 +95,11 @@ func named(layout *api.Layout, name string) int {
 	return slices.IndexFunc(layout.Tokens, func(t *api.Token) bool { return t.Name == name })
 }
 
-// EndedIn says why the caller's token is no longer good in a layout, if it is not. A layout from before the token knows nothing against it.
+// EndedIn says why the caller's token or certificate is no longer good in a layout, if it is not. A layout from before the token knows nothing against it.
 func (c Caller) EndedIn(layout *api.Layout, now time.Time) *api.Error {
+	if slices.Contains(layout.RevokedOperators, c.Operator) {
+		return errOperatorRevoked
+	}
 	if c.Token == nil || c.Token.Id > layout.Version {
 		return nil
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 func create(layout *api.Layout, name string) (*api.NewToken, api.Code) {
-	created, refusal := Create(layout, &api.CreateToken{Name: name, Right: api.Right_RIGHT_READ, Namespace: "ns"}, time.Now())
+	created, refusal := Create(layout, &api.CreateToken{Name: name, Right: api.Right_RIGHT_READ, Namespace: "ns"}, Caller{}, time.Now())
 	layout.Version++
 	return created, refusal.GetCode()
 }
@@ -43,7 +43,7 @@ func TestOnlyATokenThatIsOverMakesRoom(t *testing.T) {
 		{"", "new", 0},
 		{"", "newer", api.Code_CODE_TOO_LARGE},
 	} {
-		_, _ = Revoke(layout, step.revoke, time.Now()) // "" is not found
+		_, _ = Revoke(layout, &api.RevokeToken{Name: step.revoke}, time.Now()) // "" is refused
 		if _, code := create(layout, step.create); code != step.want || len(layout.Tokens) != api.MaxTokens {
 			t.Fatalf("%+v: %v, and %d tokens", step, code, len(layout.Tokens))
 		}
@@ -74,7 +74,7 @@ func TestANodeAsksTheDirectoryBeforeItTrustsTheTokensOnItsDisk(t *testing.T) {
 	created, _ := create(saved, "app")
 	saved.Version++
 	newest := proto.CloneOf(saved)
-	_, _ = Revoke(newest, "app", time.Now())
+	_, _ = Revoke(newest, &api.RevokeToken{Name: "app"}, time.Now())
 	var keyring *Keyring
 	keyring = NewKeyring(saved, func(context.Context) (*api.Layout, error) { keyring.SetLayout(newest); return newest, nil })
 	if _, refusal := keyring.Identify(t.Context(), created.Secret); refusal != errRevoked {

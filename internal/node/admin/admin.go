@@ -96,7 +96,7 @@ func (n *Node) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*
 	return layout, err
 }
 
-// entitled refuses an edit of a layout in which the caller's token has ended. This node may have let the request in before it had heard of that.
+// entitled refuses an edit of a layout in which the caller's token or certificate has ended. This node may have let the request in before it had heard of that.
 func entitled(ctx context.Context, edit func(*api.Layout) *api.Error) func(*api.Layout) *api.Error {
 	caller := access.CallerOf(ctx)
 	return func(layout *api.Layout) *api.Error {

@@ -37,9 +37,10 @@ var hideTokens = connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) conne
 type tokenService struct{ *Node }
 
 func (tokenService) WhoAmI(ctx context.Context, _ *api.Empty) (*api.Rights, error) {
-	token := access.CallerOf(ctx).Token
+	caller := access.CallerOf(ctx)
+	token := caller.Token
 	if token == nil {
-		return &api.Rights{Right: api.Right_RIGHT_ADMIN, Namespace: api.AllNamespaces}, nil
+		return &api.Rights{Right: api.Right_RIGHT_ADMIN, Namespace: api.AllNamespaces, Operator: caller.Operator}, nil
 	}
 	return &api.Rights{Right: token.Right, Namespace: token.Namespace, Token: access.Public(token)}, nil
 }
@@ -55,7 +56,7 @@ func (s tokenService) Create(ctx context.Context, wish *api.CreateToken) (create
 			now = own
 		}
 		return m.ChangeLayout(ctx, entitled(ctx, once(ctx, func(layout *api.Layout) (refusal *api.Error) {
-			created, refusal = access.Create(layout, wish, now)
+			created, refusal = access.Create(layout, wish, access.CallerOf(ctx), now)
 			return refusal
 		})))
 	})
@@ -88,15 +89,16 @@ func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.R
 		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
-	var revoked *api.Token
+	var revocation *api.Revocation
 	layout, err := s.changeOnce(ctx, func(layout *api.Layout) (refusal *api.Error) {
-		revoked, refusal = access.Revoke(layout, wish.Name, time.Now())
+		revocation, refusal = access.Revoke(layout, wish, time.Now())
 		return refusal
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &api.Revocation{Token: revoked, Unconfirmed: s.enforce(ctx, layout)}, nil
+	revocation.Unconfirmed = s.enforce(ctx, layout)
+	return revocation, nil
 }
 
 // enforce tells every node of a revocation, and lists those that did not confirm it.

@@ -187,7 +187,8 @@ func (m *Member) saveIfNewer() {
 func (m *Member) urgentPart(layout *api.Layout) *api.Layout {
 	return &api.Layout{
 		Partitions: layout.PartitionsOn(m.ID), Settings: layout.Settings, Tokens: layout.Tokens, RevokedKeys: layout.RevokedKeys,
-		LastNode: uint32(layout.Removals()), // This stands for the nodes that are gone, and does not change when one joins.
+		RevokedOperators: layout.RevokedOperators,
+		LastNode:         uint32(layout.Removals()), // This stands for the nodes that are gone, and does not change when one joins.
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/node/access"
 )
 
 type workflows struct{}
@@ -53,6 +54,9 @@ func (workflows) Await(ctx context.Context, r *api.AwaitRequest) (*api.RunInfo, 
 
 func (workflows) History(ctx context.Context, history *api.History) (*api.HistoryResult, error) {
 	reply, err := ask(ctx, &api.Query{Kind: &api.Query_History{History: history}})
+	if !access.CallerOf(ctx).Grant().MayUseLeases() {
+		reply.HideLeases()
+	}
 	return reply.GetHistory(), err
 }
 

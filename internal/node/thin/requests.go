@@ -102,7 +102,9 @@ func (l *link) perform(ctx context.Context, r *api.ThinRequest, out *api.ThinRes
 	case *api.ThinRequest_Transaction:
 		out.Reply, err = l.transact(l.onBehalf(ctx, r), r, kind.Transaction)
 	case *api.ThinRequest_Query:
-		out.Reply, err = l.ask(ctx, r, kind.Query)
+		if out.Reply, err = l.ask(ctx, r, kind.Query); !l.Grant.MayUseLeases() {
+			out.Reply.HideLeases()
+		}
 	case *api.ThinRequest_Watch:
 		var watch *driver.Watch
 		if watch, err = d.Watch(ctx, l.Namespace, kind.Watch.Key, kind.Watch.Prefix, kind.Watch.Cursor); err == nil && kind.Watch.Cursor == "" {

@@ -7,6 +7,9 @@ import (
 	"net/http"
 	"slices"
 	"time"
+	"unicode/utf8"
+
+	"keelson.dev/keelson/api"
 )
 
 // Role is what a certificate makes its holder. It is written in the subject, as its one organizational unit.
@@ -33,6 +36,15 @@ func RoleOf(r *http.Request) Role {
 func KeyOf(cert *x509.Certificate) string {
 	sum := sha256.Sum256(cert.RawSubjectPublicKeyInfo)
 	return hex.EncodeToString(sum[:16])
+}
+
+// NameOf is the common name of a sender who is no Stranger, or its KeyOf if that name is missing or longer than X.509 allows.
+func NameOf(r *http.Request) string {
+	cert := r.TLS.VerifiedChains[0][0]
+	if name := cert.Subject.CommonName; name != "" && len(name) <= api.MaxTokenNameBytes && utf8.ValidString(name) {
+		return name
+	}
+	return KeyOf(cert)
 }
 
 // ExpiryOf is when the certificate of a sender who is no Stranger ceases to be good.

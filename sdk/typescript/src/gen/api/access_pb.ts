@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/access.proto.
  */
 export const file_api_access: GenFile = /*@__PURE__*/
-  fileDesc("ChBhcGkvYWNjZXNzLnByb3RvEgprZWVsc29uLnYxIrwBCgVUb2tlbhIKCgJpZBgBIAEoBBIMCgRuYW1lGAIgASgJEiAKBXJpZ2h0GAMgASgOMhEua2VlbHNvbi52MS5SaWdodBIRCgluYW1lc3BhY2UYBCABKAkSFQoNY3JlYXRlZF9hdF9tcxgFIAEoAxIVCg1leHBpcmVzX2F0X21zGAYgASgDEhUKDXJldm9rZWRfYXRfbXMYByABKAMSDAoEaGFzaBgIIAEoDBIRCglzdXNwZW5kZWQYCSABKAgiSwoFR3JhbnQSDQoFdG9rZW4YASABKAQSIAoFcmlnaHQYAiABKA4yES5rZWVsc29uLnYxLlJpZ2h0EhEKCW5hbWVzcGFjZRgDIAEoCSJgCgtDcmVhdGVUb2tlbhIMCgRuYW1lGAEgASgJEiAKBXJpZ2h0GAIgASgOMhEua2VlbHNvbi52MS5SaWdodBIRCgluYW1lc3BhY2UYAyABKAkSDgoGdHRsX21zGAQgASgDIjwKCE5ld1Rva2VuEiAKBXRva2VuGAEgASgLMhEua2VlbHNvbi52MS5Ub2tlbhIOCgZzZWNyZXQYAiABKAkiLgoJVG9rZW5MaXN0EiEKBnRva2VucxgBIAMoCzIRLmtlZWxzb24udjEuVG9rZW4iGwoLUmV2b2tlVG9rZW4SDAoEbmFtZRgBIAEoCSItCg9SZWluc3RhdGVUb2tlbnMSDQoFbmFtZXMYASADKAkSCwoDYWxsGAIgASgIIkMKClJldm9jYXRpb24SIAoFdG9rZW4YASABKAsyES5rZWVsc29uLnYxLlRva2VuEhMKC3VuY29uZmlybWVkGAIgAygJIl8KBlJpZ2h0cxIgCgVyaWdodBgBIAEoDjIRLmtlZWxzb24udjEuUmlnaHQSEQoJbmFtZXNwYWNlGAIgASgJEiAKBXRva2VuGAMgASgLMhEua2VlbHNvbi52MS5Ub2tlbip1CgVSaWdodBIVChFSSUdIVF9VTlNQRUNJRklFRBAAEhEKDVJJR0hUX01PTklUT1IQARIOCgpSSUdIVF9SRUFEEAISDwoLUklHSFRfV1JJVEUQAxIQCgxSSUdIVF9XT1JLRVIQBBIPCgtSSUdIVF9BRE1JThAFQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
+  fileDesc("ChBhcGkvYWNjZXNzLnByb3RvEgprZWVsc29uLnYxIswBCgVUb2tlbhIKCgJpZBgBIAEoBBIMCgRuYW1lGAIgASgJEiAKBXJpZ2h0GAMgASgOMhEua2VlbHNvbi52MS5SaWdodBIRCgluYW1lc3BhY2UYBCABKAkSFQoNY3JlYXRlZF9hdF9tcxgFIAEoAxIVCg1leHBpcmVzX2F0X21zGAYgASgDEhUKDXJldm9rZWRfYXRfbXMYByABKAMSDAoEaGFzaBgIIAEoDBIRCglzdXNwZW5kZWQYCSABKAgSDgoGbWFrZXJzGAogAygJIksKBUdyYW50Eg0KBXRva2VuGAEgASgEEiAKBXJpZ2h0GAIgASgOMhEua2VlbHNvbi52MS5SaWdodBIRCgluYW1lc3BhY2UYAyABKAkiYAoLQ3JlYXRlVG9rZW4SDAoEbmFtZRgBIAEoCRIgCgVyaWdodBgCIAEoDjIRLmtlZWxzb24udjEuUmlnaHQSEQoJbmFtZXNwYWNlGAMgASgJEg4KBnR0bF9tcxgEIAEoAyI8CghOZXdUb2tlbhIgCgV0b2tlbhgBIAEoCzIRLmtlZWxzb24udjEuVG9rZW4SDgoGc2VjcmV0GAIgASgJIi4KCVRva2VuTGlzdBIhCgZ0b2tlbnMYASADKAsyES5rZWVsc29uLnYxLlRva2VuIloKC1Jldm9rZVRva2VuEgwKBG5hbWUYASABKAkSEAoIb3BlcmF0b3IYAiABKAgSKwoLbWFkZV90b2tlbnMYAyABKA4yFi5rZWVsc29uLnYxLk1hZGVUb2tlbnMiLQoPUmVpbnN0YXRlVG9rZW5zEg0KBW5hbWVzGAEgAygJEgsKA2FsbBgCIAEoCCJkCgpSZXZvY2F0aW9uEiAKBXRva2VuGAEgASgLMhEua2VlbHNvbi52MS5Ub2tlbhITCgt1bmNvbmZpcm1lZBgCIAMoCRIfCgRtYWRlGAMgAygLMhEua2VlbHNvbi52MS5Ub2tlbiJxCgZSaWdodHMSIAoFcmlnaHQYASABKA4yES5rZWVsc29uLnYxLlJpZ2h0EhEKCW5hbWVzcGFjZRgCIAEoCRIgCgV0b2tlbhgDIAEoCzIRLmtlZWxzb24udjEuVG9rZW4SEAoIb3BlcmF0b3IYBCABKAkqdQoFUmlnaHQSFQoRUklHSFRfVU5TUEVDSUZJRUQQABIRCg1SSUdIVF9NT05JVE9SEAESDgoKUklHSFRfUkVBRBACEg8KC1JJR0hUX1dSSVRFEAMSEAoMUklHSFRfV09SS0VSEAQSDwoLUklHSFRfQURNSU4QBSpUCgpNYWRlVG9rZW5zEhsKF01BREVfVE9LRU5TX1VOU1BFQ0lGSUVEEAASEwoPTUFERV9UT0tFTlNfRU5EEAESFAoQTUFERV9UT0tFTlNfS0VFUBACQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
 
 /**
  * Token is what the cluster keeps of a token. The secret is not part of it.
@@ -74,6 +74,14 @@ export type Token = Message<"keelson.v1.Token"> & {
    * @generated from field: bool suspended = 9;
    */
   suspended: boolean;
+
+  /**
+   * Who made it, as "token NAME", "operator NAME" or "node", after those who made that one: the first of all, and the last three.
+   * It is set from format 14 on.
+   *
+   * @generated from field: repeated string makers = 10;
+   */
+  makers: string[];
 };
 
 /**
@@ -201,6 +209,20 @@ export type RevokeToken = Message<"keelson.v1.RevokeToken"> & {
    * @generated from field: string name = 1;
    */
   name: string;
+
+  /**
+   * The name is that of an operator. No certificate with it is accepted again. This needs format 14.
+   *
+   * @generated from field: bool operator = 2;
+   */
+  operator: boolean;
+
+  /**
+   * It must be given if tokens that are still good may have been made by this one, or by those that it has made.
+   *
+   * @generated from field: keelson.v1.MadeTokens made_tokens = 3;
+   */
+  madeTokens: MadeTokens;
 };
 
 /**
@@ -239,6 +261,8 @@ export const ReinstateTokensSchema: GenMessage<ReinstateTokens> = /*@__PURE__*/
  */
 export type Revocation = Message<"keelson.v1.Revocation"> & {
   /**
+   * Not set for an operator.
+   *
    * @generated from field: keelson.v1.Token token = 1;
    */
   token?: Token | undefined;
@@ -249,6 +273,13 @@ export type Revocation = Message<"keelson.v1.Revocation"> & {
    * @generated from field: repeated string unconfirmed = 2;
    */
   unconfirmed: string[];
+
+  /**
+   * The tokens that it has made, and that this request has ended or kept.
+   *
+   * @generated from field: repeated keelson.v1.Token made = 3;
+   */
+  made: Token[];
 };
 
 /**
@@ -282,6 +313,13 @@ export type Rights = Message<"keelson.v1.Rights"> & {
    * @generated from field: keelson.v1.Token token = 3;
    */
   token?: Token | undefined;
+
+  /**
+   * The name in the caller's certificate, if that is an operator's.
+   *
+   * @generated from field: string operator = 4;
+   */
+  operator: string;
 };
 
 /**
@@ -335,4 +373,36 @@ export enum Right {
  */
 export const RightSchema: GenEnum<Right> = /*@__PURE__*/
   enumDesc(file_api_access, 0);
+
+/**
+ * MadeTokens says what becomes of the tokens that a revoked token or operator has made.
+ *
+ * @generated from enum keelson.v1.MadeTokens
+ */
+export enum MadeTokens {
+  /**
+   * @generated from enum value: MADE_TOKENS_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * As after a theft.
+   *
+   * @generated from enum value: MADE_TOKENS_END = 1;
+   */
+  END = 1,
+
+  /**
+   * As in a rotation.
+   *
+   * @generated from enum value: MADE_TOKENS_KEEP = 2;
+   */
+  KEEP = 2,
+}
+
+/**
+ * Describes the enum keelson.v1.MadeTokens.
+ */
+export const MadeTokensSchema: GenEnum<MadeTokens> = /*@__PURE__*/
+  enumDesc(file_api_access, 1);
 
