@@ -1985,7 +1985,9 @@ type RelayBatch struct {
 	// As in the sender's Config. They tell the receiver how far the partitions had come that the sender was split from.
 	Splits []*SplitPoint `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
 	// The sender knows that the receiver's disks are nearly full, and refuses the steps that would send it more data. Only leaders read this.
-	Draining      bool `protobuf:"varint,12,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,12,opt,name=draining,proto3" json:"draining,omitempty"`
+	// With that: a message that needs no room waits in this batch or behind it. Only leaders read this.
+	HoldsUp       bool `protobuf:"varint,13,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2079,6 +2081,13 @@ func (x *RelayBatch) GetSplits() []*SplitPoint {
 func (x *RelayBatch) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *RelayBatch) GetHoldsUp() bool {
+	if x != nil {
+		return x.HoldsUp
 	}
 	return false
 }
@@ -2275,7 +2284,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"VIEW_LIMIT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"VIEW_QUEUE\x10\x02\"\xad\x02\n" +
+	"VIEW_QUEUE\x10\x02\"\xc8\x02\n" +
 	"\n" +
 	"RelayBatch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2289,7 +2298,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x03(\v2\x1a.keelson.view.RelayMessageR\bmessages\x12\x16\n" +
 	"\x06format\x18\v \x01(\rR\x06format\x120\n" +
 	"\x06splits\x18\x06 \x03(\v2\x18.keelson.view.SplitPointR\x06splits\x12\x1a\n" +
-	"\bdraining\x18\f \x01(\bR\bdrainingB/Z-keelson.dev/keelson/internal/core/view/viewpbb\x06proto3"
+	"\bdraining\x18\f \x01(\bR\bdraining\x12\x19\n" +
+	"\bholds_up\x18\r \x01(\bR\aholdsUpB/Z-keelson.dev/keelson/internal/core/view/viewpbb\x06proto3"
 
 var (
 	file_internal_core_view_viewpb_entry_proto_rawDescOnce sync.Once
