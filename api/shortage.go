@@ -13,7 +13,8 @@ const (
 	SevereShortage
 	// TotalShortage leaves only the reserve, which is for deleting and for what must come before that. No disk is fuller.
 	TotalShortage
-	// AheadOfPace stands for any shortage while more has been written than its pace allows. What does not bear that waits its turn.
+	// AheadOfPace stands for any shortage while more has been written than its pace allows. What does not bear that waits its turn,
+	// and so do deletes of keys, and large requests.
 	AheadOfPace
 )
 
@@ -83,7 +84,12 @@ func (e *Effect) Bears() Shortage {
 			return TotalShortage
 		}
 		return SevereShortage.Bringing(e.SizeVT())
-	case *Effect_Release, *Effect_EndLease, *Effect_SetLimit:
+	case *Effect_SetLimit:
+		if kind.SetLimit.GetConcurrency() == 0 && kind.SetLimit.GetRate() == 0 { // It only removes bounds.
+			return TotalShortage
+		}
+		return SevereShortage.Bringing(e.SizeVT())
+	case *Effect_Release, *Effect_EndLease:
 		return SevereShortage.Bringing(e.SizeVT())
 	case *Effect_Claim, *Effect_ReleaseRuns:
 		return MildShortage

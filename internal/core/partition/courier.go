@@ -184,6 +184,7 @@ func (c *courier) newBatch(to *api.Partition) *viewpb.RelayBatch {
 func (c *courier) send(ch *channel) {
 	batch := c.newBatch(ch.to)
 	batch.Draining = c.fullAt(ch.to.Slot) != nil
+	batch.HoldsUp = batch.Draining && slices.ContainsFunc(ch.queue[ch.sent:], needsNoRoom)
 	if ch.sent > 0 {
 		last := ch.queue[ch.sent-1]
 		batch.After, batch.AfterFrom, batch.AfterTerm = last.Number, last.From, last.Term

@@ -62,8 +62,8 @@ type Request struct {
 	// Where it stands in the queue.
 	line   lineName
 	number uint64
-	// bears is as of the last look at it, in a shortage.
-	bears api.Shortage
+	// account is as of the last look at it, in a shortage.
+	account account
 	// leftOut says that it was in an entry whose budget did not reach it.
 	leftOut bool
 	// overtakes is true of a renewal that other commands have left no budget for.

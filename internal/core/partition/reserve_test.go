@@ -2,6 +2,7 @@ package partition_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -121,4 +122,112 @@ func TestTheAckOfALargeJobLetsTheNextBePoppedAtOnce(t *testing.T) {
 		want(t, "the next pop's code before the ack", d.codeOf(pop(0)), api.Code_CODE_OVERLOADED)
 		d.do(&api.Effect{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: d.reply(tag).Results[0].GetPop().Jobs[0].Lease}}})
 	}
+}
+
+func deleteKey(key string) *api.Effect {
+	return &api.Effect{Kind: &api.Effect_Delete{Delete: &api.Delete{Key: key}}}
+}
+
+func TestNoKindOfWorkWaitsForTheDebtOfAnother(t *testing.T) {
+	large := make([]byte, 60*totalPace)
+	var lease string
+	// Each kind has a command that runs up a debt of some seconds, and one that is small.
+	kinds := map[string][2]func() *api.Command{
+		"pops": {func() *api.Command { return pop(0) }, func() *api.Command { return pop(0) }},
+		"deletes": {
+			func() *api.Command {
+				return &api.Command{Effects: slices.Repeat([]*api.Effect{deleteKey(strings.Repeat("k", 500))}, 100)}
+			},
+			func() *api.Command { return only(deleteKey("k")) },
+		},
+		"terminations and keyed acks": {
+			func() *api.Command {
+				control := &api.Control{RunId: "w0", Action: api.Control_ACTION_TERMINATE, Reason: strings.Repeat("x", 4000)}
+				return only(&api.Effect{Kind: &api.Effect_Control{Control: control}})
+			},
+			func() *api.Command {
+				return &api.Command{IdempotencyKey: "once", Effects: []*api.Effect{{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: lease}}}}}
+			},
+		},
+	}
+	for debtor, commands := range kinds {
+		d := newDesk(t)
+		d.startMany(1, &api.Start{Workflow: "w"})
+		for range 3 {
+			job := push().Effects[0]
+			job.GetPush().Payload = large
+			d.do(job)
+		}
+		tag := d.send(pop(0))
+		d.commit()
+		lease = d.reply(tag).Results[0].GetPop().Jobs[0].Lease
+		d.fillDisk(api.TotalShortage)
+		want(t, "the first of the "+debtor, d.codeOf(commands[0]()), 0)
+		want(t, "the next of the "+debtor, d.codeOf(commands[1]()), api.Code_CODE_OVERLOADED)
+		for other, commands := range kinds {
+			if other != debtor {
+				want(t, "one of the "+other+" behind the "+debtor, d.codeOf(commands[1]()), 0)
+			}
+		}
+	}
+}
+
+func TestDeletesOfKeysKeepToThePaceOfATotalShortage(t *testing.T) {
+	const keys, seconds, pace = 6000, 3, 8 * totalPace
+	d := newDesk(t)
+	for i := range keys {
+		d.send(only(putSmall(fmt.Sprint(i))))
+	}
+	d.pass(time.Second)
+	d.fillDisk(api.TotalShortage)
+	written, deleted := d.countWritten(), 0
+	for end := d.now + seconds*time.Second; d.now < end; d.pass(100 * time.Millisecond) {
+		var tags []uint64
+		for i := deleted; i < min(deleted+keys/10, keys); i++ {
+			tags = append(tags, d.send(only(deleteKey(fmt.Sprint(i)))))
+		}
+		d.commit()
+		for _, tag := range tags {
+			if d.refusal(tag) == nil {
+				deleted++
+			}
+		}
+	}
+	if *written < pace/2 || *written > (seconds+1)*pace {
+		t.Errorf("%d deletes have written %d bytes in %d s, at a pace of %d", deleted, *written, seconds, pace)
+	}
+}
+
+func TestAQueueWithARateIsWorkedOffInATotalShortageAndItsLimitCanBeRemoved(t *testing.T) {
+	const jobs, rate = 30, 2
+	d := newDesk(t)
+	limit := func(rate float64) *api.Command {
+		scope := &api.LimitScope{Queue: push().Effects[0].GetPush().Queue}
+		return only(&api.Effect{Kind: &api.Effect_SetLimit{SetLimit: &api.Limit{Scope: scope, Rate: rate}}})
+	}
+	popAfter := func(seconds int) (popped int) {
+		for range 5 * seconds {
+			d.pass(time.Second / 5)
+			d.carry(func(uint32) *desk { return d })
+			all := pop(0)
+			all.Effects[0].GetPop().Limit, all.Effects[0].GetPop().LeaseMs = jobs, time.Hour.Milliseconds()
+			tag := d.send(all)
+			if d.commit(); d.refusal(tag) == nil {
+				popped += d.jobs(tag)
+			}
+		}
+		return popped
+	}
+	want(t, "the limit's code", d.codeOf(limit(rate)), 0)
+	for range jobs {
+		d.send(push())
+	}
+	d.commit()
+	d.fillDisk(api.TotalShortage)
+	first := popAfter(10)
+	if first < 8 || first > 11*rate {
+		t.Errorf("%d jobs were popped in 10 s, at a rate of %d", first, rate)
+	}
+	want(t, "the removal's code", d.codeOf(limit(0)), 0)
+	want(t, "the jobs popped without the limit", popAfter(4), jobs-first)
 }

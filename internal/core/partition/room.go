@@ -11,55 +11,15 @@ import (
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
-// While a group's disks are nearly full, its leader logs only the work that bears that shortage: see api.Shortage. The disks are
-// measured too late to stop a burst, so whatever may add bytes also waits its turn, at a pace that is counted in the bytes which
-// it writes. journal/design/full-disks.md has the reasons.
-
-// Each kind of work may run so far ahead of that pace. So a wave of deadlines keeps out no command, and nothing keeps out a deletion.
-const (
-	deadlinesLead = 200 * time.Millisecond
-	requestsLead  = 400 * time.Millisecond
-	// What bears AheadOfPace waits its turn only if it is not light.
-	deletionsLead = 600 * time.Millisecond
-)
-
-// Nothing but the pace holds back what bears a total shortage, so that is slow enough for flushes and compactions to give room back.
-const totalSlowdown = 64
+// While a group's disks are nearly full, its leader logs only the work that bears that shortage (see api.Shortage), and at a
+// pace (room_pace.go). journal/design/full-disks.md has the reasons.
 
 // heldLookEvery is how often a leader looks whether there is room for the deadlines that are held. That takes no entry.
 const heldLookEvery = 200 * time.Millisecond
 
-// allowedIn is the bytes that the pace allows in some time.
-func (l *leader) allowedIn(span time.Duration) float64 {
-	rate := l.ReserveRate()
-	if shortage, _ := l.Shortage(); api.Shortage(shortage) >= api.TotalShortage {
-		rate /= totalSlowdown
-	}
-	return float64(max(rate, 1)) * span.Seconds()
-}
-
-// chargeReserve gives bytes back if they are negative. None can be saved up.
-func (l *leader) chargeReserve(bytes int) {
-	now := l.host.Mono()
-	l.owed, l.owedAt = max(max(l.owed-l.allowedIn(now-l.owedAt), 0)+float64(bytes), 0), now
-}
-
-func (l *leader) leadsPaceBy(lead time.Duration) bool {
-	return l.owed >= l.allowedIn(l.host.Mono()-l.owedAt+lead)
-}
-
-// shortageFor is the group's, but AheadOfPace for work that has used up its lead.
-func (l *leader) shortageFor(lead time.Duration) api.Shortage {
-	shortage, _ := l.Shortage()
-	if shortage != 0 && l.leadsPaceBy(lead) {
-		return api.AheadOfPace
-	}
-	return min(api.Shortage(shortage), api.TotalShortage)
-}
-
 // stampShortage tells an entry what its due rows may do.
 func (l *leader) stampShortage(b *batch) {
-	shortage := l.shortageFor(deadlinesLead)
+	shortage := l.shortageFor(ofDeadlines)
 	if shortage == api.NoShortage {
 		return
 	}
@@ -72,7 +32,7 @@ func (l *leader) stampShortage(b *batch) {
 
 // untilHeldDeadlines is how long the deadlines that the last entry has held back can do without another look.
 func (l *leader) untilHeldDeadlines() time.Duration {
-	due, held := l.views.NextHeldDeadline(l.shortageFor(deadlinesLead))
+	due, held := l.views.NextHeldDeadline(l.shortageFor(ofDeadlines))
 	if !held {
 		return math.MaxInt64
 	}
@@ -83,11 +43,12 @@ func (l *leader) untilHeldDeadlines() time.Duration {
 // refuseForRoom turns away what the disks have no room for, here or where a step would send it.
 func (l *leader) refuseForRoom(r *Request) bool {
 	var refusal *api.Error
-	if shortage := l.shortageFor(requestsLead); shortage != api.NoShortage {
-		if r.bears = l.bears(r); r.bears < shortage || r.weight > lightBytes && l.leadsPaceBy(deletionsLead) {
+	if r.account = unpaced; l.shortageFor(unpaced) != api.NoShortage {
+		bears := l.bears(r)
+		if r.account = l.accountOf(r, bears); min(bears, api.TotalShortage) < l.shortageFor(r.account) {
 			refusal = l.errDiskFull()
 		}
-		if refusal != nil && r.bears >= api.TotalShortage {
+		if refusal != nil && bears >= api.TotalShortage {
 			refusal.Message = "this request must wait its turn, so send it again: " + refusal.Message
 		}
 	} else if len(l.courier.full) > 0 && r.command.GetStep() != nil {
@@ -120,30 +81,35 @@ func (l *leader) bears(r *Request) api.Shortage {
 		worst = min(worst, view.MessageBears(message))
 	}
 	// Messages come in order, so the data that was on its way when the disks filled would hold up all that could make room.
-	if batch.Draining {
+	// It gets the leeway, and all but the reserve if it is seen to do so.
+	switch {
+	case batch.HoldsUp:
+		return max(worst, api.SevereShortage)
+	case batch.Draining:
 		return max(worst, api.MildShortage)
 	}
 	return worst
 }
 
+func needsNoRoom(message *viewpb.RelayMessage) bool {
+	return view.MessageBears(message) >= api.TotalShortage
+}
+
 // withinRoom judges an entry's requests again, since the disks or the pace may have changed while they were queued.
-func (l *leader) withinRoom(b *batch, taken []*Request) []*Request {
+func (l *leader) withinRoom(taken []*Request) []*Request {
 	return slices.DeleteFunc(taken, func(r *Request) bool {
 		if l.refuseForRoom(r) {
 			l.turns.settled(r)
 			return true
 		}
-		b.paced = b.paced || r.bears < api.AheadOfPace
-		if r.bears < api.AheadOfPace || r.weight > lightBytes {
-			l.chargeReserve(r.weight)
-		}
+		l.charge(r.account, r.weight)
 		return false
 	})
 }
 
 // awaitsRoom keeps a poll parked that would find work, and has the leader look at its line again.
 func (l *leader) awaitsRoom(r *Request) bool {
-	shortage := l.shortageFor(requestsLead)
+	shortage := l.shortageFor(ofPolls)
 	waits := shortage != api.NoShortage && r.command.Bears() < shortage
 	if waits {
 		l.promising = append(l.promising, r.topic)

@@ -9,11 +9,11 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-func TestADeleteReachesADiskWithoutLeewayBehindData(t *testing.T) {
+func TestADeleteReachesADiskWithOnlyItsReserveBehindData(t *testing.T) {
 	p := newTrip(t)
 	old := "{" + p.key + "}/old"
 	p.site.do(putSmall(old))
-	p.site.fillDisk(api.SevereShortage)
+	p.site.fillDisk(api.TotalShortage)
 	p.sendEffect(0, putLarge(p.key))
 	p.sendEffect(1, &api.Effect{Kind: &api.Effect_Delete{Delete: &api.Delete{Key: old}}})
 	p.pass(4 * time.Second)

@@ -327,3 +327,14 @@ func TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom(t *testing.T) {
 		want(t, "runs with room", runsAfter(80), map[string]int{"@every 1m": 4, "@every 1h": 3}[later])
 	}
 }
+
+func TestADeleteReachesADiskWithoutLeewayBehindData(t *testing.T) {
+	p := newTrip(t)
+	old := "{" + p.key + "}/old"
+	p.site.do(putSmall(old))
+	p.site.fillDisk(api.SevereShortage)
+	p.sendEffect(0, putLarge(p.key))
+	p.sendEffect(1, deleteKey(old))
+	p.pass(4 * time.Second)
+	want(t, "the key is there", p.site.has(old), false)
+}

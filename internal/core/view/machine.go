@@ -91,6 +91,13 @@ type Applied struct {
 	Work, ItemWork int
 	// Written is the bytes of the rows that it has written, and Freed of the jobs that it has acked.
 	Written, Freed int
+	WrittenBy      WrittenBy
+}
+
+// WrittenBy has most of Applied.Written, by the parts of the entry.
+type WrittenBy struct {
+	Relayed, Due, Polls int
+	Commands            []int
 }
 
 // checkWork reports an entry that has overrun its budget as a bug. So it fails any test, fuzzer or simulation.
@@ -181,6 +188,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx, out := m.tx, &m.applied
 	*out = Applied{
 		Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0], CommandWork: out.CommandWork[:0],
+		WrittenBy: WrittenBy{Commands: out.WrittenBy.Commands[:0]},
 	}
 
 	lastLoss, lastFormat, written, freed := tx.LastLoss(), tx.Format, tx.Written(), tx.Freed()
@@ -211,6 +219,11 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	for _, key := range entry.StaleSchedules {
 		workflow.RefreshSchedule(tx, key)
 	}
+	mark := tx.Written()
+	sinceMark := func() (bytes int) {
+		bytes, mark = tx.Written()-mark, tx.Written()
+		return bytes
+	}
 	for _, batch := range entry.Relayed {
 		out.Relayed = append(out.Relayed, m.receive(batch))
 	}
@@ -218,6 +231,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		tx.Enter("")
 		relay.Delivered(tx, number)
 	}
+	out.WrittenBy.Relayed = sinceMark()
 	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
 	tx.RationWaves(ration)
 	tx.BeginPacedPhase()
@@ -232,6 +246,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		}
 		out.Commands = append(out.Commands, reply)
 		out.CommandWork = append(out.CommandWork, tx.Work()-before)
+		out.WrittenBy.Commands = append(out.WrittenBy.Commands, sinceMark())
 		out.Awaited = append(out.Awaited, tx.Awaited)
 	}
 	inserted := tx.Inserted()
@@ -240,6 +255,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	out.Behind = m.nextDeadline() <= tx.Now
 	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
 	tx.RunDue(state.LocalChores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
+	out.WrittenBy.Due = sinceMark()
 	tx.BeginPacedPhase()
 	for i := range entry.Polls {
 		if tx.PhaseSpent() {
@@ -251,6 +267,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		}
 		out.Polls = append(out.Polls, reply)
 	}
+	out.WrittenBy.Polls = sinceMark()
 	out.Behind, out.WaveInLine = out.Behind || tx.Waves.Rationed, tx.Waves.Left
 	m.sessions.Settle()
 	m.followSplit(entry)

@@ -3,6 +3,7 @@ package view
 import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/kv"
+	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/stream"
@@ -43,8 +44,11 @@ func MessageBears(message *viewpb.RelayMessage) api.Shortage {
 // goesOnWithoutRoom has the tables whose deadlines may delete data. A bulk action that must wait rests by itself.
 func goesOnWithoutRoom(table state.Table) bool { return table == kv.Values || table == workflow.Bulks }
 
-// goesOnInTurn has those whose deadlines must come before data can be deleted. A job is popped only after its delay or its last lease.
-func goesOnInTurn(table state.Table) bool { return table == queue.Jobs }
+// goesOnInTurn has those whose deadlines must come before data can be deleted. A job is popped only after its delay or its last lease,
+// and once its limits have let it go.
+func goesOnInTurn(table state.Table) bool {
+	return table == queue.Jobs || table == limit.Gates || table == limit.Reviews || table == limit.Reminders || table == limit.Retries
+}
 
 // NextHeldDeadline tells whether NextDue leaves out deadlines for want of room, and when those would need an entry in some shortage.
 func (m *Machine) NextHeldDeadline(in api.Shortage) (at int64, held bool) {
