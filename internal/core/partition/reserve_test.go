@@ -2,12 +2,14 @@ package partition_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 // totalPace is the bytes a second that fillDisk allows in a total shortage.
@@ -179,7 +181,7 @@ func TestDeletesOfKeysKeepToThePaceOfATotalShortage(t *testing.T) {
 		d.send(only(putSmall(fmt.Sprint(i))))
 	}
 	d.pass(time.Second)
-	d.fillDisk(api.TotalShortage)
+	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: replica.FullDisk, ReserveRate: 1 << 20, DeleteRate: pace})
 	written, deleted := d.countWritten(), 0
 	for end := d.now + seconds*time.Second; d.now < end; d.pass(100 * time.Millisecond) {
 		var tags []uint64

@@ -27,8 +27,7 @@ const (
 const paceLead = 250 * time.Millisecond
 
 // Nothing but the pace holds back what bears a total shortage, so that is slow enough for flushes and compactions to give room back.
-// Deletes are what makes those do so.
-const totalSlowdown, deletesSlowdown = 64, 8
+const totalSlowdown = 64
 
 // debt is the bytes that had been written beyond the pace at some time.
 type debt struct {
@@ -39,12 +38,11 @@ type debt struct {
 // allowedIn is the bytes that the pace allows an account in some time.
 func (l *leader) allowedIn(to account, span time.Duration) float64 {
 	rate := l.ReserveRate()
-	switch shortage, _ := l.Shortage(); {
-	case api.Shortage(shortage) < api.TotalShortage:
-	case to == ofDeletes:
-		rate /= deletesSlowdown
-	default:
+	if shortage, _ := l.Shortage(); api.Shortage(shortage) >= api.TotalShortage {
 		rate /= totalSlowdown
+	}
+	if to == ofDeletes {
+		rate = max(rate, l.DeleteRate())
 	}
 	return float64(max(rate, 1)) * span.Seconds()
 }

@@ -8,9 +8,12 @@ import (
 	"keelson.dev/keelson/internal/storage/durable"
 )
 
-// A snapshot lies beside the old state until it is whole. A replica without room for that turns it down, and keeps its state
-// and its vote. Only a folder that was set aside as damaged, and so votes no more, makes way, and only if the snapshot then fits.
+// A snapshot lies beside the old state until it is whole. A replica without room for that turns it down, and keeps its vote.
+// Its state (empty.go), or a folder that was set aside as damaged, makes way only if the snapshot then fits.
 // journal/design/room-for-snapshots.md has the reasons.
+
+// A state makes way only for a snapshot that is smaller than its room by one part in spareShare.
+const spareShare = 8
 
 // refusedOffer is the last that did not fit.
 type refusedOffer struct {
@@ -19,7 +22,7 @@ type refusedOffer struct {
 	applied uint64
 	// until is the tick up to which it counts. A leader that is turned down makes a new snapshot now and then.
 	until int64
-	// clearing is true while the damaged folders are looked at, which is not done again before clearAt.
+	// clearing is true while the folders that may make way are looked at, which is not done again before clearAt.
 	clearing bool
 	clearAt  int64
 }
@@ -30,7 +33,10 @@ func (r *Replica) hasRoomFor(offer *replicapb.Offer) bool {
 	if o.clearing {
 		return false
 	}
-	if size <= r.disk.Snapshot || r.partial.removeAt != 0 { // The files of an earlier transfer may be most of it.
+	// A follower that is spared would be so again after a snapshot that gave it no room, and fetch one after another.
+	own := int64(r.store.Bytes())
+	inVain := offer.Optional && r.disk.Shortage >= FullDisk && r.forks.born.index == 0 && r.doubt == nil && size > own-own/spareShare
+	if !inVain && (size <= r.disk.Snapshot || r.partial.removeAt > r.ticks) { // The files of an earlier transfer may be most of it.
 		o.until = 0
 		return true
 	}
@@ -38,10 +44,31 @@ func (r *Replica) hasRoomFor(offer *replicapb.Offer) bool {
 	if o.bytes, o.applied, o.until = size, r.applied.index, r.ticks+2*silenceTicks; isNew {
 		r.logger.Error(r.lacksRoom())
 	}
-	if r.log == nil && len(r.leftover) > 0 && r.ticks >= o.clearAt {
+	switch {
+	case inVain || r.ticks < o.clearAt:
+	case r.log != nil:
+		r.emptyIfItFits(offer, size-r.disk.Snapshot)
+	case len(r.leftover) > 0:
 		r.clearDamaged(offer.State, size-r.disk.Snapshot)
 	}
 	return false
+}
+
+// restFits is false once something else, such as another replica's snapshot, has taken the room of what is yet to be fetched.
+func (r *Replica) restFits(in *incoming) bool {
+	if r.disk.Shortage < FullDisk {
+		return true
+	}
+	var rest int64
+	for _, i := range in.missing {
+		if _, has := in.have[i]; !has {
+			rest += in.offer.Files[i].Size
+		}
+	}
+	for _, s := range in.streams {
+		rest += max(in.offer.Files[s.file].Size-s.at-chunkBytes, 0) // The disk may have been measured with its next chunk.
+	}
+	return rest <= r.disk.Snapshot
 }
 
 // lacksRoom says so, if the replica has lately turned down a snapshot, and has applied nothing since.
@@ -49,7 +76,7 @@ func (r *Replica) lacksRoom() string {
 	if o := r.refusedOffer; r.ticks >= o.until || r.applied.index != o.applied {
 		return ""
 	}
-	return fmt.Sprintf("the disk is too full for a snapshot of %d bytes beside the old state: grow the disk, or add a node", r.refusedOffer.bytes)
+	return fmt.Sprintf(TooFull+" for a snapshot of %d bytes: delete data, grow the disk, or add a node", r.refusedOffer.bytes)
 }
 
 // clearDamaged deletes the folders that were set aside, if that frees enough. The offered state has a table of members that was

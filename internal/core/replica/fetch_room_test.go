@@ -11,7 +11,11 @@ import (
 
 func (p *proc) limitDisk() {
 	if p.g.room != nil {
-		p.r.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, Snapshot: p.g.room(p.id)})
+		limits := replica.DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, Snapshot: p.g.room(p.id)}
+		if slices.Contains(p.g.full, p.id) {
+			limits.Shortage = replica.FullDisk
+		}
+		p.r.LimitDisk(limits)
 	}
 }
 

@@ -52,7 +52,9 @@ type group struct {
 	givenUp  map[uint32]uint64 // by node: a member whose history a vouch has given up
 
 	// room, unless it is nil, gives how much of a snapshot a node may fetch.
-	room      func(node uint32) int64
+	room func(node uint32) int64
+	// full are the nodes whose disks are, as far as room tells.
+	full      []uint32
 	executors map[uint64][]uint32 // by index
 
 	readmitsNobody bool

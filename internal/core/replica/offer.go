@@ -129,10 +129,10 @@ func describeFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
 	return &replicapb.File{Name: name, Size: size, Sum: sum.Sum64()}, errors.Join(err, f.Close())
 }
 
-// offerSnapshots sees to it that each follower which is behind the start of the log is offered one.
+// offerSnapshots sees to it that each follower which is behind the start of the log, or is spared and behind, is offered one.
 func (r *Replica) offerSnapshots(progress []progress) {
 	for _, p := range progress {
-		if p.next < r.firstIndex() && r.ticks-p.heardAt < electionTicks {
+		if (p.next < r.firstIndex() || p.isSpared() && p.match < r.applied.index) && r.ticks-p.heardAt < electionTicks {
 			r.wantSnapshot(p.peer)
 		}
 		switch s := p.snapshot; {

@@ -15,6 +15,8 @@ type DiskLimits struct {
 	Shortage Shortage
 	// ReserveRate is how many bytes the replica may add in a second, in a shortage.
 	ReserveRate int64
+	// DeleteRate is what deletes may add even in the worst shortage, since no room comes back without them.
+	DeleteRate int64
 	// KeepFree is the room on the disk that work which can wait must leave.
 	KeepFree int64
 }
@@ -23,6 +25,10 @@ var noDiskLimits = DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, S
 
 // LimitDisk holds at once, and returns the size of the log.
 func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
+	if limits.Shortage != r.disk.Shortage {
+		// By then its followers have told of their own disks, which may have filled at the same moment.
+		r.leader.yieldAt = max(r.leader.yieldAt, r.ticks+2*heartbeatTicks)
+	}
 	if r.disk = limits; r.raft == nil || r.err != nil {
 		return 0
 	}
@@ -76,3 +82,6 @@ func (r *Replica) Fetches() bool { return r.incoming != nil }
 
 // ReserveRate is that of the last DiskLimits.
 func (r *Replica) ReserveRate() int64 { return r.disk.ReserveRate }
+
+// DeleteRate is that of the last DiskLimits.
+func (r *Replica) DeleteRate() int64 { return r.disk.DeleteRate }

@@ -40,7 +40,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	}
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
-		p.heardAt, p.applied, p.knows, p.shortage = r.ticks, w.Applied, w.Knows, 0
+		p.heardAt, p.applied, p.knows, p.shortage, p.emptied = r.ticks, w.Applied, w.Knows, 0, w.Emptied
 		if w.ShortOfRoom {
 			p.shortage = max(Shortage(w.Shortage), 1)
 		}
@@ -70,7 +70,7 @@ func (r *Replica) ignores(w *replicapb.Raft) bool {
 	case raftpb.MsgTimeoutNow:
 		return !r.mayCampaign()
 	case raftpb.MsgApp:
-		return len(w.Entries) > 0 && r.backlogged()
+		return len(w.Entries) > 0 && (r.backlogged() || r.isEmptied() || w.Optional && r.disk.Shortage >= FullDisk)
 	case raftpb.MsgAppResp:
 		return isImpatient(w) && !r.heedsImpatient(w)
 	}
@@ -91,7 +91,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	w := toWire(m)
 	w.Applied, w.Knows = r.applied.index, r.cfg.Knows
-	w.ShortOfRoom, w.Shortage = r.disk.Shortage != 0, uint32(r.disk.Shortage)
+	w.ShortOfRoom, w.Shortage, w.Emptied = r.disk.Shortage != 0, uint32(r.disk.Shortage), r.isEmptied()
 	w.FromIncarnation, w.ToIncarnation, w.Refusals = r.incarnationOf(w.From), r.incarnationOf(w.To), r.cfg.Refusals.count()
 	if r.soft.RaftState == raft.StateFollower && r.asksForRows() {
 		w.WantsRows = r.cfg.Rows.Build
@@ -114,7 +114,8 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		w.SyncingUs, w.StalledUs = uint32(r.timing.held.Syncing.Microseconds()), uint32(r.timing.held.Stalled.Microseconds())
 	case raftpb.MsgApp:
-		if p := r.peer(w.To); p != nil && !p.probe.repeatsTooSoon(w, r.ticks) {
+		if p := r.peer(w.To); p != nil && !p.isSpared() && !p.probe.repeatsTooSoon(w, r.ticks) {
+			w.Optional = p.optional
 			p.appends = append(slices.DeleteFunc(p.appends, isEmpty), w)
 			r.sendAppends(p, false)
 		}

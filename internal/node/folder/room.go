@@ -24,7 +24,7 @@ const (
 )
 
 // Room watches how much of a folder's disk is free. Clients may not fill its headroom, which is for opening, flushing and moving
-// replicas, and for deletions. If the disk fills even so, a file of ballast is dropped to make room for those.
+// replicas, and for deletions. If the disk is about to fill even so, a file of ballast is dropped to make room for those.
 type Room struct {
 	folder     Folder
 	logger     *slog.Logger
@@ -44,6 +44,8 @@ type Space struct {
 	Total, Free int64
 	// Compacting is how much of Free the next compactions may take for a while.
 	Compacting int64
+	// Ballast is what the node can free besides.
+	Ballast int64
 }
 
 // Headroom is how much should stay free.
@@ -115,6 +117,9 @@ func (r *Room) Look() time.Duration {
 	if space.Total == 0 {
 		return maxLookPause
 	}
+	if r.ballast > 0 && space.Free < space.Headroom()/16 { // before a replica stops for it
+		r.DropBallast()
+	}
 	spare := space.Spare()
 	replicas, unflushed := r.load()
 	wanted := min(((replicas*ballastPerReplica+unflushed)/ballastStep+1)*ballastStep, space.Headroom()/2)
@@ -132,7 +137,7 @@ func (r *Room) measure() Space {
 	_, unflushed := r.load()
 	space := Space{Total: int64(usage.TotalBytes), Free: max(int64(usage.AvailBytes)-unflushed, 0)}
 	if space.Total > 0 {
-		space.Compacting = r.compacting()
+		space.Compacting, space.Ballast = r.compacting(), r.ballast
 	}
 	switch r.space.Store(&space); {
 	case space.IsShort() && !r.warned:

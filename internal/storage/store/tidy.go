@@ -106,6 +106,7 @@ func (t *tidier) run() {
 		}
 	}
 	t.disk.blobs.offerTurn()
+	t.disk.measure() // A flush does so only as it begins.
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.timer = nil
