@@ -210,3 +210,39 @@ func TestARunIsNotPausedForTheLossOfAPythonWorkersNode(t *testing.T) {
 	}
 	t.Error("the run has stayed paused")
 }
+
+// The node dies under its worker with every lease still live. One call ignores its cancel, and its run must not go on beside it.
+func TestAPythonWorkerHandsItsRunsBackThroughAnotherNode(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	const runs = 20
+	for range 3 { // A stall of the machine can still cost a lease.
+		user := client{startSubject(t, "python"), t, newPlace(c)}
+		p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) (lose bool) { return false })
+		worker := client{user.subject, t, with(user.options, "addr", p.addr)}.begin("work")
+		user.begin(`start {"run": "deaf", "steps": [{"op": "call", "name": "deaf", "deaf": true}]}`).value()
+		for i := range runs {
+			user.begin(`start {"run": "r%d", "steps": [{"op": "call", "name": "slow", "hang": true}]}`, i).value()
+		}
+		called := func(name string, times int) func() bool {
+			return func() bool { return len(keysOf(worker.told(), "called "+name)) >= times }
+		}
+		eventually(t, "the calls", func() bool { return called("slow", runs)() && called("deaf", 1)() })
+		p.thin.cutWorkers()
+		eventually(t, "the calls to be made again", func() bool { return called("slow", 2*runs)() && called("deaf", 2)() })
+		kept := func(run string) bool {
+			return (captures{}).fit(t, `{"lostLeases": 0}`, user.begin(`describe {"run": %q}`, run).await())
+		}
+		if kept("deaf") {
+			t.Error("a run was handed back while its call was running")
+		}
+		allKept := true
+		for i := range runs {
+			allKept = allKept && kept(fmt.Sprint("r", i))
+		}
+		if allKept {
+			return
+		}
+	}
+	t.Error("runs have lost their leases each time")
+}

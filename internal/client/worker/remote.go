@@ -149,10 +149,5 @@ func (b *Branch) KeptWaiting() {
 	b.swaps++
 }
 
-// Suspect gives the run's hold if it is being tried alone, and otherwise nil.
-func (b *Branch) Suspect() *api.Hold {
-	if b.run.Probation.GetIsolation() != api.ProbationTerms_ISOLATION_ALONE {
-		return nil
-	}
-	return b.run.Hold
-}
+// Hold is that of the branch's run.
+func (b *Branch) Hold() *api.Hold { return b.run.Hold }

@@ -2,7 +2,8 @@
 //
 // Each branch of a run has a goroutine here that stands in for its code, and takes the steps which that asks for.
 // worker.go has one worker's life, and pulse.go what ties its leases to the process. branch.go relays steps through a port, and
-// attempt.go their code. memory.go keeps the runs within the node's budget, and roster.go hands them back when the node stops.
+// attempt.go their code. memory.go keeps the runs within the node's budget, roster.go hands them back when the node stops,
+// and outlived.go those that the process has lost with another node.
 package remote
 
 import (
@@ -63,7 +64,7 @@ type Worker struct {
 	overdue           chan struct{}
 	// askedToStop says that the process begins no more code.
 	askedToStop atomic.Bool
-	// outlived has the holds of suspects that the process has lost with an earlier link.
+	// outlived has the holds of runs that the process has lost with an earlier link.
 	outlived chan *api.Hold
 	pulse
 	room
@@ -148,31 +149,10 @@ func (w *Worker) run(hello *api.RemoteHello) (err error) {
 	})
 	watching.Go(func() {
 		defer contain.Panic(w.link.HangUp)
-		w.excuseSuspects(life)
+		w.handBackOutlived(life)
 	})
 	config.Driver = w.driver
 	return worker.Run(w.stopping, config)
-}
-
-// maxOutlived is how many suspects a process may tell of at once.
-const maxOutlived = 8
-
-// excuseSuspects hands back the runs that the process has outlived. Their homes then do not count the loss of its link as a crash.
-func (w *Worker) excuseSuspects(ctx context.Context) {
-	for {
-		select {
-		case hold := <-w.outlived:
-			handBack := &api.Effect{Kind: &api.Effect_Yield{Yield: &api.Yield{Hold: hold, Reason: &api.Yield_HandBack{HandBack: true}}}}
-			takeBack := &api.Effect{Kind: &api.Effect_Probation{Probation: &api.Probation{Hold: hold, Stage: &api.Probation_Begin{Begin: false}}}}
-			for _, effect := range []*api.Effect{handBack, takeBack} { // The first is for a lease that still lives, and the second for one that has expired.
-				if _, err := w.driver.Do(ctx, &api.Command{Namespace: w.link.Namespace, Effects: []*api.Effect{effect}}); err == nil {
-					break
-				}
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (w *Worker) configure(hello *api.RemoteHello) (worker.Config, *api.Error) {
@@ -189,7 +169,7 @@ func (w *Worker) configure(hello *api.RemoteHello) (worker.Config, *api.Error) {
 		config.Handlers[source.Workflow] = func(main *worker.Branch, input []byte) *api.Finish {
 			version, passedOn, givenNames := main.InputOrigin()
 			return w.play(main, nil, &api.RemoteBranch{
-				RunId: main.RunID(), Workflow: source.Workflow, Input: input, Hold: main.Suspect(),
+				RunId: main.RunID(), Workflow: source.Workflow, Input: input, Hold: main.Hold(),
 				InputVersion: version, PassedOn: passedOn, GivenNames: givenNames,
 			})
 		}
@@ -223,11 +203,8 @@ func (w *Worker) Deliver(frame Frame) {
 	defer frame.Free()
 	if ping := frame.GetPing(); ping != nil {
 		w.notePing(ping)
-	} else if hold := frame.GetOutlived(); hold != nil && len(hold.RunId) <= api.MaxNameBytes {
-		select {
-		case w.outlived <- &api.Hold{RunId: strings.Clone(hold.RunId), Epoch: hold.Epoch}:
-		default:
-		}
+	} else if hold := frame.GetOutlived(); hold != nil {
+		w.noteOutlived(hold)
 	} else if stop := frame.GetStop(); stop != nil {
 		w.askedToStop.Store(true)
 		if w.stop(); stop.Hurry {

@@ -116,8 +116,8 @@ class Attempt:
         self._reply: asyncio.Future[Message] | None = None
         self._waits, self._last_began, self._waited = 0, 0.0, 0.0
         self._task = asyncio.get_running_loop().create_task(self._run(), context=branch.context.copy())
-        branch.dispatcher.tasks.add(self._task)
-        self._task.add_done_callback(branch.dispatcher.tasks.discard)
+        branch.dispatcher.tasks[self._task] = branch.main
+        self._task.add_done_callback(branch.dispatcher.tasks.pop)
 
     def abort(self, *, timed_out: bool) -> None:
         if not self._aborted:

@@ -37,6 +37,7 @@ class Branch:
     def __init__(self, dispatcher: "Dispatcher", tag: int, begin: Message, context: Context, parent: "Branch | None") -> None:
         self.dispatcher, self.sealer, self.context = dispatcher, dispatcher.client._sealer, context
         self.tag = tag
+        self.main: int = parent.main if parent else tag
         self.run_id: str = parent.run_id if parent else begin.run_id
         self.compensating = False
         self.within_compensation: bool = parent is not None and (parent.compensating or parent.within_compensation)
@@ -94,6 +95,7 @@ class Branch:
         """Unwinds the code. Each step that it takes meanwhile is canceled too."""
         self._gone, self.dispatcher.driving = True, self
         del self.dispatcher.branches[self.tag]
+        self.dispatcher.link.holds.leave(self.tag)
         if self.attempt:
             self.attempt.abort(timed_out=False)
         try:

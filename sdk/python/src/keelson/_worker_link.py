@@ -4,14 +4,14 @@ import asyncio
 import logging
 import random
 import threading
-from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from functools import partial
 from typing import Any, Protocol
 
-from ._brake import brake, interrupt
+from ._brake import interrupt
 from ._connection import Backoff, Connection
 from ._link import Link
+from ._outlived import Hold, Holds, Outlived
 from ._services import GRACE_SECONDS, Cancel, Service
 from ._wire import Message, Request, lease_clock, word
 from .errors import KeelsonError
@@ -24,8 +24,7 @@ _LEAST_SILENCE_TICKS = 6
 _MOST_SILENCE_TICKS = 16
 # A loop that is behind but gets on is said to be blocked for only so long. The node then stops claiming, and hands nothing back.
 _BUSY_PINGS = 4
-_MAX_SUSPECTS = 8
-# A suspect may be what has kept the pings back for so long, and that costs the lease.
+# A run may be what has kept the pings back for so long, and that costs the lease.
 _FROZEN_SECONDS = 2
 # Code that keeps the loop for so long after the node has given it up is interrupted. Otherwise it would stop one worker after another.
 # A step gets longer than the code between steps, since it may still succeed.
@@ -63,34 +62,16 @@ class Listener(Protocol):
 
     def hear(self, tag: int, kind: str, content: Any) -> None: ...
 
-    def lose_link(self, returned: Callable[[], object]) -> None:
-        """It calls `returned` once none of the link's code is running any more."""
+    def lose_link(self, returned: Callable[[Hold], None]) -> None:
+        """It calls `returned` for each of the link's runs, once none of its code is running any more."""
 
     def running_now(self) -> int:
         """Gives the tag of the branch whose code has the loop, or 0. It is called on the link's thread."""
 
 
-class Outlived:
-    """The suspects that the worker has lost with its links. It tells each later node of them, so that they are not blamed for a crash."""
-
-    def __init__(self) -> None:
-        self._frames = deque[bytes](maxlen=_MAX_SUSPECTS)
-        self._link: Link | None = None
-
-    def add(self, frames: Collection[bytes]) -> None:
-        self._frames += frames
-        if frames and self._link:
-            self.tell(self._link)
-
-    def tell(self, link: Link) -> None:
-        self._link = link
-        for frame in self._frames:
-            link.write(frame)
-
-
 class WorkerLink:
     def __init__(self, link: Link, service: Service, listener: Callable[["WorkerLink"], Listener]) -> None:
-        self._suspects, self._ticked_at = deque[bytes](maxlen=_MAX_SUSPECTS), lease_clock()
+        self.holds, self._ticked_at = Holds(), lease_clock()
         self.service, self._link = service, link
         self._listener = listener(self)
         self._clearances: dict[int, Clearance] = {}
@@ -139,7 +120,7 @@ class WorkerLink:
 
     def _note_life(self) -> None:
         if (now := lease_clock()) - self._ticked_at > _FROZEN_SECONDS:
-            self._suspects.clear()
+            self.holds.clear()
         self._ticked_at = now
 
     def _tick(self) -> None:
@@ -153,7 +134,6 @@ class WorkerLink:
             self._given_up[tag] = pings - 1 or _OVERSTAY_PINGS["evict"]
             if pings == 1:
                 interrupt(self.service.user_thread, lambda: self._listener.running_now() == tag)
-        brake.cover_all_threads(threading.get_ident(), self.service.user_thread)
         self._unanswered_pings += 1
         self.service._to_user.post(partial(setattr, self, "_unanswered_pings", 0))
 
@@ -168,7 +148,7 @@ class WorkerLink:
         elif kind == "begin":
             self._unbegun.add(tag)
             if content.HasField("hold"):
-                self._suspects.append(Request(worker={"outlived": content.hold}).SerializeToString())
+                self.holds.add(tag, content.hold)
         elif kind in ("outcome", "evict") or (kind == "abort" and not content):
             self._unbegun.discard(tag)
             self._revoke(tag)
@@ -185,6 +165,8 @@ class WorkerLink:
             self._given_up.pop(tag, None)
         if kind == "begin":
             if tag not in self._unbegun or self.ended:
+                if not self.ended:
+                    self.holds.leave(tag)
                 return
             self._unbegun.discard(tag)
         self._listener.hear(tag, kind, content)
@@ -196,9 +178,13 @@ class WorkerLink:
         async def until_over(*others: asyncio.Future[Any], seconds: float | None = None) -> None:
             await asyncio.wait([self._stopped, self._link.closed, *others], timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
 
+        def returned(hold: Hold) -> None:
+            if not service.is_stopping:
+                service._to_consumer.post(partial(outlived.add, hold))
+
         self._link.write(hello.SerializeToString())
         self._tick()
-        outlived.tell(self._link)
+        outlived.use(self._link)
         try:
             await until_over(service.stopping, service.hurried)
             self._write(stop={"hurry": False})
@@ -209,8 +195,7 @@ class WorkerLink:
             self._timer.cancel()
             self._link.end()
             self._note_life()
-            returned = partial(service._to_consumer.post, partial(outlived.add, self._suspects))
-            service._to_user.post(partial(self._listener.lose_link, lambda: service.is_stopping or returned()))
+            service._to_user.post(partial(self._listener.lose_link, returned))
             for clearance in self._clearances.values():
                 clearance.abort(timed_out=False)
         if self._stopped.done() and (refusal := self._stopped.result()).code:

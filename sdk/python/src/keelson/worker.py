@@ -5,6 +5,7 @@ import json
 import logging
 import os
 import socket
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
@@ -13,6 +14,7 @@ from typing import Any, Literal, TypeVar
 
 from ._attempt import Attempt, StepCode, attempt_of
 from ._branch import Branch
+from ._outlived import Hold
 from ._services import STOP_TIMEOUT
 from ._wire import Duration, Message, Request, build, millis, word
 from ._worker_link import WorkerLink, log, work
@@ -123,17 +125,21 @@ class Dispatcher:
         self.abandoned: dict[int, Attempt] = {}
         self.driving: Branch | None = None
         """The branch whose code between steps is running."""
-        self.tasks: set[asyncio.Task[None]] = set()
-        """The loop alone would not keep the tasks of attempts from the garbage collector."""
+        self.tasks: dict[asyncio.Task[None], int] = {}
+        """Has those of attempts, with the tags of their main lines. The loop alone would not keep them from the garbage collector."""
 
     def running_now(self) -> int:
         code = self.driving or attempt_of(asyncio.current_task(self.client._loop))
         return code.tag if code and code.dispatcher is self else 0
 
-    def lose_link(self, returned: Callable[[], object]) -> None:
+    def lose_link(self, returned: Callable[[Hold], None]) -> None:
+        holds, running = self.link.holds.all(), defaultdict[int, list[asyncio.Task[None]]](list)
         for branch in reversed(list(self.branches.values())):
             branch.evict()
-        asyncio.gather(*self.tasks, return_exceptions=True).add_done_callback(lambda _: returned())
+        for task, main in self.tasks.items():
+            running[main].append(task)
+        for main, hold in holds.items():
+            asyncio.gather(*running[main], return_exceptions=True).add_done_callback(partial(lambda hold, _: returned(hold), hold))
 
     def hear(self, tag: int, kind: str, content: Any) -> None:
         if kind == "observation":
