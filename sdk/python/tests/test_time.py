@@ -3,15 +3,14 @@
 import asyncio
 import itertools
 import socket
-import sys
 import threading
 import time
 
 import pytest
-from conftest import execute, flow, working
+from conftest import execute, flow, running, working
 
 import keelson
-from keelson import _link, _worker_link
+from keelson import _brake, _link, _worker_link
 from keelson._link import Link
 from keelson._wire import Response
 
@@ -169,7 +168,6 @@ async def test_a_client_names_its_cluster_when_it_dials_again(proxy):
         assert f"Keelson-Cluster: {client._connection.layout.cluster_id}".encode() in b"".join(proxy.heads)
 
 
-@pytest.mark.xfail(sys.version_info < (3, 12), reason="PT5: no hook reaches the threads that a call has started")
 async def test_pings_go_on_while_many_threads_compute(client, pings):
     def compute():
         go.wait()
@@ -216,6 +214,22 @@ async def test_pings_go_on_while_many_calls_compute(client, pings):
     async with working(client, lambda run: run.call("compute", compute)):
         await asyncio.gather(*(flow.execute(client, run, None) for run in runs))
     assert len(set(spent)) > 6, "there were too few pings in 4 s of computing"
+
+
+async def test_the_brake_spares_the_threads_of_every_client(client, keelson_node):
+    """The consumer's client has no worker."""
+    handled, stopped = asyncio.Event(), []
+
+    async def handle(_):
+        handled.set()
+
+    async with keelson.connect() as other, working(client, lambda run: run.now()), running(keelson.Queue("q", str).consume(other, handle)):
+        await keelson.Queue("q", str).push(other, "job")
+        await handled.wait()
+        for thread in threading.current_thread(), client._services._thread, other._services._thread:
+            stopped += [thread] if _brake.brake._other(thread.ident) else []
+        assert not stopped
+        assert _brake.brake._other(0), "no thread at all is stopped"
 
 
 async def test_a_name_is_not_always_dialed_at_its_first_number(client, monkeypatch):

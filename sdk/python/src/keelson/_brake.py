@@ -10,8 +10,8 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -40,9 +40,9 @@ class _Brake:
         self._handlers: dict[int, _Handler] = {}
         self._lookouts: set[int] = set()
         self._until = self._end_of_line = self._counted_at = 0.0
-        # Where one hook reaches all threads, these are the number of those, and the ones that run no handler and have met it.
+        # These are the number of all threads, and the ones that run no handler and have met the hook.
         self._threads, self._others = 0, dict[int, _Handler]()
-        self._spared: set[int] = set()
+        self._spared: list[int] = []
 
     def run(self, code: Callable[[], T]) -> T:
         """Runs a handler on the calling thread."""
@@ -55,17 +55,26 @@ class _Brake:
             del self._handlers[threading.get_ident()]
             handler.alive.acquire()
 
-    def cover_all_threads(self, *spared: int) -> None:
+    @contextmanager
+    def sparing(self) -> Iterator[None]:
+        """The calling thread runs an event loop that leases depend on, and so is never put to sleep."""
+        self._spared.append(ident := threading.get_ident())
+        try:
+            yield
+        finally:
+            self._spared.remove(ident)
+
+    def cover_all_threads(self) -> None:
         """Is called now and then, since the user's code may start threads of its own."""
-        if sys.version_info >= (3, 12):
-            self._spared.update(spared)
-            self._threads, self._counted_at = threading.active_count() - len(self._lookouts), time.monotonic()
-            for number in set(range(1, self._threads // _HANDLERS_PER_LOOKOUT + 1)) - self._lookouts:
-                self._start_lookout(number)
+        _greet_new_threads()
+        self._threads, self._counted_at = threading.active_count() - len(self._lookouts), time.monotonic()
+        for number in set(range(1, self._threads // _HANDLERS_PER_LOOKOUT + 1)) - self._lookouts:
+            self._start_lookout(number)
 
     def forget_threads(self) -> None:
         self._handlers = {ident: each for ident, each in self._handlers.items() if ident == threading.get_ident()}
         self._lookouts.clear()
+        self._spared[:] = (ident for ident in self._spared if ident == threading.get_ident())
 
     def _start_lookout(self, number: int) -> None:
         self._lookouts.add(number)
@@ -75,18 +84,18 @@ class _Brake:
             self._lookouts.discard(number)
 
     def _look_out(self, number: int) -> None:
-        self._spared.add(threading.get_ident())
+        self._spared.append(threading.get_ident())
         while number <= max(len(self._handlers), self._threads) // _HANDLERS_PER_LOOKOUT:
-            if time.monotonic() > self._counted_at + _COUNT_LIFE_SECONDS:  # The worker has stopped.
+            if time.monotonic() > self._counted_at + _COUNT_LIFE_SECONDS:  # All workers and consumers have stopped.
                 self._threads = 0
             for _ in range(_LOOKS):
                 due = time.monotonic() + _LOOK_SECONDS
                 time.sleep(_LOOK_SECONDS)
                 if (now := time.monotonic()) > max(due + _LATE_SECONDS, self._until - _BRAKE_SECONDS / 2):
                     self._until = now + _BRAKE_SECONDS
-                    _hook(list(self._handlers.values()))
+                    _hook(list(self._handlers.values()), self._spared)
         self._others.clear()
-        self._spared.discard(threading.get_ident())
+        self._spared.remove(threading.get_ident())
         self._lookouts.discard(number)
 
     def _other(self, ident: int) -> _Handler | None:
@@ -127,6 +136,9 @@ if sys.version_info >= (3, 12):
     def _own_state() -> int:
         return 0
 
+    def _greet_new_threads() -> None:
+        """One hook reaches all threads."""
+
     def _set_events(events: int) -> None:
         for tool in _TOOL_IDS:
             with suppress(ValueError):
@@ -136,7 +148,7 @@ if sys.version_info >= (3, 12):
                     sys.monitoring.register_callback(tool, event, brake.hook)
                 return sys.monitoring.set_events(tool, events)
 
-    def _hook(handlers: list[_Handler]) -> None:
+    def _hook(handlers: list[_Handler], spared: list[int]) -> None:
         _set_events(sys.monitoring.events.JUMP | sys.monitoring.events.PY_START)
 
     def _unhook() -> None:
@@ -156,8 +168,31 @@ else:  # Only the interface for C can trace another thread.
         """A thread that a debugger traces is left alone."""
         return _get_state() if _get_state and not sys.gettrace() else 0
 
-    def _hook(handlers: list[_Handler]) -> None:
-        for handler in handlers:
+    # A stranger's state may be freed at any moment. So each new thread gives its own, and takes it back as its locals are cleared.
+    _greeted: dict[int, tuple[threading.Thread, _Handler]] = {}
+    _own = threading.local()
+
+    class _Life:
+        def __init__(self) -> None:
+            self._ident, self._handler = threading.get_ident(), _Handler()
+            _greeted[self._ident] = threading.current_thread(), self._handler
+
+        def __del__(self) -> None:
+            if self._ident == threading.get_ident():  # At a fork or at the exit, nobody would release the lock.
+                _greeted.pop(self._ident, None)
+                self._handler.alive.acquire()
+
+    def _greet(*_: object) -> None:
+        sys.setprofile(None)
+        _own.life = _Life()
+
+    def _greet_new_threads() -> None:
+        if not threading.getprofile():  # A profiler comes first.
+            threading.setprofile(_greet)
+
+    def _hook(handlers: list[_Handler], spared: list[int]) -> None:
+        others = (each for ident, (thread, each) in _greeted.copy().items() if ident not in spared and thread.is_alive())
+        for handler in {each.state: each for each in (*others, *handlers)}.values():
             if handler.state and handler.alive.acquire(blocking=False):
                 with suppress(Exception):  # An audit hook may refuse it.
                     _set_trace(handler.state, _tracer, None)

@@ -28,6 +28,7 @@ STOP_TIMEOUT = 25.0
 GRACE_SECONDS = 3
 _SLICE_SECONDS = 0.02
 _NO_THREAD_SECONDS = 0.5
+_COVER_SECONDS = 0.25
 
 
 class Cancel(Future[float]):
@@ -239,11 +240,15 @@ class Services:
 
     def _begin(self) -> None:
         async def live() -> None:
-            await self._closed.wait()
+            while not self._closed.is_set():
+                if self._running:
+                    brake.cover_all_threads()
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._closed.wait(), _COVER_SECONDS)
             await self._connection.close()
 
         def run() -> None:
-            with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            with brake.sparing(), asyncio.Runner(loop_factory=lambda: self._loop) as runner:
                 runner.run(live())
 
         self.begun, self._loop, self._closed = True, asyncio.new_event_loop(), asyncio.Event()
@@ -279,12 +284,14 @@ class Services:
         service, canceled = Service(handle, threads, stop_timeout, self._loop), None
         ended = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(consume(self._connection, service), self._loop))
         self._running[service] = ended
-        while not ended.done():
-            try:
-                await asyncio.wait([ended])
-            except asyncio.CancelledError as error:
-                service.stop(hurry=canceled is not None)
-                canceled = error
+        with brake.sparing():
+            brake.cover_all_threads()
+            while not ended.done():
+                try:
+                    await asyncio.wait([ended])
+                except asyncio.CancelledError as error:
+                    service.stop(hurry=canceled is not None)
+                    canceled = error
         del self._running[service]
         service._threads.shutdown(wait=False)
         failure = ended.exception()
