@@ -109,6 +109,20 @@ def traced():
     yield
 
 
+def passing_over(kind):
+    with contextlib.suppress(kind):
+        yield
+
+
+def delegating(generator, *args):
+    yield from generator(*args)
+
+
+async def typo_under_delegation(run, generator=traced.__wrapped__, *args):
+    with contextlib.contextmanager(delegating)(delegating, generator, *args):
+        await typo_under_finally(run)
+
+
 def typo_within(*managers):
     async def code(run):
         async with managers[0](run), managers[-1](run):
@@ -156,6 +170,7 @@ async def pages(run):
         (bug_that_is_raised_again, "missing"),
         (bug_that_is_raised_by_name, "uper"),
         (typo_under_with, "uper"),
+        (typo_under_delegation, "uper"),
         (typo_before_a_long_cleanup, "uper"),
         (typo_within(holding), "uper"),
         (typo_within(Released), "uper"),
@@ -209,6 +224,7 @@ async def test_code_that_catches_an_exception_may_take_steps_meanwhile(client):
                 pass
         with contextlib.suppress(AttributeError), traced():
             await bug_that_is_raised_by_name(run)
+        await typo_under_delegation(run, passing_over, AttributeError)
         async with holding(run), Released(run):
             try:
                 run.uper()

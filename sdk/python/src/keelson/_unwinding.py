@@ -141,8 +141,7 @@ def _may_catch(frame: FrameType, error: BaseException, exits: Exits) -> bool:
 def _lets_pass(method: Any, error: BaseException) -> bool:
     """Tells whether the exit of a `with` is sure to do no more than a `finally` would."""
     if isinstance(manager := method.__self__, contextlib._GeneratorContextManagerBase):
-        frame = _part(manager.gen, "gi_frame", "ag_frame")
-        return frame is not None and not _may_catch(frame, error, exits_within(manager.gen))
+        return _generator_lets_pass(manager.gen, error)
     if not (code := getattr(method, "__code__", None)):
         return type(manager).__module__ in ("_thread", "_io", "decimal")
     arguments = inspect.getargs(code)
@@ -157,6 +156,13 @@ def _lets_pass(method: Any, error: BaseException) -> bool:
         if (looks and (calls or not step.opname.startswith(("POP_JUMP", "TO_BOOL")))) or (step.opname == "RAISE_VARARGS" and step.arg):
             return False
     return True
+
+
+def _generator_lets_pass(generator: object, error: BaseException) -> bool:
+    """Follows `yield from`. Any other iterator may do anything with what is thrown into it."""
+    frame, inner = _part(generator, "gi_frame", "ag_frame"), _part(generator, "gi_yieldfrom")
+    lets_pass = frame is not None and not _may_catch(frame, error, exits_within(generator))
+    return lets_pass and (inner is None or _generator_lets_pass(inner, error))
 
 
 def _names_only_others(frame: FrameType, handler: list[dis.Instruction], error: BaseException) -> bool:
