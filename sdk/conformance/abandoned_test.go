@@ -135,3 +135,34 @@ func TestAPatientPopGetsItsJobThoughEveryAnswerIsSlow(t *testing.T) {
 		c.begin(`pop {"ms": 60000}`).want(`{"payload": "a", "attempt": 1}`)
 	})
 }
+
+// Every pop is logged. A slow one may be replaced, so there is room for a few for each job.
+func TestAJobWakesFewOfTheCallersThatWait(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		const callers, jobs, popsPerJob = 100, 10, 4
+		var pops atomic.Int32
+		p := startProxy(t, nodes.Addrs()[0], func(cmd *api.Command) (lose bool) {
+			if isPop(cmd) {
+				pops.Add(1)
+				time.Sleep(20 * time.Millisecond)
+			}
+			return false
+		})
+		direct := client{startSubject(t, sdk), t, newPlace(nodes)}
+		waiting := client{direct.subject, t, with(direct.options, "addr", p.addr)}
+		for range callers {
+			waiting.begin(`pop {"ms": 3600000, "leaseMs": 3600000}`)
+		}
+		waiting.begin(`count`).value()
+		before := pops.Load()
+		for i := range jobs {
+			direct.begin(`push {"value": "a"}`).value()
+			eventually(t, "the job's pop", func() bool { return fmt.Sprint(direct.begin(`count`).value().(object)["leased"]) == fmt.Sprint(i+1) })
+		}
+		if got := pops.Load() - before; got > jobs*popsPerJob {
+			t.Errorf("%d jobs took %d pops", jobs, got)
+		}
+	})
+}

@@ -86,6 +86,9 @@ func (d *Driver) doOnBehalf(ctx context.Context, cmd *api.Command, b *behalf, tu
 	}
 	reply, err := d.settleCommand(ctx, lane, c, cmd)
 	d.noteCommand(lane, cmd, turn)
+	if isLonePop(cmd) && cmd.Effects[0].GetPop().Route == "" {
+		d.finders.notePop(cmd, reply)
+	}
 	switch refusal := Refusal(err); {
 	case refusal.GetCode() == api.Code_CODE_TOO_OLD:
 		d.setClock(refusal.TimeMs)
@@ -117,11 +120,8 @@ func (d *Driver) FindJobs(ctx context.Context, namespace string, pop *api.Pop, w
 	defer d.finders.leave(f)
 	defer nudge(f.changed)
 	for timeout := time.After(wait); ; {
-		if p := f.claim(d, 1, wait); p != nil {
-			// Nothing will tell how the pop has fared, so the part is counted anew.
-			f.mu.Lock()
-			p.unclaimed, p.popping = 0, p.popping-1
-			f.mu.Unlock()
+		if p := f.claim(d, uint64(max(pop.Limit, 1)), wait); p != nil {
+			f.expectPop(p)
 			return []*api.SlotSpan{{Slot: p.span.slot, SlotEnd: p.span.end}}, nil
 		}
 		select {

@@ -18,6 +18,8 @@ const (
 	minCountWait = time.Second
 	// declineAfter is how long jobs for which other consumers wait are kept for a caller who is just coming back.
 	declineAfter = 2 * time.Millisecond
+	// thinPopPatience is how long a thin client that has been told of jobs may take to pop them. It may have died, or left the node.
+	thinPopPatience = 250 * time.Millisecond
 )
 
 // jobFinder knows where one queue has ready jobs, for all of a Driver's pops.
@@ -48,6 +50,8 @@ type queuePart struct {
 	counting  bool
 	unclaimed uint64
 	popping   int
+	// expected has a timer for each thin client that is counted in popping, the oldest first.
+	expected []*time.Timer
 	// counts numbers those that have ended.
 	counts uint64
 	// took is how long the last pop from it lasted, unless its caller cut that short.
@@ -163,16 +167,35 @@ func (f *jobFinder) popFrom(ctx context.Context, d *Driver, p *queuePart, pop *a
 		err = nil
 	}
 	f.mu.Lock()
-	p.popping--
+	defer f.mu.Unlock()
 	if ctx.Err() == nil {
 		p.took = time.Since(asked)
 	}
-	if len(jobs) == 0 {
+	f.endPopLocked(p, len(jobs) > 0)
+	return jobs, err
+}
+
+func (f *jobFinder) endPopLocked(p *queuePart, gotJobs bool) {
+	if p.popping--; !gotJobs {
 		p.unclaimed = 0
 	}
-	f.mu.Unlock()
 	nudge(f.changed)
-	return jobs, err
+}
+
+// expectPop is for a part that has been claimed for a thin client, whose pop is another request.
+func (f *jobFinder) expectPop(p *queuePart) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var late *time.Timer
+	late = time.AfterFunc(thinPopPatience, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if i := slices.Index(p.expected, late); i >= 0 {
+			p.expected = slices.Delete(p.expected, i, i+1)
+			f.endPopLocked(p, false)
+		}
+	})
+	p.expected = append(p.expected, late)
 }
 
 type queueName struct{ namespace, queue string }
@@ -193,6 +216,26 @@ func (fs *jobFinders) pop(ctx context.Context, d *Driver, namespace string, pop 
 	f := fs.enter(d.life, queueName{namespace, pop.Queue})
 	defer fs.leave(f)
 	return f.pop(ctx, d, pop, wait)
+}
+
+// notePop is for a thin client's pop without a route, which has ended.
+func (fs *jobFinders) notePop(cmd *api.Command, reply *api.Reply) {
+	fs.mu.Lock()
+	f := fs.all[queueName{cmd.Namespace, cmd.Effects[0].GetPop().Queue}]
+	fs.mu.Unlock()
+	if f == nil {
+		return
+	}
+	gotJobs := slices.ContainsFunc(reply.GetResults(), func(r *api.Result) bool { return len(r.GetPop().GetJobs()) > 0 })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, p := range f.parts {
+		if p.span.slot == cmd.Slot && len(p.expected) > 0 {
+			p.expected[0].Stop()
+			p.expected = p.expected[1:]
+			f.endPopLocked(p, gotJobs)
+		}
+	}
 }
 
 func (fs *jobFinders) enter(life context.Context, name queueName) *jobFinder {
