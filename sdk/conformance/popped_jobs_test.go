@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -160,6 +161,26 @@ func TestARefusedAckReportsAllLostJobsOfItsBatch(t *testing.T) {
 		defer user.begin("work").stop()
 		user.begin(`signal {"run": "r", "value": "go"}`).value()
 		user.begin(`result {"run": "r"}`).want(`"caught:lease_lost ok go caught:lease_lost ok"`)
+	})
+}
+
+// A failure's message has room for about 100 names.
+func TestALostBatchOfAnySizeFailsOneStep(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	const jobs, label = 250, `{"op": "call", "name": "label", "catch": true}`
+	tour := fmt.Sprintf(`{"op": "tour", "route": "depot", "ms": 20, "catch": true, "steps": [%s]}`, list(slices.Repeat([]string{`{"ms": 1}`}, jobs)...))
+	eachFullSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		var pushes []call
+		for range jobs {
+			pushes = append(pushes, user.begin(`push {"value": "parcel", "route": "depot"}`))
+		}
+		for _, push := range pushes {
+			push.value()
+		}
+		defer user.begin("work").stop()
+		user.begin(`execute {"run": "r", "steps": [%s]}`, list(tour, label, label)).want(`"caught:lease_lost ok ok"`)
 	})
 }
 

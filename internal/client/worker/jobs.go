@@ -152,8 +152,8 @@ func (p *poppedJobs) note(event *api.Event) {
 			}
 		})
 	}
-	if saysLeaseLost(event.Failure) {
-		p.noteReport(event.Failure.Message)
+	if words := wordsOnLostLeases(event.Failure); words != "" {
+		p.noteReport(words)
 	}
 	p.take(popped)
 }
@@ -175,9 +175,13 @@ func (p *poppedJobs) noteReport(message string) {
 	p.update(func(job *heldJob) { job.givenUp = job.givenUp || batches[job.first] })
 }
 
-func saysLeaseLost(f *api.Failure) bool {
+// wordsOnLostLeases is empty for any other failure.
+func wordsOnLostLeases(f *api.Failure) string {
 	var refusal api.Error
-	return f.GetKind() == api.Failure_KIND_REFUSED && refusal.UnmarshalVT(f.Details) == nil && refusal.Code == api.Code_CODE_LEASE_LOST
+	if f.GetKind() != api.Failure_KIND_REFUSED || refusal.UnmarshalVT(f.Details) != nil || refusal.Code != api.Code_CODE_LEASE_LOST {
+		return ""
+	}
+	return f.Message + refusal.Message
 }
 
 // join takes account of the arms of a parallel step, which have ended. The branch keeps those of its jobs that every arm still holds,
@@ -235,15 +239,20 @@ func (s *step) failureWithBatch(refusal *api.Error) *api.Failure {
 	rest.drop(func(job heldJob) bool { return job.first != lost.first || job.Job == lost.Job || job.reported })
 	kept, ranOut, _ := r.extend(r.ctx, rest.live()) // A job that is not known to be lost is not named.
 	ended := rest.noteExtension(kept, ranOut, max(s.lastMs, time.Now().UnixMilli()))
-	return api.Errorf(refusal.Code, "%s%s", refusal.Message, alsoLost(append(ended, rest.lapsed()...))).AsFailure()
+	return failureWithJobs(refusal, append(ended, rest.lapsed()...))
 }
 
-func alsoLost(jobs []heldJob) string {
-	var words strings.Builder
+// failureWithJobs names more lost jobs. The failure's details have the names if its message has no room.
+func failureWithJobs(refusal *api.Error, jobs []heldJob) *api.Failure {
+	var names strings.Builder
 	for _, job := range jobs {
-		words.WriteString("; the job " + job.Id + ", too, is lost")
+		names.WriteString("; the job " + job.Id + ", too, is lost")
 	}
-	return words.String()
+	failure := api.Errorf(refusal.Code, "%s%s", refusal.Message, &names).AsFailure()
+	if len(refusal.Message)+names.Len() > api.MaxTextBytes {
+		failure.Details = api.Encode(&api.Error{Code: refusal.Code, Message: names.String()[:min(names.Len(), api.MaxValueBytes/2)]})
+	}
+	return failure
 }
 
 // confirmJobs returns once a call could begin at once, and most of each lease is left. It gives the failure of a call that must not.
@@ -286,9 +295,9 @@ func (s *step) mustDoWithout(job heldJob) bool {
 
 // notMadeFor names all that are lost, so that they fail one call between them.
 func (s *step) notMadeFor(lost []heldJob) *api.Failure {
-	return api.Errorf(api.Code_CODE_LEASE_LOST,
-		"the call %q was not made, since the lease of the job %s, which the run has popped, has ended: another consumer may have that job%s",
-		s.name, lost[0].Id, alsoLost(lost[1:])).AsFailure()
+	return failureWithJobs(api.Errorf(api.Code_CODE_LEASE_LOST,
+		"the call %q was not made, since the lease of the job %s, which the run has popped, has ended: another consumer may have that job",
+		s.name, lost[0].Id), lost[1:])
 }
 
 // lostHistoryHad tells whether a history that was lost may have made calls for a job.

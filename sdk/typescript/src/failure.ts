@@ -174,8 +174,8 @@ export function newFailure(kind: Failure_Kind, message: string, details?: Uint8A
 }
 
 /** @internal The failure of a step or run that Keelson would not accept. */
-export function refused({ code, message }: { code: Code; message: string }): Recorded {
-  return newFailure(Failure_Kind.REFUSED, message, toBinary(ErrorSchema, create(ErrorSchema, { code })));
+export function refused({ code, message }: { code: Code; message: string }, detail: string = ""): Recorded {
+  return newFailure(Failure_Kind.REFUSED, message, toBinary(ErrorSchema, create(ErrorSchema, { code, message: detail })));
 }
 
 /** @internal */

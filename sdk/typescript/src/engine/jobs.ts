@@ -1,11 +1,13 @@
 import { ignore, leaseClock } from "../async.js";
 import type { Driver } from "../driver/driver.js";
+import { MAX_TEXT_BYTES, MAX_VALUE_BYTES } from "../driver/limits.js";
 import { codeOf, type KeelsonError } from "../errors.js";
-import { Failure } from "../failure.js";
-import { Code } from "../gen/api/errors_pb.js";
-import { Failure_Kind, StepKind } from "../gen/api/runs_pb.js";
+import { Failure, refused } from "../failure.js";
+import { Code, ErrorSchema } from "../gen/api/errors_pb.js";
+import { Failure_Kind, StepKind, type Failure as Recorded } from "../gen/api/runs_pb.js";
 import type { Activation, Event } from "../gen/api/workers_pb.js";
 import { JobLease } from "../job-lease.js";
+import { fromBinary } from "../protobuf.js";
 import type { Track } from "./history.js";
 
 /** By how much the leases are extended, and for how long that needs no other extension. */
@@ -109,7 +111,8 @@ export class PoppedJobs {
     }
     if (this.areHeld && mayHaveAcked)
       this.#held = this.#held.map((held) => ({ ...held, mayBeAcked: true, seenMs: kind === StepKind.CALL ? Number(timeMs) : held.seenMs }));
-    if (failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost") this.#noteReport(failure.message);
+    if (failure?.kind === Failure_Kind.REFUSED && new Failure(failure).code === "lease_lost")
+      this.#noteReport(failure.message + fromBinary(ErrorSchema, failure.details).message);
     if (popped) this.#take(popped.map((job, _, all) => ({ job, first: all[0]!, seenMs: Number(timeMs) })));
   }
 
@@ -189,9 +192,11 @@ function isReportedBy(message: string, { job, reported }: HeldJob): boolean {
   return !reported && (message.includes(`the lease "${job.lease.split("@")[0]}@`) || message.includes(`the job ${job.id},`));
 }
 
-/** Names more jobs in a failure's message, so that they fail one step between them. */
-export function alsoLost(jobs: readonly Job[]): string {
-  return jobs.map(({ id }) => `; the job ${id}, too, is lost`).join("");
+/** Names more jobs in a failure, so that they fail one step between them. Its details have the names if its message has no room. */
+export function refusedWithJobs({ code, message }: { code: Code; message: string }, jobs: readonly Job[]): Recorded {
+  const names = jobs.map(({ id }) => `; the job ${id}, too, is lost`).join("");
+  const fits = Buffer.byteLength(message + names) <= MAX_TEXT_BYTES;
+  return refused({ code, message: message + names }, fits ? "" : names.slice(0, MAX_VALUE_BYTES / 2));
 }
 
 /** Whether a history that was lost may have made calls for a job. */
