@@ -17,6 +17,8 @@ export interface Enclosure {
   beginWait?(): (() => void) | undefined;
   /** Hears that the code has blocked this run, and may now await a step that never settles. */
   blocked?(run: object): void;
+  /** Is called now and then while the code takes part in a turn that keeps the timers from running. */
+  inLongTurn?(): void;
 }
 
 /** @internal Follows that code through its promises and callbacks. */

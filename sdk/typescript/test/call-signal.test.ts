@@ -49,6 +49,20 @@ for (const order of ["cancel", "terminate"] as const) {
   });
 }
 
+for (const heeds of [true, false])
+  test(`a call that awaits only promises hears of its time-out, and ${heeds ? "fails by it" : "may yet succeed"}`, async (t) => {
+    const pages = async ({ signal }: CallContext) => {
+      for (let page = 0; page < 200 && !signal.aborted; page++) {
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 100);
+        await Promise.resolve();
+      }
+      if (heeds && signal.aborted) throw new Error("in other words");
+      return signal.aborted ? "heard" : "unheard";
+    };
+    const render = workflow("render", (run) => run.call("pages", pages, { timeoutMs: 200, maxAttempts: 1 }).catch(String));
+    assert.match(await render.execute(await serve(t, [render]), "r", undefined), heeds ? /took longer than 200 ms/ : /^heard/);
+  });
+
 test("a request obeys the signal of a call's context, and of a copy of that", async (t) => {
   const holds = counters("holds/");
   const hourly = workflow("hourly");

@@ -59,6 +59,8 @@ let [changed, isUrgent] = [[] as number[], false];
 let lastId = 0;
 /** When the turn began, or last caught up with the thread. */
 let caughtUpMs = 0;
+/** Has the code that has run since then, once the turn is long. */
+let inLongTurn: Set<Enclosure> | undefined;
 /** It is null if the process can have no thread. Leases are then renewed by the event loop alone. */
 let thread: MessagePort | null | undefined;
 let isStarting = false;
@@ -148,7 +150,10 @@ function noteInThisCopy(mayBlockMs: number): void {
   loop[Loop.MAY_BLOCK_MS] = mayBlockMs;
   beginTurn();
   if (isUrgent) publish();
-  if (nowMs - caughtUpMs < LONG_TURN_MS) return;
+  const isDue = nowMs - caughtUpMs >= LONG_TURN_MS;
+  if (isDue) inLongTurn ??= new Set();
+  if (inLongTurn) for (let code = enclosing.getStore(); code; code = code.outer) inLongTurn.add(code);
+  if (!isDue) return;
   // A chain of promises never ends its turn. News runs the user's listeners, which must not run inside a hook.
   caughtUpMs = nowMs;
   unreplayed(() => queueMicrotask(catchUp));
@@ -165,10 +170,14 @@ function beginTurn(): void {
 function catchUp(): void {
   collect();
   for (const { holder } of [...kept.values()]) holder.inLongTurn?.();
+  const codes = [...(inLongTurn ?? [])];
+  inLongTurn?.clear();
+  for (const code of codes) code.inLongTurn?.();
 }
 
 function endTurn(): void {
   if (performance.now() - loop[Loop.TURN_BEGAN_MS]! >= LONG_TURN_MS) catchUp();
+  inLongTurn = undefined;
   loop[Loop.TURN_BEGAN_MS] = 0;
   endPieces();
   publish();
