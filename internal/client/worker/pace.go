@@ -31,6 +31,8 @@ const (
 	claimAfterLine = 32
 	// While the processors are behind, those few are one for each piecesPerClaim that have returned. So the line can still end.
 	piecesPerClaim = 32
+	// One in so many admissions is from the front of the line, so that a line which never ends keeps nobody for good.
+	oldestEvery = 8
 )
 
 // pace keeps steps that compute from starving the worker's renewals. Go has no priorities, and nothing tells code that computes from
@@ -43,9 +45,10 @@ type pace struct {
 	mu sync.Mutex
 	// running counts the code that has begun and not returned, and recent the part of it that has begun since the last good measurement.
 	running, recent int
-	// line is served from its end, since those who have just come need not ask their home again. So it must often be empty.
-	line      []chan struct{}
-	measuring bool
+	// line is mostly served from its end, since those who have just come need not ask their home again.
+	line       []chan struct{}
+	admissions uint32
+	measuring  bool
 	// probedAt is when the last measurement began that no line had asked for. probing is set until that has ended.
 	probedAt time.Time
 	probing  bool
@@ -134,9 +137,15 @@ func (p *pace) admitSingleLocked() {
 }
 
 func (p *pace) admitLocked() {
-	for ; p.recent < p.batch && len(p.line) > 0; p.line = p.line[:len(p.line)-1] {
-		p.running, p.recent = p.running+1, p.recent+1
-		close(p.line[len(p.line)-1])
+	for p.recent < p.batch && len(p.line) > 0 {
+		p.running, p.recent, p.admissions = p.running+1, p.recent+1, p.admissions+1
+		if last := len(p.line) - 1; p.admissions%oldestEvery == 0 {
+			close(p.line[0])
+			p.line = p.line[1:]
+		} else {
+			close(p.line[last])
+			p.line = p.line[:last]
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -76,6 +77,19 @@ func TestAWorkerThatStaysBehindTakesRunsAsItsCodeReturns(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALineThatNeverEndsKeepsNobodyForGood(t *testing.T) {
+	const length = 100
+	p := paceWithLine(new(pace), length)
+	first := slices.Clone(p.line)
+	for range length * oldestEvery {
+		p.join()
+		p.end(nil, p.batches.Load())
+	}
+	if i := slices.IndexFunc(first, func(admitted chan struct{}) bool { return !isClosed(admitted) }); i >= 0 || len(p.line) != length {
+		t.Errorf("the piece of code in place %d still waits, in a line of %d", i, len(p.line))
+	}
 }
 
 // This worker has no driver, so a claim would end the test.
