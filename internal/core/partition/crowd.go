@@ -30,7 +30,8 @@ type takers struct {
 	// The rest is what the look with this number has found.
 	look uint64
 	// work is what the polls taken so far would not use up.
-	work int
+	work      int
+	findsWave bool
 	// blocked says that there may be blocked runs, which each worker must see for itself.
 	blocked bool
 }

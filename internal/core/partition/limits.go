@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 )
 
@@ -87,6 +88,9 @@ const (
 	// rationResponse is how soon the ration follows. What a deadline costs shows only after its run's
 	// outside calls, so a quicker response would overshoot.
 	rationResponse = 250 * time.Millisecond
+	// A wave saves its ration for up to maxSavedClaims, which is what a worker parks. Each can take claimRows.
+	maxSavedClaims = 2
+	claimRows      = api.MaxPageBytes / state.WaveBytesPerRow
 	// These are how soon a change in the time of entries counts as usual.
 	learnUsual       = time.Second
 	learnUsualInWave = time.Minute

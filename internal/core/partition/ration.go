@@ -33,9 +33,22 @@ type deadlineRation struct {
 	inLineUntil time.Duration
 	// unanswered is how long a claim's reply has waited behind those that read large runs from the disk. A new run's would wait as long.
 	unanswered time.Duration
+	// saved is what waves had earned at spentAt, and their claims have not been given.
+	saved   float64
+	spentAt time.Duration
 }
 
 func (d *deadlineRation) rows() uint32 { return uint32(d.least() + d.extra) }
+
+// spend gives the rows of an entry in which so many claims find a wave. A distant worker's come only once in a round trip. So the wave
+// earns its ration in the time between them too, as if entries had followed each other.
+func (d *deadlineRation) spend(claims int, now time.Duration) uint32 {
+	earned := float64(d.rows()) * float64(now-d.spentAt) / float64(max(d.gap, quickEntry))
+	saved := min(d.saved+earned, maxSavedClaims*claimRows)
+	rows := max(d.rows(), uint32(min(saved, float64(claims*claimRows))))
+	d.saved, d.spentAt = max(saved-float64(rows), 0), now
+	return rows
+}
 
 func (d *deadlineRation) least() float64 {
 	rate := leastDeadlineRate * (1 + float64(min(d.late, maxLateness))/float64(latenessUnit))
@@ -95,9 +108,9 @@ func (l *leader) lateness(behind bool) time.Duration {
 }
 
 // workInRation estimates how many jobs or runs the polls like this one would find in the next entry.
-func (l *leader) workInRation(poll *api.Command) int {
+func (l *leader) workInRation(poll *api.Command) (work int, findsWave bool) {
 	wave, rationed := l.views.CountWave(poll, l.ration.rows())
-	return max(l.views.EstimateWork(poll)-wave, 0) + rationed
+	return max(l.views.EstimateWork(poll)-wave, 0) + rationed, wave > 0
 }
 
 // workAheadOfNew leaves out a wave's runs. New work passes those, so it would begin later if it were held back for them.

@@ -82,6 +82,21 @@ func TestAWaveGoesByTheSecondWhenEntriesAreRare(t *testing.T) {
 	}
 }
 
+func TestAWaveEarnsItsRationBetweenTheClaimsOfADistantWorker(t *testing.T) {
+	for _, between := range []time.Duration{5 * time.Millisecond, 80 * time.Millisecond, 300 * time.Millisecond} {
+		m := &model{fixed: 5 * time.Millisecond}
+		m.play(10*time.Second, false)
+		const seconds = 6
+		var rows uint32
+		for began := m.now; m.now < began+seconds*time.Second; m.play(between, false) {
+			rows += m.spend(1, m.now) + m.spend(1, m.now) - minDeadlines // Its two claims come together.
+		}
+		if most := uint32(seconds*time.Second/m.fixed)*m.rows() + maxSavedClaims*claimRows; rows < seconds*leastDeadlineRate || rows > most {
+			t.Errorf("with %s between claims, a wave got %d rows in %d s, and entries in a row give %d", between, rows, seconds, most)
+		}
+	}
+}
+
 func TestStallsThatBeginWithAWaveDoNotStarveIt(t *testing.T) {
 	m := &model{fixed: 5 * time.Millisecond}
 	m.play(10*time.Second, false)

@@ -4,8 +4,8 @@ package state
 // them, as after a restart, wait in a line. And a run may be a thousand times as large as its timer. So from format 14 on,
 // the ration also bounds the bytes of such runs that an entry's claims take. journal/design/waves-of-large-runs.md has the measurements.
 
-// waveBytesPerRow is what claims may take of each wave, for each row of the ration.
-const waveBytesPerRow = 16 << 10
+// WaveBytesPerRow is what claims may take of each wave, for each row of the ration.
+const WaveBytesPerRow = 16 << 10
 
 // Waves is what the claims of the present entry have taken from waves, each of which goes by its flow.
 type Waves struct {
@@ -23,7 +23,7 @@ func (tx *Tx) RationWaves(rows int) {
 	w := &tx.Waves
 	clear(w.taken)
 	if w.Left, w.Rationed, w.allowed = false, false, 0; tx.HasFormat(14) {
-		w.allowed = rows * waveBytesPerRow
+		w.allowed = rows * WaveBytesPerRow
 	}
 }
 
@@ -49,5 +49,5 @@ func (tx *Tx) EstimateWave(runs, rows int) int {
 	if !tx.HasFormat(14) {
 		return runs
 	}
-	return min(runs, rows*waveBytesPerRow/max(tx.Waves.runBytes, 1)+1)
+	return min(runs, rows*WaveBytesPerRow/max(tx.Waves.runBytes, 1)+1)
 }
