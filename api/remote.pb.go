@@ -779,7 +779,7 @@ type RemoteResult struct {
 	Permanent bool      `protobuf:"varint,3,opt,name=permanent,proto3" json:"permanent,omitempty"`
 	Effects   []*Effect `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	Sent      []*Effect `protobuf:"bytes,5,rep,name=sent,proto3" json:"sent,omitempty"`
-	// The code will never begin, or the end of its program has cut it short.
+	// The code will never begin, or the worker has cut it short of its own accord.
 	Late bool `protobuf:"varint,6,opt,name=late,proto3" json:"late,omitempty"`
 	// The code has been given RemoteAttempt.token, or has checkpointed with it. The worker must do neither after this.
 	UsedToken     bool `protobuf:"varint,7,opt,name=used_token,json=usedToken,proto3" json:"used_token,omitempty"`
@@ -882,6 +882,7 @@ type ToWorker struct {
 	//	*ToWorker_Observation
 	//	*ToWorker_Log
 	//	*ToWorker_Stopped
+	//	*ToWorker_HeardUs
 	Kind          isToWorker_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1023,6 +1024,15 @@ func (x *ToWorker) GetStopped() *Error {
 	return nil
 }
 
+func (x *ToWorker) GetHeardUs() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ToWorker_HeardUs); ok {
+			return x.HeardUs
+		}
+	}
+	return 0
+}
+
 type isToWorker_Kind interface {
 	isToWorker_Kind()
 }
@@ -1078,6 +1088,11 @@ type ToWorker_Stopped struct {
 	Stopped *Error `protobuf:"bytes,12,opt,name=stopped,proto3,oneof"`
 }
 
+type ToWorker_HeardUs struct {
+	// The clock_us of the last ping that the node has read. It waits its turn behind all other frames, and so shows how old those can be.
+	HeardUs int64 `protobuf:"varint,13,opt,name=heard_us,json=heardUs,proto3,oneof"`
+}
+
 func (*ToWorker_Begin) isToWorker_Kind() {}
 
 func (*ToWorker_Attempt) isToWorker_Kind() {}
@@ -1099,6 +1114,8 @@ func (*ToWorker_Observation) isToWorker_Kind() {}
 func (*ToWorker_Log) isToWorker_Kind() {}
 
 func (*ToWorker_Stopped) isToWorker_Kind() {}
+
+func (*ToWorker_HeardUs) isToWorker_Kind() {}
 
 // RemoteBranch has the worker begin the code of a run's main line, or of one arm of a parallel step.
 type RemoteBranch struct {
@@ -1526,7 +1543,7 @@ const file_api_remote_proto_rawDesc = "" +
 	"\x04sent\x18\x05 \x03(\v2\x12.keelson.v1.EffectR\x04sent\x12\x12\n" +
 	"\x04late\x18\x06 \x01(\bR\x04late\x12\x1d\n" +
 	"\n" +
-	"used_token\x18\a \x01(\bR\tusedToken\"\xda\x03\n" +
+	"used_token\x18\a \x01(\bR\tusedToken\"\xf7\x03\n" +
 	"\bToWorker\x120\n" +
 	"\x05begin\x18\x01 \x01(\v2\x18.keelson.v1.RemoteBranchH\x00R\x05begin\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x19.keelson.v1.RemoteAttemptH\x00R\aattempt\x12'\n" +
@@ -1539,7 +1556,8 @@ const file_api_remote_proto_rawDesc = "" +
 	"\vobservation\x18\n" +
 	" \x01(\v2\x1d.keelson.v1.RemoteObservationH\x00R\vobservation\x12\x12\n" +
 	"\x03log\x18\v \x01(\tH\x00R\x03log\x12-\n" +
-	"\astopped\x18\f \x01(\v2\x11.keelson.v1.ErrorH\x00R\astoppedB\x06\n" +
+	"\astopped\x18\f \x01(\v2\x11.keelson.v1.ErrorH\x00R\astopped\x12\x1b\n" +
+	"\bheard_us\x18\r \x01(\x03H\x00R\aheardUsB\x06\n" +
 	"\x04kind\"\xee\x02\n" +
 	"\fRemoteBranch\x12+\n" +
 	"\ahistory\x18\x01 \x03(\v2\x11.keelson.v1.EventR\ahistory\x12\x1a\n" +
@@ -1693,6 +1711,7 @@ func file_api_remote_proto_init() {
 		(*ToWorker_Observation)(nil),
 		(*ToWorker_Log)(nil),
 		(*ToWorker_Stopped)(nil),
+		(*ToWorker_HeardUs)(nil),
 	}
 	file_api_remote_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
