@@ -9,8 +9,7 @@ After a vouch, a gap in a limit's messages can be found when the recheck is over
 
 From format 14 on, jobs report too, after the runs: `TestALimitStillCountsItsPoppedJobsAfterARecovery`.
 
-**Left.** The recheck walks all jobs to find the leased ones, so with 1.5 million of them the ten seconds are over first (TD4, found by an independent test;
-`make open-checks` shows it). No table has the leases alone, and many runs would delay it too, so the gate must learn when each recheck is over. A gate that has lost a grant
+**Left.** A gate that has lost a grant
 may grant again before the report comes. Work from before a limit was set is still not counted,
 as the manual says. To count it would let thousands of sleeping runs shut a new limit for days, and the released manual
 promises that it is not counted. To hold such a run when it next wakes would break the promise that work under way is never stopped.

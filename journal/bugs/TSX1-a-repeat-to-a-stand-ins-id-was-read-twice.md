@@ -6,6 +6,6 @@ Found by an independent test of the fix of TP4, which had caused it, on real pro
 
 **Fix.** Read or not, a signal that a stand-in has had stays a duplicate under all of its other ids.
 
-**What it costs.** If a later run lists the signal, the key is freed only under the id that it was sent to. No row leads from that run to the other ids. To take the fix of TP4 back has the same fault, and TP4 besides. `TestTheKeyOfAListedSignalIsFreeUnderAStandInsOtherID` is expected to fail.
+At first a later run that listed the signal freed its key only under the id that it was sent to. [The fix of TSX3](TSX3-a-listed-signal-stays-a-duplicate-once-its-source-is-gone.md) has ended that.
 
-**Tests.** `TestAStandInHandsItsUnreadSignalsBackInOrder` and `TestAStandInsUnreadSignalsStartRunsUnderTheIDsThatTheyWereSentTo`.
+**Tests.** `TestTheKeyOfAListedSignalIsFreeUnderAStandInsOtherID`, `TestAStandInHandsItsUnreadSignalsBackInOrder` and `TestAStandInsUnreadSignalsStartRunsUnderTheIDsThatTheyWereSentTo`.

@@ -4,6 +4,7 @@ Found by an independent test of the fix of TP1, on real processes. After a resto
 
 **Cause.** `KeyedOf` asks whether the namespace has been released when the request applies.
 
-**Open.** No fix has been tried. One would compare the request's first sending with the time of the release, which its row does not have. It would also go by the client's clock. The manual now says to wait for the repeats' answers.
+**Fix.** A release's row has its time, and a request is a repeat if it was first sent before that. As for the loss itself, that goes by the client's
+clock: one that is behind pauses more runs, and one that is under a second ahead can still pass for new.
 
-**Test.** `TestASignalThatIsSentAgainBeforeTheReleaseAndAppliesAfterItPausesItsRun` is expected to fail.
+**Test.** `TestASignalThatIsSentAgainBeforeTheReleaseAndAppliesAfterItPausesItsRun`.

@@ -14,7 +14,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
-- RW3, SE1, SE3, US28 and TD4 answer wrongly, as the known issues say. SH2, TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
+- RW3, SE1, SE3 and US28 answer wrongly, as the known issues say. SH2, TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
 - TO1 to TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
 - TT2: [A wave of large runs trickles to a distant worker](TT2-a-wave-trickles-to-a-distant-worker.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
@@ -26,7 +26,6 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 sentence of its line.
 
 - EV1\*: Once a disk's leeway is gone, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
-- KO5: A run that is terminated just as its code has failed is not listed as owing a compensation
 - Four remainders in stores: a full one cannot be adopted, one is founded beneath an absent volume, marks outlast failing bases, and format 13's outages are not shown
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
 - KN27\*: Two quick kills quarantine a sound replica for five seconds. A quarantined directory, or four kills in one entry, need an operator

@@ -27,11 +27,11 @@ Its keys come from whichever request starts it, and the lost history may have ha
 | option | why not |
 |---|---|
 | Keys from the id and the period. | A deleted run's keys would go to the next with its id, as in TJ1. |
-| Hold the run until the release, and pause it if two keys have come for its id by then. | It trusts that the first request is among those sent again. Jobs need a row for each id, which must outlast any backlog. |
+| **Hold the run until the release, and pause it if two keys have come for its id by then.** | Chosen for starts and pushes. It trusts that the first request is among those sent again. Each id needs a row, which is kept for a year once it has had two keys, since a job may wait. |
 | Pause every such run as "may be new". | Built, and taken back. Each keyed booking between a loss and its release stayed paused, and `TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack` failed. |
-| **Pause it if a signal starts it.** | Chosen, since a run's signals have many keys by design. Starts and pushes of one id under several keys stay open. |
+| **Pause it if a signal starts it.** | Chosen, since a run's signals have many keys by design. |
 
-The first two were only reasoned. The second is the one to try next.
+The first was only reasoned.
 
 ## Wrong guesses
 
@@ -46,5 +46,6 @@ An independent test of these changes found each.
 ## Left
 
 - A start without a key, and a repeat that comes after the release and in a later period, have new keys.
+- So has a run whose lost start is not sent again, if another key starts it.
 - So has one whose lost history had changed the retention of keys from or to less than a day.
 - Two clusters that are sent one request under one key on one day give its run the same keys, as they do for a schedule's.

@@ -53,7 +53,7 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage, body *work
 	err := m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, Message: message}, func() *api.Error {
 		switch message.View {
 		case viewpb.RelayMessage_VIEW_LIMIT:
-			limit.Deliver(tx, message.Body, offer, queue.Recall, workflow.HaveRunsReport)
+			limit.Deliver(tx, message.Body, offer, queue.Recall, limit.Reporter{Begin: workflow.HaveRunsReport, UnderWay: workflow.IsRechecking})
 		case viewpb.RelayMessage_VIEW_QUEUE:
 			queue.Deliver(tx, message.Body)
 		default:
@@ -146,11 +146,11 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		tx.Delete(row)
 	case queue.Retired:
 		return queue.ClearRetired(tx, row)
-	case limit.Gates, limit.Reviews, limit.Reminders, limit.Retries:
+	case limit.Gates, limit.Reviews, limit.Reminders, limit.Retries, limit.RollCalls:
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.HeldRuns, workflow.Schedules, workflow.Visits, workflow.Rechecks,
 		workflow.ClosedMailboxes, workflow.PastRuns, workflow.Endings, workflow.OldSignalKeys, workflow.Timelines, workflow.Bulks, workflow.Updates, workflow.Vacancies,
-		workflow.Members, workflow.Jams, workflow.Refusals, workflow.BoundKeys, workflow.Replaced:
+		workflow.Members, workflow.Jams, workflow.Refusals, workflow.BoundKeys, workflow.Replaced, workflow.KeyCopies, workflow.RepeatedStarts:
 		return workflow.Due(tx, row, at, m.executor)
 	}
 	return 1

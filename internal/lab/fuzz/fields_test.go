@@ -20,9 +20,6 @@ type unsetFields struct {
 // onlyInFormat12 is a field that later formats only clear.
 const onlyInFormat12 = "awaits_room_back"
 
-// onlyInFamilies is a field that other trials rarely set.
-const onlyInFamilies = "signal_source"
-
 func runFields(wanted func(name string) bool) *unsetFields {
 	unset := new(unsetFields)
 	for _, message := range []proto.Message{new(pb.Run), new(pb.Mailbox)} {

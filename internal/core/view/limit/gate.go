@@ -80,7 +80,7 @@ func (g *gate) line() ready.Line {
 	return ready.Line{Base: lines, Name: "w" + g.Scope.Workflow, Lane: g.Scope.Key}
 }
 
-// unheardMs is how long a gate that counts afresh waits for the next word of its earlier permits, whose returns may be lost.
+// unheardMs is how long a gate that counts afresh waits at least for the next word of its earlier permits, whose returns may be lost.
 const unheardMs = 10_000
 
 // catchUp counts afresh if there has been a loss.
@@ -173,7 +173,8 @@ func (g *gate) freeTokens() int64 {
 func (g *gate) save() (rows int) {
 	tx := g.tx
 	g.Out, g.Unused = max(g.Out, 0), max(g.Unused, 0) // After a recovery, it may hear of grants that it has lost.
-	if g.Unheard <= 0 || g.UnheardUntilMs <= tx.Steady {
+	waits := g.Unheard > 0 && tx.HasFormat(14) && awaitsReports(tx, g.Recovered)
+	if g.Unheard <= 0 || g.UnheardUntilMs <= tx.Steady && !waits {
 		g.Unheard, g.UnheardUntilMs = 0, 0
 	}
 	held := g.line().Len(tx)
@@ -187,7 +188,7 @@ func (g *gate) save() (rows int) {
 		g.RecallingSinceMs = 0
 	}
 	due := g.nextDue(held)
-	if at := tx.Now + g.UnheardUntilMs - tx.Steady; g.Unheard > 0 && (due == 0 || at < due) {
+	if at := tx.Now + g.UnheardUntilMs - tx.Steady; g.Unheard > 0 && at > tx.Now && (due == 0 || at < due) {
 		due = at
 	}
 	tx.Reschedule(state.Deadlines, g.key, g.DueMs, due)

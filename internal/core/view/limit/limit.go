@@ -45,19 +45,20 @@ const (
 )
 
 const (
-	idlers   = lines + ready.Tables + iota // scope, the job's slot and number
-	Retries                                // an ask; it has no rows but on the agenda
-	sent                                   // partition, slot; from here on, rows have no namespace and stay for good
-	received                               // partition, slot
-	lastGap                                // none
+	idlers    = lines + ready.Tables + iota // scope, the job's slot and number
+	Retries                                 // an ask; it has no rows but on the agenda
+	sent                                    // partition, slot; from here on, rows have no namespace and stay for good
+	received                                // partition, slot
+	lastGap                                 // none
+	RollCalls                               // none: it has one row
 )
 
 // Grant is a permit on its way to the work that asked for it.
 type Grant = viewpb.LimitMessage_Grant
 
 // Deliver handles a message. offer passes a grant to its job or run, and tells whether that has accepted it.
-// recall asks a job to give back its permits, if they are still idle. recount has all runs report theirs.
-func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, recall func(*state.Tx, *viewpb.Asker), recount func(*state.Tx)) {
+// recall asks a job to give back its permits, if they are still idle.
+func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, recall func(*state.Tx, *viewpb.Asker), reporter Reporter) {
 	message, err := tx.Decoder.LimitMessage(body)
 	if err != nil {
 		panic(err)
@@ -65,7 +66,9 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, reca
 	countReceived(tx, message.Count)
 	switch kind := message.Kind.(type) {
 	case *viewpb.LimitMessage_Afresh:
-		countAfresh(tx, kind.Afresh, recount)
+		countAfresh(tx, kind.Afresh, reporter.Begin)
+	case *viewpb.LimitMessage_RollCall:
+		takeRollCall(tx, kind.RollCall, reporter)
 	case *viewpb.LimitMessage_Change:
 		applyChange(tx, kind.Change)
 	case *viewpb.LimitMessage_Ask_:
@@ -126,6 +129,8 @@ func Due(tx *state.Tx, row state.Key, at int64) (rows int) {
 		return remind(tx, row)
 	case Retries:
 		return retry(tx, row)
+	case RollCalls:
+		return rollCallDue(tx, at)
 	}
 	g := gateAt(tx, row)
 	if g.DueMs != at {

@@ -8,7 +8,7 @@ import (
 // A partition that is recovered after losing its majority may have lost asks, grants and returns.
 // So every partition then repeats the asks that it has open, and a gate that is asked counts afresh.
 // A second grant is turned down like any that is no longer wanted.
-// Runs report the permits that they still have, and a gate keeps the room of its earlier ones for as long as such reports come.
+// Runs report the permits that they still have, and a gate keeps the room of its earlier ones for as long as such reports can come: see roll_call.go.
 
 func askKey(tx *state.Tx, asker *viewpb.Asker) state.Key {
 	return tx.Key(asks).Uint(asker.Ask).In(asker.Slot)

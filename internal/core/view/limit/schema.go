@@ -13,6 +13,7 @@ var Schemas = ready.WithLines(lines, "gate", state.Schemas{
 	sent:      {Name: "limit-messages-sent", Parts: "uu", Value: new(count)},
 	received:  {Name: "limit-messages-received", Parts: "uu", Value: new(count)},
 	lastGap:   {Name: "limit-gap"},
+	RollCalls: {Name: "roll-call", Parts: "n", Value: new(viewpb.LastRollCall)},
 	Gates:     {Name: "gates", Parts: "nnn", Value: new(viewpb.Gate)},
 	asks:      {Name: "asks", Parts: "nu", Value: new(viewpb.LimitMessage_Ask)},
 	Reviews:   {Name: "reviews", Parts: "nu"},

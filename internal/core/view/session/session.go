@@ -39,7 +39,7 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		return reply
 	}
 	tx.Origin = originOf(tx, id)
-	tx.Repetition = tx.RepetitionAt(earliestSending(tx, id))
+	tx.Repetition = tx.RepetitionAt(EarliestSending(tx, id))
 	reply := oncePerKey(tx, cmd, run)
 	if reply == nil {
 		return nil
@@ -59,14 +59,14 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 
 func originOf(tx *state.Tx, id *api.RequestId) []byte {
 	origin := tx.Scratch(len(state.NamedPrefix) + len(id.Session) + 8)
-	if tx.NamesOriginsAt(earliestSending(tx, id), 0) {
+	if tx.NamesOriginsAt(EarliestSending(tx, id), 0) {
 		origin = append(origin, state.NamedPrefix...)
 	}
 	return binary.BigEndian.AppendUint64(append(origin, id.Session...), id.Number)
 }
 
-// earliestSending is when a request may first have been sent. If its client's clock is plainly ahead, only the retry window bounds that.
-func earliestSending(tx *state.Tx, id *api.RequestId) int64 {
+// EarliestSending is when a request may first have been sent. If its client's clock is plainly ahead, only the retry window bounds that.
+func EarliestSending(tx *state.Tx, id *api.RequestId) int64 {
 	const toleranceMs = 1000
 	if id.FirstSentMs > tx.Now+tx.Lag+toleranceMs {
 		return tx.Now - windowMs

@@ -227,14 +227,15 @@ func (x *Gate) GetUnheardUntilMs() int64 {
 	return 0
 }
 
-// RollCall goes through all partitions, and comes back if each has reported its permits since a loss. See roll_call.go.
+// RollCall asks whether a partition has reported its permits since a loss, or says that it has. See roll_call.go.
 type RollCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Ask.
 	Recovered uint64 `protobuf:"varint,1,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// A slot of the partition that asks.
-	Slot          uint32 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	Returning     bool   `protobuf:"varint,3,opt,name=returning,proto3" json:"returning,omitempty"`
+	// In a question: a slot of the partition that asks.
+	Caller uint32 `protobuf:"varint,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	// In an answer: the end of its sender's slots.
+	DoneBelow     uint32 `protobuf:"varint,3,opt,name=done_below,json=doneBelow,proto3" json:"done_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,27 +277,28 @@ func (x *RollCall) GetRecovered() uint64 {
 	return 0
 }
 
-func (x *RollCall) GetSlot() uint32 {
+func (x *RollCall) GetCaller() uint32 {
 	if x != nil {
-		return x.Slot
+		return x.Caller
 	}
 	return 0
 }
 
-func (x *RollCall) GetReturning() bool {
+func (x *RollCall) GetDoneBelow() uint32 {
 	if x != nil {
-		return x.Returning
+		return x.DoneBelow
 	}
-	return false
+	return 0
 }
 
 // LastRollCall is a partition's row for the latest loss that one of its gates has asked about.
 type LastRollCall struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recovered uint64                 `protobuf:"varint,1,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// Its time on the agenda, which is 0 once a call has come back, and the steady time of that.
-	DueMs         int64 `protobuf:"varint,2,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
-	AnsweredMs    int64 `protobuf:"varint,3,opt,name=answered_ms,json=answeredMs,proto3" json:"answered_ms,omitempty"`
+	// Its time on the agenda, which is 0 once all have answered.
+	DueMs int64 `protobuf:"varint,2,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	// The partitions below this slot have answered.
+	NextSlot      uint32 `protobuf:"varint,3,opt,name=next_slot,json=nextSlot,proto3" json:"next_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,9 +347,9 @@ func (x *LastRollCall) GetDueMs() int64 {
 	return 0
 }
 
-func (x *LastRollCall) GetAnsweredMs() int64 {
+func (x *LastRollCall) GetNextSlot() uint32 {
 	if x != nil {
-		return x.AnsweredMs
+		return x.NextSlot
 	}
 	return 0
 }
@@ -1001,16 +1003,16 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	" \x01(\x03R\x10recallingSinceMs\x12\x1c\n" +
 	"\tselective\x18\v \x01(\bR\tselective\x12\x18\n" +
 	"\aunheard\x18\f \x01(\x03R\aunheard\x12(\n" +
-	"\x10unheard_until_ms\x18\r \x01(\x03R\x0eunheardUntilMs\"Z\n" +
+	"\x10unheard_until_ms\x18\r \x01(\x03R\x0eunheardUntilMs\"_\n" +
 	"\bRollCall\x12\x1c\n" +
-	"\trecovered\x18\x01 \x01(\x04R\trecovered\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1c\n" +
-	"\treturning\x18\x03 \x01(\bR\treturning\"d\n" +
+	"\trecovered\x18\x01 \x01(\x04R\trecovered\x12\x16\n" +
+	"\x06caller\x18\x02 \x01(\rR\x06caller\x12\x1d\n" +
+	"\n" +
+	"done_below\x18\x03 \x01(\rR\tdoneBelow\"`\n" +
 	"\fLastRollCall\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\x04R\trecovered\x12\x15\n" +
-	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\x12\x1f\n" +
-	"\vanswered_ms\x18\x03 \x01(\x03R\n" +
-	"answeredMs\"\x89\x02\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\x12\x1b\n" +
+	"\tnext_slot\x18\x03 \x01(\rR\bnextSlot\"\x89\x02\n" +
 	"\x06Permit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03ask\x18\x02 \x01(\x04R\x03ask\x12\x16\n" +

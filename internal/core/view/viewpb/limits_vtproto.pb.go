@@ -231,18 +231,13 @@ func (m *RollCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Returning {
-		i--
-		if m.Returning {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.DoneBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoneBelow))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Slot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
+	if m.Caller != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Caller))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -284,8 +279,8 @@ func (m *LastRollCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AnsweredMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredMs))
+	if m.NextSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextSlot))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -993,11 +988,11 @@ func (m *RollCall) SizeVT() (n int) {
 	if m.Recovered != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recovered))
 	}
-	if m.Slot != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
+	if m.Caller != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Caller))
 	}
-	if m.Returning {
-		n += 2
+	if m.DoneBelow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoneBelow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1015,8 +1010,8 @@ func (m *LastRollCall) SizeVT() (n int) {
 	if m.DueMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DueMs))
 	}
-	if m.AnsweredMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweredMs))
+	if m.NextSlot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextSlot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1792,9 +1787,9 @@ func (m *RollCall) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
 			}
-			m.Slot = 0
+			m.Caller = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1804,16 +1799,16 @@ func (m *RollCall) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Slot |= uint32(b&0x7F) << shift
+				m.Caller |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Returning", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DoneBelow", wireType)
 			}
-			var v int
+			m.DoneBelow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1823,12 +1818,11 @@ func (m *RollCall) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.DoneBelow |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Returning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1920,9 +1914,9 @@ func (m *LastRollCall) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NextSlot", wireType)
 			}
-			m.AnsweredMs = 0
+			m.NextSlot = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1932,7 +1926,7 @@ func (m *LastRollCall) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AnsweredMs |= int64(b&0x7F) << shift
+				m.NextSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3819,9 +3813,9 @@ func (m *RollCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
 			}
-			m.Slot = 0
+			m.Caller = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3831,16 +3825,16 @@ func (m *RollCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Slot |= uint32(b&0x7F) << shift
+				m.Caller |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Returning", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DoneBelow", wireType)
 			}
-			var v int
+			m.DoneBelow = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3850,12 +3844,11 @@ func (m *RollCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.DoneBelow |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Returning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3947,9 +3940,9 @@ func (m *LastRollCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NextSlot", wireType)
 			}
-			m.AnsweredMs = 0
+			m.NextSlot = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3959,7 +3952,7 @@ func (m *LastRollCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AnsweredMs |= int64(b&0x7F) << shift
+				m.NextSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -46,9 +46,6 @@ var familyRules = []rule{
 	{"stands_in_for", "only a fork that has taken over from another id stands in for that", func(r *run) bool {
 		return r.StandsInFor == "" || r.StandsInFor != r.id && r.tx.HasFormat(14) && (len(r.Predecessors) > 0 || r.Generation > 0)
 	}},
-	{"signal_source", "only a fork that has taken over a signal names the run that had it", func(r *run) bool {
-		return r.SignalSource == nil || r.SignalSource.RunId != r.id && len(r.Predecessors) > 0 && r.AfterSourcesSignal == 0
-	}},
 	{"heir stand_in_uid", "a run whose effects a fork has taken over has ended, and has given it its places", func(r *run) bool {
 		if r.Heir == "" {
 			return r.StandInUid == ""

@@ -100,6 +100,9 @@ func ReleaseRuns(tx *state.Tx, release *api.ReleaseRuns) *api.ReleaseRunsResult 
 	var row pb.Release
 	tx.Load(key, &row)
 	row.LossSeen, row.UpTo = tx.LastLoss(), tx.Next()
+	if tx.HasFormat(14) {
+		row.AtMs = tx.Now + tx.Lag
+	}
 	if len(release.Covers) > 0 {
 		row.Covers = release.Covers
 	}
@@ -116,12 +119,18 @@ func isCovered(tx *state.Tx, loss *viewpb.Loss, release *pb.Release) bool {
 	return i >= 0 && loss.Number <= release.Covers[i].UpTo
 }
 
-func (r *run) isReleasedFor(workflow string) bool { return isReleased(r.tx, workflow, r.losses()) }
+func (r *run) isReleasedFor(workflow string) bool {
+	return releaseOf(r.tx, workflow, r.losses()) != nil
+}
 
-func isReleased(tx *state.Tx, workflow string, losses []*viewpb.Loss) bool {
-	var release pb.Release
-	return tx.Load(releaseKey(tx, workflow), &release) && release.LossSeen == tx.LastLoss() &&
-		!slices.ContainsFunc(losses, func(loss *viewpb.Loss) bool { return !isCovered(tx, loss, &release) })
+// releaseOf gives nil unless there is one that covers the losses.
+func releaseOf(tx *state.Tx, workflow string, losses []*viewpb.Loss) *pb.Release {
+	release := state.Borrow[pb.Release](tx)
+	if !tx.Load(releaseKey(tx, workflow), release) || release.LossSeen != tx.LastLoss() ||
+		slices.ContainsFunc(losses, func(loss *viewpb.Loss) bool { return !isCovered(tx, loss, release) }) {
+		return nil
+	}
+	return release
 }
 
 // endPauseIfReleased is for a run that the sender of a release cannot have found among those to resume: it had a step out, or
@@ -177,5 +186,5 @@ func (r *run) inheritDoubt(start *viewpb.Repetition) {
 		return
 	}
 	r.StartedAgain, r.MayHaveDiverged, r.Doubts = start != nil, start.GetMayDiffer(), start.GetLosses()
-	r.KeysMayBeNew = start.GetMayHaveMoved()
+	r.KeysMayBeNew = start.GetMayHaveMoved() || start != nil && r.tx.HasFormat(14) && isContested(r.tx, r.id)
 }

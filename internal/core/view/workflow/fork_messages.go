@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
-	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // A message has one owner. A fork that copies a signal which its source has yet to use takes it over, and ends that source.
@@ -14,25 +13,6 @@ import (
 
 func (r *run) endsWithUnusedSignal(copied []*api.Event) bool {
 	return len(copied) > 0 && r.isUnusedSignal(copied[len(copied)-1])
-}
-
-// freeKeyAtSources is for a signal that was taken over, and is now undelivered. Its key has stayed under the id of each run that had it,
-// and of each that those stand in for. An id whose run is no longer kept may have had the key anew, so the walk ends there.
-func (r *run) freeKeyAtSources(name, key string) {
-	for from, heir := r.SignalSource, r.id; from != nil; {
-		source, err := loadByUID(r.tx, from.RunId, from.Uid)
-		if err != nil || source.Heir != heir {
-			return
-		}
-		if from, heir = source.SignalSource, source.id; from == nil && source.StandsInFor != "" {
-			from = &pb.SignalSource{RunId: source.StandsInFor}
-		}
-		holder := load(r.tx, source.id)
-		for holder.isDuplicate(name, key) { // Each stand-in has handed a copy back.
-			holder.forgetKey(name, key)
-		}
-		holder.save()
-	}
 }
 
 // checkCopiedMessages is given the source's history, in two parts.

@@ -34,7 +34,7 @@ func TestATerminatedForkSetsACopiedSignalAsideOnlyIfItsSourceDoesNotAnswerForIt(
 			}
 			c.control(in(home, "fork"), terminate)
 			c.settle()
-			want(t, "dead letters", len(c.undelivered()), source.letters)
+			want(t, "dead letters", len(c.undeliveredMessages()), source.letters)
 		})
 	}
 }
@@ -296,7 +296,7 @@ func TestWhatWaitsUnderAStandInsIDTakesNoneOfTheChildsSignals(t *testing.T) {
 			}
 			want(t, "the child's next run reads", read[id], "lamp, desk")
 			want(t, "the fork's next run reads", read[fork.id()], "7")
-			c.wantUndelivered("")
+			c.wantUndeliveredMessages("")
 		})
 	}
 }
@@ -373,4 +373,45 @@ func TestASignalThatADeletedStandInHasReadIsADuplicate(t *testing.T) {
 	c.settle()
 	want(t, "the deletion", c.delete("d", &api.ListRuns{Status: completed}), "completed 1+0")
 	want(t, "the repeat", c.send(keyed(id, "paid")), "duplicate")
+}
+
+func TestTheKeyOfAListedSignalIsFreeThoughItsSourceIsDeleted(t *testing.T) {
+	c, w, h := story(t)
+	c.send(keyed(h.id(), "paid"))
+	h.read("0")
+	h.handBackSettled()
+	fork := w.forkOf(h, 1)
+	c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: replace})
+	c.delete("d", &api.ListRuns{Status: terminated})
+	fork.handBackSettled()
+	c.control(fork.id(), terminate)
+	c.wantUndelivered("unread:signal=paid")
+	want(t, "the repeat", c.send(keyed(h.id(), "paid")), "accepted")
+}
+
+func TestTheKeyOfAListedSignalIsFreeUnderAStandInsOtherID(t *testing.T) {
+	c, _, h := story(t)
+	id := in(site, "kid")
+	fork := c.forkChild(c.startAndTake(h, "0", id))
+	c.send(withStart(id, "lamp"))
+	fork.finish("")
+	c.control(id, terminate)
+	c.wantUndelivered("unread:signal=lamp")
+	want(t, "a repeat to the fork's id", c.send(withStart(fork.id(), "lamp")), "started")
+}
+
+func TestAnIDThatHasHadASignalAnewKeepsItsKeyWhenAForkListsTheFirst(t *testing.T) {
+	c, w, h := story(t)
+	c.send(keyed(h.id(), "paid"))
+	h.read("0")
+	h.handBackSettled()
+	fork := w.forkOf(h, 1)
+	fork.handBackSettled()
+	c.control(fork.id(), pause)
+	c.delete("d", &api.ListRuns{Status: terminated})
+	want(t, "the signal for an id without keys", c.send(withStart(h.id(), "paid")), "started")
+	c.takeAt(h.id()).read("0")
+	c.control(fork.id(), terminate)
+	c.wantUndelivered("unread:signal=paid")
+	want(t, "the repeat", c.send(keyed(h.id(), "paid")), "duplicate")
 }

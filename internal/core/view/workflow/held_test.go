@@ -6,6 +6,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
 )
 
 func (c *cluster) limitKey(key string, concurrency uint32) {
@@ -174,6 +175,30 @@ func TestALimitStillCountsItsPoppedJobsAfterARecovery(t *testing.T) {
 		c.do(&api.Ack{Lease: first.Lease})
 		want(t, "jobs after it", len(pop()), 1)
 	}
+}
+
+// The jobs' partition is slow to come to its leased job, as behind a backlog, while time passes at the gate.
+func TestALimitKeepsItsRoomUntilEveryPartitionHasReported(t *testing.T) {
+	c, queue := newCluster(t), routes[home]
+	c.do(&api.Limit{Scope: &api.LimitScope{Queue: queue}, Concurrency: 1})
+	pop := func(p int) []*api.Job {
+		c.settle()
+		return c.do(&api.Pop{Queue: queue, Route: routes[p], LeaseMs: 30 * minute}).GetPop().Jobs
+	}
+	c.settle()
+	for range 40 * state.StepRows {
+		c.do(&api.Push{Queue: "backlog", Route: routes[site]})
+	}
+	c.do(&api.Push{Queue: queue, Route: routes[site]})
+	first := pop(site)[0]
+	c.do(&api.Push{Queue: queue, Route: routes[third]})
+	c.survivor(third)()
+	for range 50 {
+		c.pass(second)
+		want(t, "jobs beside the one that is leased", len(pop(third)), 0)
+	}
+	c.do(&api.Ack{Lease: first.Lease})
+	want(t, "jobs after it", len(pop(third)), 1)
 }
 
 // lendRoom has a busy parent make room for its child, and want it back.

@@ -32,7 +32,6 @@ func (r *run) record(event *api.Event) {
 	r.extendHistory(event)
 	if place.Branch == "" {
 		r.dropReceipts()
-		r.SignalSource = nil
 	}
 	if place.Branch == "" && r.Lease != 0 {
 		r.Unsettled = false // The holder has got past every place at which a former one may have begun a call.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/session"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
@@ -24,8 +25,8 @@ func hasOwnKey(effect *api.Effect) bool {
 	return strings.HasPrefix(effect.GetPut().GetKey(), api.OncePrefix) || effect.GetSignal().GetStart() != nil && isKeyed(effect.GetSignal())
 }
 
-// KeyedOf takes a request with any key for a repeat of a lost one until its namespace has been released. So it does, whenever that
-// comes, with one from before the loss: that may be a client's own retry, or a repeat that has waited through the outage.
+// KeyedOf takes a request with any key for a repeat of a lost one if it was first sent before its namespace was released.
+// One from before the loss may be a client's own retry, or a repeat that has waited through the outage.
 func KeyedOf(tx *state.Tx, cmd *api.Command) (k Keyed) {
 	if !tx.HasFormat(14) || !slices.ContainsFunc(cmd.Effects, mayLeadToRun) {
 		return k
@@ -37,12 +38,15 @@ func KeyedOf(tx *state.Tx, cmd *api.Command) (k Keyed) {
 		return k
 	}
 	if k.repetition = tx.Repetition; k.repetition == nil {
-		k.repetition = tx.RepeatedIf(tx.MaySendAgain() && !isReleasedSinceLoss(tx))
+		k.repetition = tx.RepeatedIf(tx.MaySendAgain() && !isSentAfterRelease(tx, cmd.Id))
 	}
 	return k
 }
 
-func isReleasedSinceLoss(tx *state.Tx) bool { return isReleased(tx, "", tx.LossAt(tx.LastLoss())) }
+func isSentAfterRelease(tx *state.Tx, id *api.RequestId) bool {
+	release := releaseOf(tx, "", tx.LossAt(tx.LastLoss()))
+	return release != nil && session.EarliestSending(tx, id) >= release.AtMs
+}
 
 // Enter sets the origin of the next of a request's effects, if that is one of Keyed's.
 //
@@ -66,5 +70,9 @@ func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
 			}
 		}
 		tx.Origin = tx.JobOrigin(k.origin, pushes)
+	}
+	if id := idToStart(effects[i]); id != "" && k.repetition != nil {
+		tx.Repetition = state.Either(tx.Repetition, &viewpb.Repetition{MayDiffer: true}) // which holds its first call for the release
+		noteRepeatedStart(tx, id)
 	}
 }

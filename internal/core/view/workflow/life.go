@@ -169,7 +169,7 @@ func (r *run) continueAsNew() {
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
 	r.KeysMayBeNew = r.KeysMayBeNew || r.mayHaveLeftLostPath()
-	r.Predecessors, r.KeptTimeouts, r.SignalSource = nil, nil, nil
+	r.Predecessors, r.KeptTimeouts = nil, nil
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
 	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0

@@ -11,7 +11,7 @@ import (
 
 // A terminate runs no code, so whatever a run was undoing stays as it is. Home knows of a compensation only once its step has
 // been sent. So it lists as failed what it has seen begin and knows to have stopped, and as in doubt whatever else a
-// failure, a cancel or a lost race may have left to undo. A run that was going forward owes nothing: its operator has said so.
+// failure, a cancel or a lost race may have left to undo. A run that stands at a step on its way forward owes nothing: its operator has said so.
 
 // listOwedAtTerminate is for a run that is about to be terminated, and still has its holder and its open steps.
 // The events are those that no fork has copied.
@@ -28,8 +28,11 @@ func (r *run) listOwedAtTerminate(events []*api.Event) {
 	case r.AwaitsChildren && r.Undoing:
 		r.listCompensation(owedFailed, "", fmt.Sprintf("run %q was terminated while its compensations waited for its children", r.id))
 	case !r.hasUnreportedFailure(events) && r.mayHaveMoreToUndo(events): // With a failed step, its end lists it.
-		r.listCompensation(owedInDoubt, "", fmt.Sprintf("run %q was terminated after a failure, a bug, a cancel or a lost race, "+
-			"and may not have done all of its compensations", r.id))
+		when := "after a failure, a bug, a cancel or a lost race"
+		if r.tx.HasFormat(14) {
+			when = "between steps, where its code may have failed, or after a cancel or a lost race"
+		}
+		r.listCompensation(owedInDoubt, "", fmt.Sprintf("run %q was terminated %s, and may not have done all of its compensations", r.id, when))
 	}
 	r.recordOpenCompensations()
 }
@@ -79,11 +82,14 @@ func (r *run) mayHaveMoreToUndo(events []*api.Event) bool {
 	})
 }
 
-// mayHaveFailed tells whether nothing shows that the code has gone on from a step that has failed, or where a bug has stopped it.
-// A wait's time-out is how a sleep ends.
+// mayHaveFailed tells whether nothing shows that the code has gone on from its last step. Home hears of a failure only with the first
+// compensation. Format 13 expects one only after a step that has failed, or a bug. A wait's time-out is how a sleep ends.
 func (r *run) mayHaveFailed(events []*api.Event) bool {
 	if len(events) == 0 || len(r.Open) > 0 {
 		return false
+	}
+	if r.tx.HasFormat(14) {
+		return true
 	}
 	last := events[len(events)-1]
 	isAwake := last.Kind == api.StepKind_STEP_KIND_WAIT && last.Failure.GetKind() == api.Failure_KIND_TIMEOUT

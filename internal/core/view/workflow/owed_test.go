@@ -37,6 +37,7 @@ func TestEachWayToTerminateKeepsARefundThatIsOwed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, _, parent := anotherStory(t)
 			h := c.startAndTake(parent, "0", in(home, "child"))
+			parent.step("1", awaitChild(h.id()))
 			uid := c.describe(h.id()).Uid
 			h.step("0", call("charge", ""))
 			h.step("1", yielding(compensating(retry("refund", minute))))
@@ -127,6 +128,12 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 			h.step("0", call("charge", ""))
 			h.step("1", yielding(sleep(second)))
 			c.pass(2 * second)
+		}, "in_doubt", "in_doubt:", ""},
+		"just awake in format 13": {func(c *cluster, h *held) {
+			c.at.Format = 13
+			h.step("0", call("charge", ""))
+			h.step("1", yielding(sleep(second)))
+			c.pass(2 * second)
 		}, "", "", ""},
 		"blocked by a bug, perhaps in its first compensation": {func(_ *cluster, h *held) {
 			h.step("0", call("charge", ""))
@@ -147,13 +154,13 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 			h.step("0", call("charge", ""))
 			h.blockBy(api.Failure_KIND_PANIC)
 			c.control(h.id(), api.Control_ACTION_RESUME)
-			c.worker(home, longLease).take().step("1", call("ship", ""))
-		}, "", "", "0:charge 1:ship"},
+			c.worker(home, longLease).take().step("1", opening("ship"))
+		}, "", "", "0:charge"},
 		"blocked by a bug with nothing to undo": {func(_ *cluster, h *held) { h.blockBy(api.Failure_KIND_PANIC) }, "", "", ""},
 		"blocked by code that does not match": {func(_ *cluster, h *held) {
 			h.step("0", call("charge", ""))
 			h.blockBy(api.Failure_KIND_MISMATCH)
-		}, "", "", "0:charge"},
+		}, "in_doubt", "in_doubt:", "0:charge"},
 		"after a failure that its code may have handled": {func(_ *cluster, h *held) {
 			h.step("0", declinedRefund())
 			h.step("1", compensating(call("transfer", "")))
@@ -182,6 +189,7 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 			lose(h)
 			h.step("0.1/2", refund())
 			h.step("0", join())
+			h.step("1", sleep(minute))
 		}, "", "", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -333,4 +341,13 @@ func TestFormat12ListsAndMarksAsItsReleaseDid(t *testing.T) {
 
 	c.do(&api.Finish{Hold: failed.Hold, Outcome: &api.Finish_Failure{Failure: &api.Failure{Message: "boom\ncompensation: declined"}}})
 	c.wantOwed(failed.id(), "", "failed", "compensation_failed:") // A query reads this mark from the error.
+}
+
+// The code has failed after its charge, and its first compensation is on its way when the terminate comes.
+func TestATerminateJustAfterAFailureListsTheRefund(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0", call("charge", ""))
+	c.control(h.id(), terminate)
+	c.refused(h.try("1", refund()), api.Code_CODE_LEASE_LOST)
+	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:")
 }

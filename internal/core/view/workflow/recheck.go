@@ -153,6 +153,12 @@ func HaveRunsReport(tx *state.Tx) {
 	tx.Save(recheckKey, recheck)
 }
 
+// IsRechecking is true while runs or jobs may have permits that they have yet to report.
+func IsRechecking(tx *state.Tx) bool {
+	_, found := tx.Get(recheckKey)
+	return found
+}
+
 // reportIn has the run ask for its place in its parent's scope, report its permits, and, if it is held, tell those who wait for it.
 func (r *run) reportIn() {
 	r.askForAdoption()

@@ -38,6 +38,8 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Jams:            {Name: "jams", Parts: "nnnnn", Value: new(pb.Grace)},
 	Refusals:        {Name: "refused-signals", Parts: "nnnnn", Value: new(pb.OldSignalKey)},
 	BoundKeys:       {Name: "bound-keys", Parts: "nnnnn", Value: new(pb.OldSignalKey)},
+	KeyCopies:       {Name: "key-copies", Parts: "nnuu", Value: new(pb.KeyCopies)},
+	RepeatedStarts:  {Name: "repeated-starts", Parts: "nu"},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	Updates:         {Name: "updates", Parts: "nnnn", Value: new(pb.Update)},

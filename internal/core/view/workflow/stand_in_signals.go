@@ -11,7 +11,7 @@ import (
 
 // A signal with a start belongs to the id that it was sent to. A stand-in reads those for the ids that it stands in for, and its end
 // returns each that is unread to its id, with its key. Read or not, a signal stays a duplicate under all the other ids, as it was while
-// the stand-in lived.
+// the stand-in lived, unless it is listed: see key_copies.go.
 
 // handedBack is on its way from a stand-in that has ended.
 type handedBack struct {
@@ -35,13 +35,15 @@ func (r *run) handBackSignals() {
 	}
 	read := slices.Clone(r.readTape(r.SignalKeys))
 	taken, own := r.takeOthersSignals()
-	r.rememberKeys(r.SignalKeys, taken)
+	r.copyKeys(taken)
 	r.handedBack = &handedBack{r.StandsInFor, read, taken, own}
 }
 
-func (r *run) rememberKeys(tape *pb.Tape, of []returnedSignal) {
+// copyKeys is for unread signals that lie with other ids.
+func (r *run) copyKeys(of []returnedSignal) {
 	for _, s := range of {
-		r.rememberKey(tape, s.Name, s.Key, s.mark)
+		r.rememberKey(r.SignalKeys, s.Name, s.Key, s.mark)
+		r.noteKeyCopy(s.RunId, s.Name, s.Key)
 	}
 }
 
@@ -71,7 +73,9 @@ func (r *run) takeOthersSignals() (taken, own []returnedSignal) {
 	}
 	if len(taken) > 0 {
 		r.eraseTape(m.Keys)
-		r.rememberKeys(m.Keys, own)
+		for _, s := range own {
+			r.rememberKey(m.Keys, s.Name, s.Key, s.mark)
+		}
 	}
 	return taken, own
 }
@@ -95,7 +99,7 @@ func (back *handedBack) deliver(tx *state.Tx) {
 	for entry := range slices.Chunk(back.read, hashBytes) {
 		r.keepKey(r.SignalKeys, entry)
 	}
-	r.rememberKeys(r.SignalKeys, back.atHome)
+	r.copyKeys(back.atHome)
 	further, trace := &handedBack{to: r.StandsInFor, read: back.read, atHome: back.atHome}, tx.Trace
 	for _, s := range back.unread {
 		if s.RunId != r.id {
@@ -107,7 +111,7 @@ func (back *handedBack) deliver(tx *state.Tx) {
 		r.putSignal(s.Signal, s.receipt, s.mark)
 		further.atHome = append(further.atHome, s)
 	}
-	r.rememberKeys(r.SignalKeys, further.unread)
+	r.copyKeys(further.unread)
 	if tx.Trace = trace; further.to != "" {
 		r.handedBack = further
 	}

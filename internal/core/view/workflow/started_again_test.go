@@ -10,6 +10,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/workflow"
 )
 
 // isHeld plays the next run of a partition up to a call, and tells whether it is paused there. If it learns, it reads a signal first.
@@ -212,6 +213,14 @@ func TestAKeyedStartThatIsSentAgainAfterALossHasItsKeys(t *testing.T) {
 					c.wantNewKey(h.id(), true)
 					return
 				}
+				if request.runs == 1 && !released { // Another request may yet come for its id.
+					h.step("0", opening("reserve"))
+					want(t, "its first call is held", c.describe(h.id()).HasKeyInDoubt(), true)
+					c.ok(h.handBack())
+					c.releaseRuns("")
+					c.control(h.id(), resume)
+					h, released = c.takeAt(h.id()), true
+				}
 				want(t, "its first call is made", h.step("0", opening("reserve")).RetryNow, true)
 				h.step("0", call("reserve", ""))
 				h.step("1", opening("charge"))
@@ -314,11 +323,7 @@ func TestTheKeyOfATransactionOrASignalPausesWhatIsSentAgain(t *testing.T) {
 }
 
 func TestARunThatAnotherSignalStartsAfterALossIsPaused(t *testing.T) {
-	wantPauseUnderAnotherKey(t, keyedStarts["a signal with a start"])
-}
-
-func wantPauseUnderAnotherKey(t *testing.T, request keyedStart) {
-	c := newCluster(t)
+	c, request := newCluster(t), keyedStarts["a signal with a start"]
 	c.retain(day)
 	recoverSite := c.survivor(site)
 	c.startKeyed(request)
@@ -351,6 +356,55 @@ func TestAKeyThatIsSentAgainDuringTheOutagePausesItsRun(t *testing.T) {
 				c.ok(c.try(waiting))
 				c.takeAt(id).step("0", opening("charge"))
 				c.wantNewKey(id, true)
+			})
+		}
+	}
+}
+
+func TestASignalThatIsSentAgainBeforeTheReleaseAndAppliesAfterItPausesItsRun(t *testing.T) {
+	c, id := newCluster(t), in(site, "booking")
+	c.retain(day)
+	recoverSite := c.survivor(site)
+	c.send(withStart(id, "k"))
+	recoverSite()
+	c.pass(minute)
+	delayed := &api.Command{Effects: effects(withStart(id, "k"))}
+	c.prepare(delayed)
+	c.pass(second)
+	c.releaseRuns("")
+	c.ok(c.try(delayed))
+	c.takeAt(id).step("0", opening("charge"))
+	c.wantNewKey(id, true)
+}
+
+func TestARunThatAnotherKeyStartsAfterALossIsPaused(t *testing.T) {
+	id := in(site, "booking")
+	for _, kind := range []string{"a start", "a push"} {
+		for _, takenFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, ", taken before the other repeat ", takenFirst), func(t *testing.T) {
+				c := newCluster(t)
+				c.retain(day)
+				send := func(key string) {
+					c.ok(c.try(&api.Command{IdempotencyKey: key, Effects: effects(keyedStarts[kind].kinds...)}))
+				}
+				recoverSite := c.survivor(site)
+				send("a")
+				send("b")
+				recoverSite()
+				if send("b"); takenFirst {
+					h := c.takeAt(id)
+					want(t, "the call is made before the release", h.step("0", opening("charge")).RetryNow, false)
+					c.ok(h.handBack())
+				}
+				send("a")
+				if c.releaseRuns(""); takenFirst {
+					c.control(id, resume)
+				}
+				c.pass(30 * day)
+				c.takeAt(id).step("0", opening("charge"))
+				c.wantNewKey(id, true)
+				c.pass(400 * day)
+				want(t, "rows", c.rows(workflow.RepeatedStarts, workflow.RepeatedStarts+1), 0)
 			})
 		}
 	}

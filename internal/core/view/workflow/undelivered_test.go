@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -28,11 +29,27 @@ func (c *cluster) undelivered() (letters []*api.Job) {
 // wantUndelivered takes dead letters as in "unread:signal=payload id_taken:start=input".
 func (c *cluster) wantUndelivered(letters string) {
 	c.t.Helper()
+	want(c.t, "undelivered", showLetters(c.undelivered()), letters)
+}
+
+// wantUndeliveredMessages leaves out the doubt over compensations that a terminate between two steps lists.
+func (c *cluster) wantUndeliveredMessages(letters string) {
+	c.t.Helper()
+	want(c.t, "undelivered", showLetters(c.undeliveredMessages()), letters)
+}
+
+func (c *cluster) undeliveredMessages() []*api.Job {
+	return slices.DeleteFunc(c.undelivered(), func(letter *api.Job) bool {
+		return letter.Undelivered.Kind == "compensation" && letter.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT && letter.Undelivered.Step == ""
+	})
+}
+
+func showLetters(letters []*api.Job) string {
 	var words []string
-	for _, letter := range c.undelivered() {
+	for _, letter := range letters {
 		words = append(words, fmt.Sprintf("%s:%s=%s", letter.Undelivered.Reason.Name(), letter.Undelivered.Kind, letter.Payload))
 	}
-	want(c.t, "undelivered", strings.Join(words, " "), letters)
+	return strings.Join(words, " ")
 }
 
 // keyed is a signal whose key is also its payload.
@@ -100,11 +117,11 @@ func TestAnUnreadSignalBecomesADeadLetterAndItsRepeatIsTooLate(t *testing.T) {
 			want(t, "signal", h.read("0"), "read")
 			actBeforeATerminate(h, name)
 			end(h)
-			c.wantUndelivered("unread:signal=unread")
-			letter := c.undelivered()[0].Undelivered
+			c.wantUndeliveredMessages("unread:signal=unread")
+			letter := c.undeliveredMessages()[0].Undelivered
 			want(t, "what the letter says", letter.Target+" "+letter.Signal+" "+letter.SignalKey, h.id()+" s unread")
 			status := strings.ToLower(strings.TrimPrefix(c.describe(h.id()).Status.String(), "RUN_STATUS_"))
-			want(t, "it says "+status, strings.Contains(c.undelivered()[0].LastError, "ended as "+status), true)
+			want(t, "it says "+status, strings.Contains(c.undeliveredMessages()[0].LastError, "ended as "+status), true)
 			want(t, "the run's count", c.describe(h.id()).UndeliveredSignals, 1)
 			want(t, "a repeat of the one that was read", c.send(keyed(h.id(), "read")), "duplicate")
 			want(t, "a repeat of the other", c.send(keyed(h.id(), "unread")), "run_ended")
@@ -249,10 +266,10 @@ func TestASignalWithAStartReachesARunHoweverThatEnds(t *testing.T) {
 			end(first)
 			if name == "terminated" || name == "taken over by a fork" {
 				c.wantStatus(id, terminated)
-				c.wantUndelivered("unread:signal=alone unread:signal=b unread:signal=c")
+				c.wantUndeliveredMessages("unread:signal=alone unread:signal=b unread:signal=c")
 				want(t, "sent again", c.send(withStart(id, "b"))+" "+c.send(withStart(id, "c")), "started accepted")
 			} else {
-				c.wantUndelivered("unread:signal=alone")
+				c.wantUndeliveredMessages("unread:signal=alone")
 			}
 			for _, key := range []string{"b", "c"} {
 				var next *held
@@ -335,7 +352,7 @@ func TestASignalThatEndedAWaitOfAStoppedRunIsNotLostWithIt(t *testing.T) {
 				c.control(h.id(), pause)
 				want(t, "sent", c.send(keyed(h.id(), "paid")), "accepted")
 				end(h)
-				c.wantUndelivered("unread:signal=paid")
+				c.wantUndeliveredMessages("unread:signal=paid")
 				want(t, "its repeat", c.send(keyed(h.id(), "paid")), "run_ended")
 			})
 		}
@@ -381,7 +398,7 @@ func TestASignalThatMayHaveBeenActedOnStaysRead(t *testing.T) {
 			h.read("1")
 			goOn(w, h)
 			c.control(h.id(), terminate)
-			c.wantUndelivered("")
+			c.wantUndeliveredMessages("")
 			want(t, "its repeat", c.send(keyed(h.id(), "paid")), "duplicate")
 		})
 	}
@@ -395,6 +412,6 @@ func TestAChildsResultIsNotTakenForAnUnusedSignal(t *testing.T) {
 		cw.take().finish("done")
 		c.settle()
 		c.control(parent.id(), terminate)
-		c.wantUndelivered("")
+		c.wantUndeliveredMessages("")
 	})
 }

@@ -74,6 +74,8 @@ const (
 	Jams                                              // the workflow and key of a room that is kept, and those of one that is awaited
 	Refusals                                          // run id, signal's name, its key, update's id
 	BoundKeys                                         // the same
+	KeyCopies                                         // run id, the two halves of the hash of a signal's name and key
+	RepeatedStarts                                    // the hash of a run id
 )
 
 // Those of searches.
@@ -114,6 +116,11 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return indexReplacedDue(tx)
 	case OldSignalKeys, BoundKeys:
 		expireOldKey(tx, row)
+		return 1
+	case KeyCopies:
+		return keyCopiesDue(tx, row)
+	case RepeatedStarts:
+		repeatedStartDue(tx, row)
 		return 1
 	case Updates:
 		expireUpdate(tx, row)
