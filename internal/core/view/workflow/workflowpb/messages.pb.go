@@ -39,6 +39,9 @@ const (
 	// Before a busy run gives its room up, the held one is to go to the front of the line, and says that it has.
 	Held_HAND_BACK_MOVE_UP  Held_HandBack = 5
 	Held_HAND_BACK_MOVED_UP Held_HandBack = 6
+	// From format 14 on: a held parent asks a child whether it keeps the room through a wait for a signal, and a relative says that it does.
+	Held_HAND_BACK_IS_KEPT Held_HandBack = 7
+	Held_HAND_BACK_KEPT    Held_HandBack = 8
 )
 
 // Enum value maps for Held_HandBack.
@@ -51,6 +54,8 @@ var (
 		4: "HAND_BACK_ENDED",
 		5: "HAND_BACK_MOVE_UP",
 		6: "HAND_BACK_MOVED_UP",
+		7: "HAND_BACK_IS_KEPT",
+		8: "HAND_BACK_KEPT",
 	}
 	Held_HandBack_value = map[string]int32{
 		"HAND_BACK_UNSPECIFIED": 0,
@@ -60,6 +65,8 @@ var (
 		"HAND_BACK_ENDED":       4,
 		"HAND_BACK_MOVE_UP":     5,
 		"HAND_BACK_MOVED_UP":    6,
+		"HAND_BACK_IS_KEPT":     7,
+		"HAND_BACK_KEPT":        8,
 	}
 )
 
@@ -1698,13 +1705,13 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetitionB\x06\n" +
-	"\x04kind\"\xed\x02\n" +
+	"\x04kind\"\x98\x03\n" +
 	"\x04Held\x12/\n" +
 	"\x04room\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04room\x12\x15\n" +
 	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\x12\x12\n" +
 	"\x04hops\x18\x03 \x01(\rR\x04hops\x12\x15\n" +
 	"\x06run_id\x18\x04 \x01(\tR\x05runId\x12A\n" +
-	"\thand_back\x18\x05 \x01(\x0e2$.keelson.view.workflow.Held.HandBackR\bhandBack\"\xae\x01\n" +
+	"\thand_back\x18\x05 \x01(\x0e2$.keelson.view.workflow.Held.HandBackR\bhandBack\"\xd9\x01\n" +
 	"\bHandBack\x12\x19\n" +
 	"\x15HAND_BACK_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10HAND_BACK_WANTED\x10\x01\x12\x15\n" +
@@ -1712,7 +1719,9 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x12HAND_BACK_ACCEPTED\x10\x03\x12\x13\n" +
 	"\x0fHAND_BACK_ENDED\x10\x04\x12\x15\n" +
 	"\x11HAND_BACK_MOVE_UP\x10\x05\x12\x16\n" +
-	"\x12HAND_BACK_MOVED_UP\x10\x06\"\x84\x01\n" +
+	"\x12HAND_BACK_MOVED_UP\x10\x06\x12\x15\n" +
+	"\x11HAND_BACK_IS_KEPT\x10\a\x12\x12\n" +
+	"\x0eHAND_BACK_KEPT\x10\b\"\x84\x01\n" +
 	"\x03Jam\x12/\n" +
 	"\x04kept\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04kept\x125\n" +
 	"\aawaited\x18\x02 \x01(\v2\x1b.keelson.view.workflow.RoomR\aawaited\x12\x15\n" +
