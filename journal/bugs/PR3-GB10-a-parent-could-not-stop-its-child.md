@@ -17,8 +17,12 @@ So the child keeps the room, and the two never overlap. A busy parent asks for i
 Such a step now stays put off until there is room, as in a back-off, so no SDK had to change. `TestATimeOutStrikesBesideAStepThatWaitsForRoom`
 shows that, and `TestABranchsStepWaitsForRoomWhileOtherBranchesGoOn` has each SDK do it.
 
-**Left.** The whole run still stops at a branch's sleep, timed wait, value, child or first step, since not every worker can have those put off.
-Nor is it claimed while a lost worker's call is open. `TestATimeOutStrikesBesideABranchThatSleepsAgain` is expected to fail.
+**Other steps, in format 14.** The whole run still stopped at a branch's sleep, timed wait, value, child or first step, which not every worker can have put off.
+But every worker repeats a step that is too early. So that is the answer while another branch stands just behind a time-out. A branch that has ended with
+its sleep looks the same, so this lasts for five seconds of a hold. `TestATimeOutStrikesBesideABranchThatSleepsAgain` shows it, and
+`TestATimeOutStrikesWithoutRoomBesideABranchThatSleepsAgain` has each SDK do it.
+
+**Left.** A worker that takes longer than that between two branches' steps. And a run is not claimed without room while a lost worker's call may be open.
 
 [Its first form](WX1-WX2-WX5-WX6-regressions-of-limits-crashes-and-jobs.md) allowed too much.
 

@@ -59,3 +59,20 @@ func stepBesideAChildWithTheRoom(t *testing.T, c *cluster.Cluster, user client, 
 	}
 	awaitRun(t, c, user, "the parent's end", func(run *keelson.RunInfo) bool { return run.Status == keelson.RunCompleted })
 }
+
+func TestATimeOutStrikesWithoutRoomBesideABranchThatSleepsAgain(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		operator, err := keelson.Connect(t.Context(), keelson.Options{Addr: c.Nodes[0].Addr, Namespace: user.options["namespace"].(string)})
+		check(t, err)
+		defer operator.Close()
+		check(t, keelson.NewWorkflow[any, any]("script").SetLimit(t.Context(), operator, keelson.Limit{Concurrency: 1}))
+		defer user.begin("work").stop()
+		user.begin(`start {"run": "r", "steps": [{"op": "race", "name": "all", "branches": [` +
+			`[{"op": "sleep", "name": "nap", "ms": 1000}, {"op": "sleep", "name": "again", "ms": 3600000}], ` +
+			`[{"op": "sleep", "name": "deadline", "ms": 2000}], [{"op": "child", "name": "kid", "run": "kid", "steps": [{"op": "wait"}]}]]}]}`).value()
+		awaitRun(t, c, user, "the parent's end", func(run *keelson.RunInfo) bool { return run.Status == keelson.RunCompleted })
+	})
+}

@@ -55,6 +55,13 @@ func TestAFullHistoryBlocksItsRunUntilACancelOrNewCode(t *testing.T) {
 			for _, id := range []string{"canceled", "mended"} {
 				f.ok(errorOf(shipment.Start(f.ctx, f.client, id, false)))
 			}
+			if name == "branches" { // No code could leave a parallel step that may have begun, so its step fails.
+				for _, id := range []string{"canceled", "mended"} {
+					f.fails(errorOf(shipment.Await(f.ctx, f.client, id)), keelson.ErrTooLarge)
+				}
+				f.gives(int32(2))(refunds.Load(), nil)
+				return
+			}
 			for _, id := range []string{"canceled", "mended"} {
 				info := f.endedOrBlocked(id)
 				f.fails(info.Err, keelson.ErrTooLarge)
@@ -67,9 +74,6 @@ func TestAFullHistoryBlocksItsRunUntilACancelOrNewCode(t *testing.T) {
 			f.ok(f.client.CancelRun(f.ctx, "canceled", ""))
 			f.fails(errorOf(shipment.Await(f.ctx, f.client, "canceled")), keelson.ErrCanceled)
 			f.gives(int32(1))(refunds.Load(), nil)
-			if name == "branches" { // Code cannot leave a parallel step that may have begun.
-				return
-			}
 			stop()
 			serve(1)
 			f.gives("delivered")(shipment.Await(f.ctx, f.client, "mended"))
@@ -108,7 +112,7 @@ func TestTheAdviceToContinueAsNewIsReplayedBeforeCompensations(t *testing.T) {
 	f.gives(int32(2))(undos.Load(), nil)
 }
 
-func TestParallelWaitsForSignalsThatOverrunTheHistoryBlockTheirRun(t *testing.T) {
+func TestParallelWaitsForSignalsThatOverrunTheHistoryFail(t *testing.T) {
 	t.Parallel()
 	const waits = 11 // Nine signals fit in the history, and two in the mailbox.
 	for name, isHeld := range map[string]bool{"asleep": false, "beside a call": true} {
@@ -142,10 +146,7 @@ func TestParallelWaitsForSignalsThatOverrunTheHistoryBlockTheirRun(t *testing.T)
 			for range waits {
 				f.ok(errorOf(scan.Send(f.ctx, f.client, "r", make([]byte, 1_000_000))))
 			}
-			f.fails(f.endedOrBlocked("r").Err, keelson.ErrTooLarge)
-			f.gives(int32(0))(refunds.Load(), nil)
-			f.ok(f.client.CancelRun(f.ctx, "r", ""))
-			f.fails(errorOf(survey.Await(f.ctx, f.client, "r")), keelson.ErrCanceled)
+			f.fails(errorOf(survey.Await(f.ctx, f.client, "r")), keelson.ErrTooLarge)
 			f.gives(int32(1))(refunds.Load(), nil)
 		})
 	}

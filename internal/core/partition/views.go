@@ -54,6 +54,8 @@ func (frozenViews) NextHeldDeadline(api.Shortage) (at int64, held bool) { return
 
 func (frozenViews) ForeseeNext([][]byte) {}
 
+func (frozenViews) HasBlocked(string, []string) bool { return false }
+
 func (frozenViews) InCrew(string, uint64, uint64) (belongs, dozes bool) { return false, false }
 
 func (frozenViews) Scout() (func() error, []byte) { return nil, nil }

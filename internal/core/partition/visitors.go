@@ -19,8 +19,10 @@ const (
 	// crowdSize workers take up a burst, while more come by.
 	crowdSize = 8
 	// A crowd gets a new member every busyVisitorEvery, so that work spreads. If so many hold no run, and none is warm,
-	// it gets one only every idleVisitorEvery, so that new code still comes to the runs that are blocked.
+	// it gets one only every idleVisitorEvery.
 	busyVisitorEvery, idleVisitorEvery = time.Second, 30 * time.Second
+	// While runs are blocked, one more comes in every busyVisitorEvery, if its code has not had that chance within newCodeEvery.
+	newCodeEvery = 5 * time.Minute
 	// maxClaimsSeen bounds the search for a crew. One that is not found is left to the log.
 	maxClaimsSeen = 256
 )
@@ -41,7 +43,8 @@ func (l *leader) declineLease(r *Request) bool {
 	}
 	crew := crewName{r.command.Namespace, renew.Crew}
 	claiming, idle := l.countCrew(crew)
-	if renew.Spare && claiming < api.CrewSize || !renew.Spare && (claiming < crowdSize || l.letsVisitorIn(crew, idle)) || l.views.HasAnswer(r.command) {
+	if renew.Spare && claiming < api.CrewSize ||
+		!renew.Spare && (claiming < crowdSize || l.letsVisitorIn(crew, idle) || l.letsNewCodeIn(crew.namespace, renew)) || l.views.HasAnswer(r.command) {
 		return false
 	}
 	config := l.views.Config()
@@ -85,5 +88,19 @@ func (l *leader) letsVisitorIn(crew crewName, idle int) bool {
 	maps.DeleteFunc(l.lastVisitor, func(_ crewName, at time.Duration) bool { return at+idleVisitorEvery <= now })
 	crew.namespace = strings.Clone(crew.namespace) // It lies in the request's buffer.
 	l.lastVisitor[crew] = now
+	return true
+}
+
+// letsNewCodeIn is for a visitor that would be turned away. Each worker has its own id of its code, so those that fail get their chance too.
+func (l *leader) letsNewCodeIn(namespace string, renew *api.Renew) bool {
+	now := l.host.Mono()
+	if at, had := l.newCode[renew.CodeId]; had && now < at+newCodeEvery || now < l.nextNewCode || !l.views.HasBlocked(namespace, renew.Workflows) {
+		return false
+	}
+	if l.newCode == nil {
+		l.newCode = map[uint64]time.Duration{}
+	}
+	maps.DeleteFunc(l.newCode, func(_ uint64, at time.Duration) bool { return at+newCodeEvery <= now })
+	l.newCode[renew.CodeId], l.nextNewCode = now, now+busyVisitorEvery
 	return true
 }

@@ -150,7 +150,8 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.HeldRuns, workflow.Schedules, workflow.Visits, workflow.Rechecks,
 		workflow.ClosedMailboxes, workflow.PastRuns, workflow.Endings, workflow.OldSignalKeys, workflow.Timelines, workflow.Bulks, workflow.Updates, workflow.Vacancies,
-		workflow.Members, workflow.Jams, workflow.Refusals, workflow.BoundKeys, workflow.Replaced, workflow.KeyCopies, workflow.RepeatedStarts:
+		workflow.Members, workflow.Jams, workflow.Refusals, workflow.BoundKeys, workflow.Replaced, workflow.KeyCopies, workflow.RepeatedStarts,
+		workflow.RoomKeepers, workflow.SparedHolds:
 		return workflow.Due(tx, row, at, m.executor)
 	}
 	return 1

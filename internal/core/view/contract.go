@@ -45,6 +45,7 @@ type StateMachine interface {
 	CountWoken(poll *api.Command) int
 	CountWave(poll *api.Command, ration uint32) (all, rationed int)
 	HasUnseenBlocked(poll *api.Command) (unseen, some bool)
+	HasBlocked(namespace string, workflows []string) bool
 	InCrew(namespace string, lease, crew uint64) (belongs, dozes bool)
 	Unsent(after uint64, yield func(*viewpb.RelayMessage) bool)
 

@@ -48,6 +48,12 @@ func (m *Machine) HasAnswer(cmd *api.Command) bool {
 	return !m.tx.Owns(cmd.Slot) || m.sessions.HasAnswer(m.tx, cmd) || len(cmd.Effects) == 1 && cmd.WaitMs == 0 && ask(m.tx, workflow.IsRepeat, cmd.Effects[0])
 }
 
+// HasBlocked tells whether runs of some workflows wait for other code.
+func (m *Machine) HasBlocked(namespace string, workflows []string) bool {
+	m.tx.Enter(namespace)
+	return workflow.HasBlocked(m.tx, workflows)
+}
+
 // InCrew tells whether a lease lives and is of a crew, and whether it is known to hold no run.
 func (m *Machine) InCrew(namespace string, lease, crew uint64) (belongs, dozes bool) {
 	m.tx.Enter(namespace)

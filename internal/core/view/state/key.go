@@ -35,6 +35,7 @@ const (
 	// MoreWorkflowTables are for those that do not fit in the first sixteen.
 	MoreWorkflowTables Table = 0x60
 	SearchTables       Table = 0x70
+	RoomTables         Table = 0x7c
 )
 
 // WholePartition stands in for the slot in rows that belong to no one slot, such as counts.

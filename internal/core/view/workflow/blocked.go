@@ -122,6 +122,11 @@ func HasUnseenBlocked(tx *state.Tx, c *api.Claim) (unseen, some bool) {
 	return len(all) > 0, some
 }
 
+// HasBlocked tells whether any of the workflows has blocked runs.
+func HasBlocked(tx *state.Tx, workflows []string) bool {
+	return slices.ContainsFunc(workflows, func(workflow string) bool { return line(workflow, blockedLane).Len(tx) > 0 })
+}
+
 // takeBlocked looks at up to n blocked runs, takes those that the worker may be able to continue, and returns how
 // many it has looked at.
 func (c *claim) takeBlocked(source *api.Claim_Source, n int) (seen int) {

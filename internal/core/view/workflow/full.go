@@ -11,6 +11,8 @@ import (
 // A step can be refused for a full history by home, by its site, or by its worker. In each case the worker then asks home to
 // record the refusal as the step's failure. The code would pass that on, and a sound run would be compensated. So home records
 // nothing, and blocks the run: the place stays free for code that continues as new, or for a cancel.
+//
+// No code can continue as new within a branch, so only an operator could end a block there. The step fails instead.
 
 // saysFull tells whether a failure is such a refusal. Its code is that of every limit, so the protocol fixes these words.
 // A failure with causes is an error that the step's own code has returned. Any refusal may quote a name that has the same words.
@@ -30,11 +32,21 @@ const adviceStep = "keelson: continue as new"
 // wouldUseUpReserve tells whether a failure or a value would take a place that is kept for the steps of a cancel. No worker
 // refuses such steps, and nothing is lost if one is taken again. A call may have been made, and so is not among them.
 func (r *run) wouldUseUpReserve(step *api.Step) bool {
-	if int(r.Steps)+len(r.Open) < api.MaxHistorySteps+api.ReserveHistorySteps/2 || !r.tx.HasFormat(12) ||
+	if r.hasHalfOfReserve() || !r.tx.HasFormat(12) ||
 		step.Compensating || r.cancelOf(step.Place.Branch, false) != nil {
 		return false
 	}
 	return step.Kind == api.StepKind_STEP_KIND_VALUE && step.Name != adviceStep || step.Failure != nil && step.Kind != api.StepKind_STEP_KIND_CALL
+}
+
+// failsInBranch leaves out the steps whose code cannot take an error, and the places that are kept for a cancel.
+func (r *run) failsInBranch(step *api.Step) bool {
+	takesError := hasCode(step.Kind) || step.Kind == api.StepKind_STEP_KIND_WAIT || step.Kind == api.StepKind_STEP_KIND_CHILD
+	return r.tx.HasFormat(14) && step.Place.Branch != "" && takesError && r.hasHalfOfReserve()
+}
+
+func (r *run) hasHalfOfReserve() bool {
+	return int(r.Steps)+len(r.Open) < api.MaxHistorySteps+api.ReserveHistorySteps/2
 }
 
 // blockIfFull takes the run from its worker if the step says that it had no room. In a canceled run the step fails with the cancel.
@@ -50,6 +62,9 @@ func (r *run) blockIfFull(step *api.Step) *api.StepOutcome {
 		if step.Kind != api.StepKind_STEP_KIND_JOIN { // A join that has failed means that no branch has run.
 			step.Failure = r.Cancel
 		}
+		return nil
+	}
+	if r.failsInBranch(step) {
 		return nil
 	}
 	if step.Place.Branch == "" {
@@ -74,7 +89,7 @@ func (r *run) blockIfFull(step *api.Step) *api.StepOutcome {
 }
 
 // withdraw undoes the opening of a wait whose signal has no room. A holder that no longer finds it hands the run back,
-// and the next one is refused that wait, which blocks the run.
+// and the next one is refused that wait.
 func (r *run) withdraw(wait *pb.Open) {
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return o == wait })
 	r.addNews()

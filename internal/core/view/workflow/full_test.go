@@ -251,3 +251,29 @@ func TestTheAdviceToContinueAsNewHasRoomWhereOtherValuesHaveNone(t *testing.T) {
 	advice := &api.Command{Step: &api.Step{Name: "keelson: continue as new", Kind: api.StepKind_STEP_KIND_VALUE}}
 	want(t, "the advice is recorded", h.step(fmt.Sprint(full), advice).Event != nil, true)
 }
+
+func TestAStepOfABranchFailsInAFullHistory(t *testing.T) {
+	t.Parallel()
+	for _, format := range []uint32{13, 14} {
+		c, w, h := anotherStory(t)
+		c.at.Format = format
+		for i := range fitting + 1 {
+			h.step(fmt.Sprintf("0.%d/0", i), signalOr("s", minute))
+		}
+		h.yield(0)
+		for range fitting + 1 {
+			c.signal(h.id(), "s", largest)
+		}
+		h = w.take()
+		place, cmd := fmt.Sprintf("0.%d/0", fitting), signalOr("s", 0)
+		cmd.Step.Failure = h.try(place, signalOr("s", minute)).Error.AsFailure()
+		outcome := h.step(place, cmd)
+		if want(t, "blocked", outcome.Yielded, format == 13); format == 13 {
+			continue
+		}
+		want(t, "the wait", outcome.Event.Failure.GetKind(), api.Failure_KIND_REFUSED)
+		h.step("0", join())
+		h.continueAsNew("")
+		want(t, "bytes of the signal that had no room", len(w.take().step("0", signalOr("s", minute)).Event.Result), len(largest))
+	}
+}

@@ -76,6 +76,10 @@ func (r *run) takeHandBack(held *pb.Held) []*pb.Message {
 			}
 			return r.handBackMessages(pb.Held_HAND_BACK_ACCEPTED, held.Room, held.RunId)
 		}
+	case pb.Held_HAND_BACK_IS_KEPT:
+		return r.tellIfKeeper(held)
+	case pb.Held_HAND_BACK_KEPT:
+		r.noteKeeper(held)
 	case pb.Held_HAND_BACK_ACCEPTED:
 		r.spareRoomInFormat12(held)
 	case pb.Held_HAND_BACK_ENDED:

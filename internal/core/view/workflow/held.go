@@ -31,7 +31,8 @@ func (r *run) tellHeldInMs() int64 {
 }
 
 func (r *run) planTellingHeld() {
-	if !r.tx.HasFormat(12) || !limit.Asking(r.Permits) || !r.isFollowed() && r.Membership == nil && len(r.LentTo) == 0 && !r.mayTryWithoutRoom() ||
+	if !r.tx.HasFormat(12) || !limit.Asking(r.Permits) || !r.isFollowed() && r.Membership == nil && len(r.LentTo) == 0 &&
+		!r.mayTryWithoutRoom() && !r.mayAskChildrenForKeeper() ||
 		r.AwaitsRoomBack && !r.wantsWorker() {
 		r.HeldSinceMs, r.TellHeldAtMs = 0, 0
 	} else if r.TellHeldAtMs == 0 {
@@ -51,6 +52,7 @@ func (r *run) tellHeld() {
 		held := &pb.Held{Room: &pb.Room{Workflow: gate.Workflow, Key: gate.Key}, ForMs: 2 * r.tellHeldInMs(), RunId: r.id}
 		r.outbox = append(append(r.outbox, r.heldMessages(held)...), askForJams(r.id, held))
 		r.outbox = append(r.outbox, r.handBackMessages(pb.Held_HAND_BACK_WANTED, held.Room, r.LentTo...)...)
+		r.outbox = append(r.outbox, r.askChildrenForKeeper(held)...)
 	}
 }
 
@@ -97,6 +99,7 @@ func takeHeld(tx *state.Tx, notice *pb.Notice, held *pb.Held) []*pb.Message {
 		if slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return slices.ContainsFunc(awaitedChildren(o.Step), isSender) }) {
 			return r.waitForHeld(held)
 		}
+		return r.tellIfKeeper(held)
 	default:
 		if r := load(tx, notice.RunId); limit.Asking(r.Permits) {
 			return r.heldMessages(held)

@@ -29,11 +29,7 @@ func askForJams(id string, held *pb.Held) *pb.Message {
 func takeJam(tx *state.Tx, asker string, jam *pb.Jam) (further []*pb.Message) {
 	notes := tx.Key(Jams).Name(jam.Kept.Workflow).Name(jam.Kept.Key)
 	if jam.Awaited != nil {
-		row, note := notes.Name(jam.Awaited.Workflow).Name(jam.Awaited.Key).In(jamSlot(tx.Namespace, jam.Kept)), new(pb.Grace)
-		if tx.Load(row, note); note.UntilMs < tx.Now+jam.ForMs {
-			tx.Reschedule(state.Deadlines, row, note.UntilMs, tx.Now+jam.ForMs)
-			tx.Save(row, &pb.Grace{UntilMs: tx.Now + jam.ForMs})
-		}
+		keepNote(tx, notes.Name(jam.Awaited.Workflow).Name(jam.Awaited.Key).In(jamSlot(tx.Namespace, jam.Kept)), tx.Now+jam.ForMs)
 		return nil
 	}
 	for _, row := range keysIn(tx, notes, maxJamsRead) {

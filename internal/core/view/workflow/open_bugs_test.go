@@ -3,7 +3,6 @@
 package workflow_test
 
 import (
-	"fmt"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -19,35 +18,12 @@ func TestAParentThatWaitsForItsHeldChildsSignalMakesRoom(t *testing.T) {
 	c.wantStatus(kid, ready)
 }
 
-func TestParallelWaitsTakeLargeSignals(t *testing.T) {
-	const waits = 12
-	c, _, h := story(t)
-	for i := range waits {
-		h.step(fmt.Sprintf("0.%d/0", i), signalOr("s", minute))
-	}
-	for i := range waits {
-		c.signal(h.id(), "s", largest)
-		want(t, "waits that have ended", int(c.describe(h.id()).Steps), i+1)
-	}
-}
-
 func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
 	c, parent, _ := timedOutOnChild(t)
 	if parent.step("0.1/1", opening("work")).Yielded {
 		c.letHeldRunsTell()
 		c.wantStatus(parent.id(), ready)
 	}
-}
-
-func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
-	c, parent, kid := timedOutBeside(t, sleep(30*second))
-	if parent.step("0.2/1", sleep(30*second)).Yielded {
-		c.letHeldRunsTell()
-		c.wantStatus(parent.id(), ready)
-		parent = c.takeAt(parent.id())
-	}
-	parent.step("0.1/1", win())
-	c.wantFate(kid, "cancel")
 }
 
 func TestABranchsWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace(t *testing.T) {

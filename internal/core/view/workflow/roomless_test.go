@@ -2,6 +2,8 @@ package workflow_test
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -208,4 +210,56 @@ func TestALosersCompensationThatTheBarrierLetsGoStillWaitsForRoom(t *testing.T) 
 	c.control(kid, terminate)
 	c.settle()
 	want(t, "the refund may begin with room", parent.await("0.1/0.0/1").GetStep().GetRetryNow(), true)
+}
+
+func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
+	value := &api.Command{Step: &api.Step{Name: "now", Kind: api.StepKind_STEP_KIND_VALUE}}
+	for at, cmds := range map[string][]*api.Command{
+		"0.2/1":     {sleep(30 * second), signalOr("s", second), value, child(in(site, "second"))},
+		"0.2/1.0/0": {opening("work")},
+	} {
+		for _, cmd := range cmds {
+			c, parent, kid := timedOutBeside(t, sleep(30*second))
+			want(t, "too early: "+cmd.Step.Name, parent.step(at, cmd).TooEarly, true)
+			parent.step("0.1/1", win())
+			c.wantFate(kid, "cancel")
+		}
+	}
+}
+
+func TestABranchThatEndsWithItsTimeOutKeepsAParentInItsWorkerOnlyForAWhile(t *testing.T) {
+	c, parent, _ := timedOutBeside(t, sleep(30*second))
+	want(t, "too early", parent.step("0.2/1", sleep(second)).TooEarly, true)
+	c.letHeldRunsTell()
+	want(t, "the parent is taken away", parent.step("0.2/1", sleep(second)).Yielded, true)
+	c.letHeldRunsTell()
+	c.wantStatus(parent.id(), waiting)
+}
+
+func (c *cluster) wantKeeper(id, keeper string) {
+	c.t.Helper()
+	for range 3 {
+		c.letHeldRunsTell()
+		want(c.t, "the description names "+keeper, strings.Contains(c.describe(id).Failure.GetMessage(), strconv.Quote(keeper)), true)
+	}
+	c.limitKey("a", 2)
+	c.letHeldRunsTell()
+	want(c.t, "with room it says", c.describe(id).Failure.GetMessage(), "")
+}
+
+func TestAHeldChildNamesTheParentThatKeepsItsRoom(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	parent := c.beginWithKey(in(home, "parent"), "a")
+	parent.step("0", childWithKey(kid, "a"))
+	c.letHeldRunsTell()
+	want(t, "beside a parent at work it says", c.describe(kid).Failure.GetMessage(), "")
+	parent.step("1", yielding(wait("ready", &api.Wait{Signal: "ready"})))
+	c.wantKeeper(kid, parent.id())
+}
+
+func TestAHeldParentNamesTheChildThatKeepsItsRoom(t *testing.T) {
+	c, parent, kid := timedOutOnChild(t)
+	parent.step("0.1/1", opening("work"))
+	c.wantKeeper(parent.id(), kid)
 }

@@ -40,6 +40,8 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	BoundKeys:       {Name: "bound-keys", Parts: "nnnnn", Value: new(pb.OldSignalKey)},
 	KeyCopies:       {Name: "key-copies", Parts: "nnuu", Value: new(pb.KeyCopies)},
 	RepeatedStarts:  {Name: "repeated-starts", Parts: "nu"},
+	RoomKeepers:     {Name: "room-keepers", Parts: "nnn", Value: new(pb.Grace)},
+	SparedHolds:     {Name: "spared-holds", Parts: "nnu", Value: new(pb.Grace)},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	Updates:         {Name: "updates", Parts: "nnnn", Value: new(pb.Update)},

@@ -87,6 +87,12 @@ const (
 	bulkLoads                             // id
 )
 
+// Those of runs under a full limit.
+const (
+	RoomKeepers = state.RoomTables + iota // run id, its relative's
+	SparedHolds                           // run id, epoch
+)
+
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
 // to every view, this one included. The kind says what an operator would give up by refusing them.
 type Executor func(*state.Tx, api.EntryItem_Kind, []*api.Condition, []*api.Effect) ([]*api.Result, *api.Error)
@@ -125,7 +131,7 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	case Updates:
 		expireUpdate(tx, row)
 		return 1
-	case Jams, Refusals:
+	case Jams, Refusals, RoomKeepers, SparedHolds:
 		tx.Delete(row)
 		return 1
 	case Members:
