@@ -263,3 +263,14 @@ func TestAHeldParentNamesTheChildThatKeepsItsRoom(t *testing.T) {
 	parent.step("0.1/1", opening("work"))
 	c.wantKeeper(parent.id(), kid)
 }
+
+func TestAChildDoesNotWorkInTheMiddleOfAParentThatWaitsForAWebhook(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	h := c.beginWithKey(in(home, "parent"), "a")
+	h.step("0", childWithKey(kid, "a"))
+	h.step("1", call("read the balance", ""))
+	h.step("2", yielding(wait("approved", &api.Wait{Signal: "approved"})))
+	c.letHeldRunsTell()
+	c.wantStatus(kid, waiting)
+}
