@@ -14,7 +14,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
-- RW3, SE1, SE3, US28 and TD4 answer wrongly, as the known issues say. SH2, TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
+- RW3, SE1, SE3 and US28 answer wrongly, as the known issues say. SH2, TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
 - TO1 to TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
 - TT2: [A wave of large runs trickles to a distant worker](TT2-a-wave-trickles-to-a-distant-worker.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
@@ -26,11 +26,9 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 sentence of its line.
 
 - EV1\*: Once a disk's leeway is gone, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
-- KO5: A run that is terminated just as its code has failed is not listed as owing a compensation
 - Four remainders in stores: a full one cannot be adopted, one is founded beneath an absent volume, marks outlast failing bases, and format 13's outages are not shown
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
 - KN27\*: Two quick kills quarantine a sound replica for five seconds. A quarantined directory, or four kills in one entry, need an operator
-- KN28\*: Parallel signals of over 9 MiB in all block their run. In a full history, so does any step of a branch but a child's start or its wait
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
@@ -40,11 +38,10 @@ sentence of its line.
 - KN47: A payload codec accepts values that were never encoded. A strict mode would be a feature
 - KN55\*: A node that freezes late in a long transfer holds up a backup for 30 s
 - KN55\*: A branch's wait can lose its span
-- PR3\*: Under a full limit, a parent's time-out on its child may not strike if another branch has come to a sleep. So it is with a timed wait, a value, a child's start or a new branch, and with a call that a lost worker has left open
+- PR3\*: Under a full limit, a parent's time-out on its child does not strike beside a call that a lost worker has left open
 - OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
 - ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. Its test passes now and then. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops or signals its child hangs with that child. The signal is new in format 13, as the price of PR4's fix
-- A leader turns away a visitor whose code has not tried its blocked runs. So among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees those more slowly than in `c0b31c01`
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`
 - After a power cut of all nodes, a group can still [wait for a follower that has not applied a split or a move](a-power-cut-waits-for-the-slowest-follower.md#open-a-split-or-a-move-that-the-laggard-has-not-applied)
 - Idle iterators [keep the large values that they have read](readers-keep-large-values.md) until a flush ends. With many partitions that takes a node far past its memory

@@ -3,7 +3,6 @@
 package workflow_test
 
 import (
-	"fmt"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -19,35 +18,12 @@ func TestAParentThatWaitsForItsHeldChildsSignalMakesRoom(t *testing.T) {
 	c.wantStatus(kid, ready)
 }
 
-func TestParallelWaitsTakeLargeSignals(t *testing.T) {
-	const waits = 12
-	c, _, h := story(t)
-	for i := range waits {
-		h.step(fmt.Sprintf("0.%d/0", i), signalOr("s", minute))
-	}
-	for i := range waits {
-		c.signal(h.id(), "s", largest)
-		want(t, "waits that have ended", int(c.describe(h.id()).Steps), i+1)
-	}
-}
-
 func TestAParentThatStoodAsideGetsItsRoomBackWhenItStopsWaiting(t *testing.T) {
 	c, parent, _ := timedOutOnChild(t)
 	if parent.step("0.1/1", opening("work")).Yielded {
 		c.letHeldRunsTell()
 		c.wantStatus(parent.id(), ready)
 	}
-}
-
-func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
-	c, parent, kid := timedOutBeside(t, sleep(30*second))
-	if parent.step("0.2/1", sleep(30*second)).Yielded {
-		c.letHeldRunsTell()
-		c.wantStatus(parent.id(), ready)
-		parent = c.takeAt(parent.id())
-	}
-	parent.step("0.1/1", win())
-	c.wantFate(kid, "cancel")
 }
 
 func TestABranchsWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace(t *testing.T) {
@@ -59,58 +35,4 @@ func TestABranchsWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace(t *testing
 	c.signal(h.id(), "a", "")
 	h.yield(seen)
 	want(t, "events that were seen", w.take().Seen, 0)
-}
-
-// The code has failed after its charge, and its first compensation is on its way when the terminate comes.
-func TestATerminateJustAfterAFailureListsTheRefund(t *testing.T) {
-	c, _, h := story(t)
-	h.step("0", call("charge", ""))
-	c.control(h.id(), terminate)
-	c.refused(h.try("1", refund()), api.Code_CODE_LEASE_LOST)
-	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:")
-}
-
-func TestARunThatAnotherKeyStartsAfterALossIsPaused(t *testing.T) {
-	wantPauseUnderAnotherKey(t, keyedStarts["a start"])
-}
-
-func TestASignalThatIsSentAgainBeforeTheReleaseAndAppliesAfterItPausesItsRun(t *testing.T) {
-	c, id := newCluster(t), in(site, "booking")
-	c.retain(day)
-	recoverSite := c.survivor(site)
-	c.send(withStart(id, "k"))
-	recoverSite()
-	c.pass(minute)
-	delayed := &api.Command{Effects: effects(withStart(id, "k"))}
-	c.prepare(delayed)
-	c.pass(second)
-	c.releaseRuns("")
-	c.ok(c.try(delayed))
-	c.takeAt(id).step("0", opening("charge"))
-	c.wantNewKey(id, true)
-}
-
-func TestTheKeyOfAListedSignalIsFreeThoughItsSourceIsDeleted(t *testing.T) {
-	c, w, h := story(t)
-	c.send(keyed(h.id(), "paid"))
-	h.read("0")
-	h.handBackSettled()
-	fork := w.forkOf(h, 1)
-	c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: replace})
-	c.delete("d", &api.ListRuns{Status: terminated})
-	fork.handBackSettled()
-	c.control(fork.id(), terminate)
-	c.wantUndelivered("unread:signal=paid")
-	want(t, "the repeat", c.send(keyed(h.id(), "paid")), "accepted")
-}
-
-func TestTheKeyOfAListedSignalIsFreeUnderAStandInsOtherID(t *testing.T) {
-	c, _, h := story(t)
-	id := in(site, "kid")
-	fork := c.forkChild(c.startAndTake(h, "0", id))
-	c.send(withStart(id, "lamp"))
-	fork.finish("")
-	c.control(id, terminate)
-	c.wantUndelivered("unread:signal=lamp")
-	want(t, "a repeat to the fork's id", c.send(withStart(fork.id(), "lamp")), "started")
 }

@@ -74,6 +74,8 @@ const (
 	Jams                                              // the workflow and key of a room that is kept, and those of one that is awaited
 	Refusals                                          // run id, signal's name, its key, update's id
 	BoundKeys                                         // the same
+	KeyCopies                                         // run id, the two halves of the hash of a signal's name and key
+	RepeatedStarts                                    // the hash of a run id
 )
 
 // Those of searches.
@@ -83,6 +85,12 @@ const (
 	Bulks                                 // id
 	Replaced                              // a tag's name and value, run id, uid
 	bulkLoads                             // id
+)
+
+// Those of runs under a full limit.
+const (
+	RoomKeepers = state.RoomTables + iota // run id, its relative's
+	SparedHolds                           // run id, epoch
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
@@ -115,10 +123,15 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	case OldSignalKeys, BoundKeys:
 		expireOldKey(tx, row)
 		return 1
+	case KeyCopies:
+		return keyCopiesDue(tx, row)
+	case RepeatedStarts:
+		repeatedStartDue(tx, row)
+		return 1
 	case Updates:
 		expireUpdate(tx, row)
 		return 1
-	case Jams, Refusals:
+	case Jams, Refusals, RoomKeepers, SparedHolds:
 		tx.Delete(row)
 		return 1
 	case Members:
