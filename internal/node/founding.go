@@ -72,7 +72,7 @@ func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*nodepb
 	}
 	f.empty.reservedFor, f.empty.reservedUntil = identity.Layout.ClusterId, time.Now().Add(reservationTime)
 	staged, err := f.folder.Staged(identity.Layout.RestoredFrom)
-	return &nodepb.Reservation{Zone: f.cfg.Zone, Staged: staged, TimeMs: f.cfg.Now().UnixMilli()}, err
+	return &nodepb.Reservation{Zone: f.cfg.Zone, Staged: staged, TimeMs: f.cfg.Now().UnixMilli(), MostReplicas: uint32(f.cfg.Memory.MostReplicas())}, err
 }
 
 // isMemberOf lets a founding that broke off be finished.

@@ -115,18 +115,25 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 		}
 		if n := s.seat; n != nil && n.status != nil && !slices.Contains(g.members, n) && (!n.isOpen() || !n.hasSpaceFor(g)) {
 			return fmt.Sprintf("%snode %d, which is to hold all groups: %s, or drain it so that another is chosen",
-				choose(n.isOpen(), "room on ", ""), n.Id, choose(n.isOpen(), "delete data, grow its disk", "bring it back"))
+				choose(n.isOpen(), "room on ", ""), n.Id, choose(n.isOpen(), n.howToMakeRoom(), "bring it back"))
 		}
 		if n := s.awaitedBy(g); n != nil && n.isOpen() {
-			return fmt.Sprintf("room on node %d, which has the right zone: delete data, grow its disk or add a node there", n.Id)
+			return fmt.Sprintf("room on node %d, which has the right zone: %s or add a node there", n.Id, n.howToMakeRoom())
 		} else if n != nil && n.status != nil {
 			return fmt.Sprintf("node %d, which is away and has the right zone", n.Id)
+		}
+		if s.target(g, nil, anyNode) != nil && s.target(g, nil, (*node).hasMemoryForMore) == nil {
+			return fmt.Sprintf("memory for %v: raise a node's --memory, or add a node", g)
 		}
 		if s.target(g, nil, anyNode) != nil && s.target(g, nil, func(n *node) bool { return n.hasSpaceFor(g) }) == nil {
 			return fmt.Sprintf("room for %v: delete data, grow a disk or add a node", g)
 		}
 	}
 	return ownTurn
+}
+
+func (n *node) howToMakeRoom() string {
+	return choose(n.hasMemoryForMore(), "delete data, grow its disk", "raise its --memory")
 }
 
 // awaitedBy is the awaitedTarget of any replica that g has yet to get.

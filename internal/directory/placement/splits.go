@@ -59,6 +59,9 @@ func (g *group) roomToSplit() string {
 		if n.answers() && n.status.DiskSpareBytes != nil && *n.status.DiskSpareBytes < int64(g.report.GetBytes()/2) {
 			return fmt.Sprintf("room on node %d: delete data, or grow its disk", n.Id)
 		}
+		if n.answers() && !n.hasMemoryForMore() {
+			return fmt.Sprintf("memory on node %d, which holds %d replicas at most: raise its --memory, or add nodes", n.Id, n.status.MostReplicas)
+		}
 	}
 	return ""
 }

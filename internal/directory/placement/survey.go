@@ -188,14 +188,18 @@ func (n *node) wanted() bool  { return n.Duty == api.Duty_DUTY_HOST && !n.Lost }
 func (n *node) answers() bool { return n.status != nil && n.status.Error == "" }
 func (n *node) silent() bool  { return n.status.GetError() != "" }
 
-// hasSpaceFor tells whether the node's disk would not be nearly full with a replica of g.
+// hasSpaceFor tells whether the node has the memory for a replica of g, and its disk would not be nearly full with one.
 func (n *node) hasSpaceFor(g *group) bool {
-	return n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= n.arrivingBytes+int64(g.report.GetBytes())
+	return n.hasMemoryForMore() && (n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= n.arrivingBytes+int64(g.report.GetBytes()))
+}
+
+func (n *node) hasMemoryForMore() bool {
+	return n.status.MostReplicas == 0 || n.replicas < int(n.status.MostReplicas)
 }
 
 // mayHaveSpaceFor leaves out the replicas that are on their way, since nothing says how much of them is on the disk already.
 func (n *node) mayHaveSpaceFor(g *group) bool {
-	return n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= int64(g.report.GetBytes())
+	return n.hasMemoryForMore() && (n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= int64(g.report.GetBytes()))
 }
 
 func (n *node) replica(partition uint32) *api.ReplicaStatus {

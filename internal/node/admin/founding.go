@@ -88,7 +88,27 @@ func (n *Node) reserveAndSpread(ctx context.Context, layout *api.Layout) ([]*nod
 		node.Zone = reserved[i].Zone
 	}
 	placement.Spread(layout) // again, now that the zones are known
+	for i, node := range layout.Nodes {
+		if refusal := checkMemory(layout, node, reserved[i].MostReplicas); refusal != nil {
+			return nil, refusal
+		}
+	}
 	return reserved, nil
+}
+
+// checkMemory refuses a layout that gives a node more replicas than its memory holds. most is 0 if nothing limits that.
+func checkMemory(layout *api.Layout, node *api.Node, most uint32) *api.Error {
+	var replicas uint32
+	for _, p := range layout.Partitions {
+		if slices.Contains(p.Nodes, node.Id) {
+			replicas++
+		}
+	}
+	if most == 0 || replicas <= most {
+		return nil
+	}
+	return api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %s would have %d replicas, and its memory holds %d: "+
+		"give it a MiB of --memory for each, or use more nodes or fewer partitions", node.Addr, replicas, most)
 }
 
 // found does not stop half-way because its caller has gone.

@@ -28,6 +28,12 @@ var giver atomic.Pointer[Giver]
 // So it makes up for whatever grows with a backlog, whether a budget counts that or not.
 func MakeRoomWith(g Giver) { giver.Store(&g) }
 
+var shortages atomic.Uint64
+
+// Shortages counts the cycles that have left garbage under half of its room, though the Giver was asked.
+// At each, all other caches should let go of what they can.
+func Shortages() uint64 { return shortages.Load() }
+
 // room keeps the garbage's room, as far as the Giver can.
 type room struct{ wanted, asked int64 }
 
@@ -47,6 +53,9 @@ func (r *room) follow() {
 
 // ask asks for hardly more than can be given, so the cache grows again as soon as there is room.
 func (r *room) ask(give Giver, left int64) {
+	if r.asked > 0 && left < r.wanted/2 {
+		shortages.Add(1)
+	}
 	lack := r.wanted - left
 	if lack < 0 {
 		lack /= regrowCycles

@@ -12,8 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/storage/raftlog"
@@ -134,11 +132,10 @@ func (l *loop) scrub() (damaged *scrub.Part, err error) {
 	if !l.do(func() { parts = l.partition.Parts() }) || len(parts) == 0 {
 		return nil, errors.New("the replica has no files open")
 	}
-	fs := l.cfg.ScrubPace.FS(l.ctx, l.cfg.Replica.FS)
 	// It begins anywhere, so that a replica whose lives are all shorter than a scrub has each of its parts read in some.
 	first := rand.N(len(parts))
 	for _, part := range slices.Concat(parts[first:], parts[:first]) {
-		if err := l.check(fs, part); err != nil {
+		if err := l.check(part); err != nil {
 			// A sector that cannot be read is the commonest damage of all.
 			if replica.IsDamage(err) || errors.Is(err, syscall.EIO) {
 				damaged = &part
@@ -150,15 +147,19 @@ func (l *loop) scrub() (damaged *scrub.Part, err error) {
 }
 
 // check fails only if the part does so twice, and is still needed afterwards.
-func (l *loop) check(fs vfs.FS, part scrub.Part) error {
-	if part.Check(fs) == nil || !l.needs(part) {
+func (l *loop) check(part scrub.Part) error {
+	if l.checkOnce(part) == nil || !l.needs(part) {
 		return l.ctx.Err()
 	}
 	time.Sleep(confirmDelay)
-	if err := part.Check(fs); err != nil && l.needs(part) {
+	if err := l.checkOnce(part); err != nil && l.needs(part) {
 		return err
 	}
 	return l.ctx.Err()
+}
+
+func (l *loop) checkOnce(part scrub.Part) error {
+	return l.cfg.ScrubPace.Check(l.ctx, l.cfg.Replica.FS, part)
 }
 
 func (l *loop) needs(part scrub.Part) bool {
@@ -194,14 +195,14 @@ func (l *loop) repair(part *scrub.Part, damage error) {
 		return
 	}
 	mayRebuild := func() bool { return l.cfg.MayRebuild(l.ctx, l.Hosted, found) }
-	fs, checked := l.cfg.ScrubPace.FS(l.ctx, l.cfg.Replica.FS), found
+	checked := found
 	// No stall makes the log's synced bytes look wrong. If they are right later, they have been written anew, and the disk is no better.
 	// A file that could not be found or read has shown no bytes at all.
 	mayPass := !errors.Is(damage, raftlog.ErrDamaged) || errors.Is(damage, syscall.EIO) || errors.Is(damage, os.ErrNotExist)
 	for l.needs(*part) {
 		may := mayRebuild()
 		if mayPass && (may || time.Since(checked) > min(checked.Sub(found), maxRecheckPause)) {
-			if part.Check(fs) == nil {
+			if l.checkOnce(*part) == nil {
 				l.logger.Warn("what seemed damaged can be read after all", "part", part.Name)
 				break
 			}

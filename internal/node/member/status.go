@@ -37,6 +37,7 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	asking.Wait()
 	m.suspectDisk(layout, status)
 	status.DiskFailure, status.DiskSpareBytes = m.DiskFailure(), m.Replicas.DiskSpare()
+	status.MostReplicas = uint32(m.cfg.Memory.MostReplicas())
 	return status
 }
 

@@ -17,6 +17,10 @@ const (
 	StandardMemory Memory = 4 << 30
 	// MinMemory still leaves each budget room for the largest command.
 	MinMemory Memory = 512 << 20
+	// replicaBytes is what a replica takes whatever it stores: its goroutines, its views' tables and Pebble's buffers.
+	replicaBytes = 640 << 10
+	// bytesPerReplica is the memory that a node needs for each, so that a quarter of each budget is left. That is a MiB for each partition, with some for the directory.
+	bytesPerReplica = 1020 << 10
 	// spareMemory is for ScaleSpare.
 	spareMemory Memory = 1 << 30
 	// maxMemory keeps Scale from overflowing.
@@ -50,6 +54,22 @@ func (m Memory) ScaleSpare(bytes int) int {
 		return bytes
 	}
 	return int(Memory(bytes) * min(max(m-MinMemory, 0), spareMemory) / spareMemory)
+}
+
+// MostReplicas is how many the node can host, or 0 if nothing limits it.
+func (m Memory) MostReplicas() int {
+	if m == 0 {
+		return 0
+	}
+	return int(max(m, MinMemory) / bytesPerReplica)
+}
+
+// LeftBy is the share of each budget that so many replicas leave, since what they take comes out of those.
+func (m Memory) LeftBy(replicas int) float64 {
+	if m == 0 {
+		return 1
+	}
+	return 1 - float64(min(replicas, m.MostReplicas())*replicaBytes)/float64(max(m, MinMemory)/6*5)
 }
 
 // Set reads a flag's value, such as 2GiB, or 2Gi as Kubernetes writes it.

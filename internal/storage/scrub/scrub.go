@@ -38,8 +38,28 @@ type Pace struct {
 	// Stored gives the size of all that is scrubbed. It may be nil.
 	Stored func() int64
 
-	mu   sync.Mutex
-	next time.Time
+	mu    sync.Mutex
+	next  time.Time
+	turns chan struct{}
+}
+
+// checksAtOnce bounds the memory and the files that scrubs hold while they wait for the pace.
+const checksAtOnce = 8
+
+// Check waits for a turn, and then checks a part through FS.
+func (p *Pace) Check(ctx context.Context, fs vfs.FS, part Part) error {
+	p.mu.Lock()
+	if p.turns == nil {
+		p.turns = make(chan struct{}, checksAtOnce)
+	}
+	p.mu.Unlock()
+	select {
+	case p.turns <- struct{}{}:
+		defer func() { <-p.turns }()
+		return part.Check(p.FS(ctx, fs))
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (p *Pace) bytesPerSecond() time.Duration {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -18,7 +19,8 @@ const (
 	// maxVisitors bounds the visitors of a table in one item, since they are searched one by one.
 	maxVisitors = 8
 	// missesRemembered is about how many misses of a table may lie between the two that get an object cached.
-	missesRemembered = 1 << 13
+	// With little room for objects, it is about one for each missBytes of that.
+	missesRemembered, missBytes = 1 << 13, 16
 	// maxKeptEdits bounds the room for edits that is kept from one item to the next.
 	maxKeptEdits = 256
 )
@@ -135,7 +137,7 @@ type objectTable[T any] struct {
 	// unsettled says that the cache will call settle.
 	unsettled bool
 	// missed has parts of the hashes of the keys that were last missed.
-	missed *[missesRemembered]uint16
+	missed []uint16
 }
 
 func newObjectTable[T any](k *Kind[T], c *objectCache) *objectTable[T] {
@@ -207,9 +209,9 @@ func (t *objectTable[T]) add(o *Object[T]) {
 // missedBefore uses no secret hash, so that a simulation caches the same objects when it is replayed.
 func (t *objectTable[T]) missedBefore(hash uint64) bool {
 	if t.missed == nil {
-		t.missed = new([missesRemembered]uint16)
+		t.missed = make([]uint16, 1<<bits.Len(uint(min(t.cache.tx.store.OverlayBytes()/missBytes, missesRemembered-1))))
 	}
-	place, mark := &t.missed[hash%missesRemembered], uint16(hash>>48)
+	place, mark := &t.missed[hash&uint64(len(t.missed)-1)], uint16(hash>>48)
 	before := *place
 	*place = mark
 	return before == mark
