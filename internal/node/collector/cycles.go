@@ -3,6 +3,7 @@ package collector
 import (
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -49,8 +50,9 @@ func RanWithin(past time.Duration) bool {
 	}
 	last := lastCycle.Load()
 	if last == nil || time.Since(last.readAt).Abs() > readEvery {
-		var stats debug.GCStats
-		debug.ReadGCStats(&stats)
+		stats := gcStats.Get().(*debug.GCStats)
+		defer gcStats.Put(stats)
+		debug.ReadGCStats(stats)
 		last = &cycle{endedAt: stats.LastGC, readAt: time.Now()}
 		lastCycle.Store(last)
 	}
@@ -59,6 +61,9 @@ func RanWithin(past time.Duration) bool {
 
 // readEvery spares a node that is short of CPU, on which every turn of every loop asks. Each reading locks the heap.
 const readEvery = time.Millisecond
+
+// gcStats keep the room for the history of pauses, which is 4 KiB.
+var gcStats = sync.Pool{New: func() any { return new(debug.GCStats) }}
 
 type cycle struct{ endedAt, readAt time.Time }
 

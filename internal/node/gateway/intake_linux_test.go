@@ -25,6 +25,9 @@ func (*grudgingMemory) Scarce() bool  { return false }
 func (*grudgingMemory) Release(int)   {}
 
 func (*grudgingMemory) FitsAnswer(int) bool { return true }
+func (*grudgingMemory) CountsWaits() bool   { return false }
+func (*grudgingMemory) BeginWait(int) bool  { return true }
+func (*grudgingMemory) EndWait(int)         {}
 
 func (m *grudgingMemory) ReserveForMany(ctx context.Context, size int) error {
 	return m.Reserve(ctx, size)

@@ -41,6 +41,7 @@ func (c *pendingCalls) take(tag uint64) (p pending, ok bool) {
 		return p, false
 	}
 	p, c.places[i] = c.places[i].call, place{}
+	p.endWait()
 	c.free = append(c.free, uint32(i))
 	if c.len() == 0 && len(c.places) > keptPlaces {
 		c.places, c.free = nil, nil

@@ -66,8 +66,10 @@ type pending struct {
 	kind  bodyKind
 	// abandonOnClose is the call's field of that name.
 	abandonOnClose bool
-	slot           uint32
-	weight         uint32
+	// counted is set while it is among its client's waits.
+	counted bool
+	slot    uint32
+	weight  uint32
 	// sends counts the links that it has gone out on.
 	sends uint32
 	from  Sender
@@ -160,6 +162,9 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 		weights = append(weights, weigh(call))
 	}
 
+	var surplus []pending
+	waiter := countingWaits(from)
+
 	r.mu.Lock()
 	if r.ended {
 		r.mu.Unlock()
@@ -176,6 +181,10 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 			refused = append(refused, p)
 			continue
 		}
+		if !waiter.admitWait(&p) {
+			surplus = append(surplus, p)
+			continue
+		}
 		if link == nil {
 			p.waitingSince = time.Now()
 		} else {
@@ -188,6 +197,9 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	r.mu.Unlock()
 
 	send(link, accepted)
+	if len(surplus) > 0 {
+		waiter.refuseWaits(surplus)
+	}
 	if len(refused) > 0 {
 		refuse(refused, api.Errorf(api.Code_CODE_OVERLOADED, "too many requests are waiting for partition %d: try again", r.to.Partition))
 	}

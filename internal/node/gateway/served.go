@@ -25,6 +25,10 @@ type Memory interface {
 	ReserveForMany(ctx context.Context, size int) error
 	// Release gives memory back, without counting that as progress by the client.
 	Release(size int)
+	// While CountsWaits is true, a call that waits needs BeginWait's consent. EndWait undoes that.
+	CountsWaits() bool
+	BeginWait(size int) bool
+	EndWait(size int)
 }
 
 // callBytes is about what an unanswered call costs besides its weight, here and at a leader on the same node.
@@ -174,7 +178,7 @@ func (s *served) answer(answers []*api.Answer, writeNow bool) {
 			size += len(answer.Reply)
 		}
 		if slices.ContainsFunc(answers, isOverloaded) {
-			answers = s.delayRefusals(answers, min(time.Duration(unanswered/callBytes)*delayPerCall, maxRefusalDelay))
+			answers = s.delayRefusals(answers, refusalDelay(unanswered))
 		}
 	}
 	s.send(answers, writeNow)
@@ -195,6 +199,10 @@ const (
 	delayPerCall    = time.Millisecond
 	maxRefusalDelay = time.Second
 )
+
+func refusalDelay(unanswered int64) time.Duration {
+	return min(time.Duration(unanswered/callBytes)*delayPerCall, maxRefusalDelay)
+}
 
 func isOverloaded(answer *api.Answer) bool {
 	return api.CodeOf(answer.Reply) == api.Code_CODE_OVERLOADED

@@ -3,13 +3,12 @@ package lobby
 import "time"
 
 // A gRPC channel has one connection, and queues the calls that pass its limit. So a low limit lets waits hold up all other calls.
-// But a call that has arrived cannot be made to wait for memory without harm: its unread body takes the connection's window from
-// the calls that could finish. So a high limit turns bursts into overload.
+// But a call that has arrived takes memory, also while it waits for more. So a high limit turns bursts into overload.
 //
 // Therefore only a connection's first pooledCalls take from the pool. The extra ones have an annex, which is as much larger than
 // the pool as they are more. Calls of any size that fit the pool in lots of pooledCalls thus fit however many are sent, over any
-// number of connections. The two together are four fifths of the budget, which is why the limit can be no higher.
-const pooledCalls, extraCalls = 250, 350
+// number of connections. The two together are over four fifths of the budget, which is why the limit can be no higher.
+const pooledCalls, extraCalls = 250, 366
 
 func (l *Lobby) annex() int64 { return l.pool * extraCalls / pooledCalls }
 
@@ -39,12 +38,12 @@ func (g *Guest) holdInAnnex(bytes int) {
 	}
 }
 
-// tryReserveInAnnex is TryReserve for an extra call. It has no connection closed to make room.
-func (g *Guest) tryReserveInAnnex(bytes int) bool {
+// tryReserveInAnnex is TryReserve for an annex of some size. It has no connection closed to make room.
+func (g *Guest) tryReserveInAnnex(bytes int, size int64) bool {
 	l, more := g.lobby, int64(bytes)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.annexed.Add(more) > l.annex() || g.gone || l.held.Load()+more > l.budget-l.budget/8 {
+	if l.annexed.Add(more) > size || g.gone || l.held.Load()+more > l.budget-l.budget/8 {
 		l.annexed.Add(-more)
 		return false
 	}
@@ -59,7 +58,7 @@ func (r *Request) tryAnnex(bytes int) bool {
 	if !r.extra || r.ended {
 		return false
 	}
-	if r.guest.tryReserveInAnnex(bytes) {
+	if r.guest.tryReserveInAnnex(bytes, r.guest.lobby.annex()) {
 		return true
 	}
 	r.hold(-r.total())

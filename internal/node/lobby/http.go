@@ -4,12 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
-	"errors"
-	"io"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -127,8 +123,14 @@ type Request struct {
 	// parts is the most partitions that held has the memory to ask at once.
 	parts int
 	ended bool
-	// awaiting is held by the one call of Await that is reserving. It is made when it is first needed.
-	awaiting chan struct{}
+	// awaiting is held by the one call of Await that is reserving, and changed tells that of each Admit and Drop.
+	// They are made when they are first needed.
+	awaiting, changed chan struct{}
+	// finishing is set while it has the lobby's token of that name.
+	finishing bool
+	// waits is set by Waits, and forWaits is what has been counted for that.
+	waits    bool
+	forWaits int
 }
 
 // RequestOf is the request that a context belongs to, or nil.
@@ -188,68 +190,14 @@ func (r *Request) hold(bytes int) {
 	}
 }
 
-// lacking is how much more the request must reserve to take a reply, and others of some size in all. However many
-// partitions reply, only about one page is encoded. The caller holds mu.
-func (r *Request) lacking(reply, others int) int {
-	return max(r.replies+others+reply+encodedCopies*max(r.largest, reply)-r.forReplies, 0)
-}
-
-// Admit reserves the memory to keep, decode and encode a reply of this size, or reports false.
-func (r *Request) Admit(reply int) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.expected = max(r.expected-reply, 0)
-	lacking := r.lacking(reply, 0)
-	if r.ended || lacking > 0 && !r.tryAnnex(lacking) && !r.guest.TryReserve(lacking) {
-		return false
-	}
-	r.forReplies, r.movedAt = r.forReplies+lacking, time.Now()
-	r.replies, r.largest = r.replies+reply, max(r.largest, reply)
-	return true
-}
-
-// Await waits until it has reserved the memory with which Admit will accept a reply of this size.
-//
-// Calls take turns, so that each sees what the others have reserved. If the replies of many partitions each reserved the
-// copies for encoding, they could fill the pool, and the last would wait for memory that its own request holds.
-func (r *Request) Await(ctx context.Context, reply int) error {
-	r.mu.Lock()
-	if r.awaiting == nil {
-		r.awaiting = make(chan struct{}, 1)
-	}
-	r.mu.Unlock()
-	select {
-	case r.awaiting <- struct{}{}:
-		defer func() { <-r.awaiting }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	r.mu.Lock()
-	lacking := r.lacking(reply, r.expected)
-	r.expected += reply
-	r.mu.Unlock()
-	if lacking == 0 {
-		return nil
-	}
-	return r.reserve(ctx, lacking, &r.forReplies)
-}
-
-// Drop gives back the memory for so many bytes of the replies that it has admitted.
-func (r *Request) Drop(bytes int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	bytes = min(bytes, r.replies, r.forReplies)
-	r.replies, r.forReplies = r.replies-bytes, r.forReplies-bytes
-	r.hold(-bytes)
-}
-
 // Spread waits until it has reserved the memory for asking so many partitions at once. That is kept until the request ends.
 func (r *Request) Spread(ctx context.Context, parts int) error {
 	r.mu.Lock()
-	more := parts - r.parts
+	more := max(parts-r.parts, 0)
+	err := r.countForWaits(more * partBytes)
 	r.mu.Unlock()
-	if more <= 0 {
-		return nil
+	if more == 0 || err != nil {
+		return err
 	}
 	if err := r.reserve(ctx, more*partBytes, &r.held); err != nil {
 		return err
@@ -294,6 +242,7 @@ func (r *Request) written() {
 	}
 	r.hold(-freed)
 	r.forReplies, r.replies, r.largest, r.expected = 0, 0, 0, 0
+	r.endFinishing()
 }
 
 func (r *Request) end() {
@@ -303,85 +252,10 @@ func (r *Request) end() {
 	if r.counted {
 		r.socket.uncountCall()
 	}
+	r.endWait()
+	r.endFinishing()
 	r.hold(-r.held - r.forBody - r.forReplies)
 	r.held, r.forBody, r.forReplies, r.ended = 0, 0, 0, true
-}
-
-// countedBody reserves the memory for a body before it is read. If it can, it reserves for the whole at once,
-// since requests that each had a part, and waited for the rest, could fill the pool and never finish.
-type countedBody struct {
-	io.ReadCloser
-	of      *http.Request
-	request *Request
-	// allowed is how many bytes memory has been reserved for.
-	read, allowed int
-	envelope      [envelopeBytes]byte
-}
-
-func (b *countedBody) Read(p []byte) (int, error) {
-	if b.read == b.allowed {
-		if err := b.reserve(); err != nil {
-			return 0, err
-		}
-	}
-	n, err := b.ReadCloser.Read(p[:min(len(p), b.allowed-b.read)])
-	if b.read < envelopeBytes {
-		copy(b.envelope[b.read:], p[:n])
-	}
-	b.read += n
-	b.request.socket.seen()
-	if errors.Is(err, io.EOF) {
-		b.request.mu.Lock()
-		defer b.request.mu.Unlock()
-		b.request.bodyRead = true
-	} else if err != nil && errors.Is(context.Cause(b.of.Context()), errStalled) {
-		err = errStalled
-	}
-	return n, err
-}
-
-// expected is the best guess at the body's length, and a byte more for the read that finds its end.
-func (b *countedBody) expected() int {
-	if b.of.ContentLength >= int64(b.read) {
-		return int(min(b.of.ContentLength, int64(b.read+maxStep))) + 1
-	}
-	kind := b.of.Header.Get("Content-Type")
-	if strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect") {
-		if end := envelopeBytes + int(binary.BigEndian.Uint32(b.envelope[1:])); b.read >= envelopeBytes && end >= b.read {
-			return end + 1
-		}
-	}
-	return max(2*b.read, firstStep)
-}
-
-// reserve allows the next step.
-func (b *countedBody) reserve() error {
-	r := b.request
-	r.mu.Lock()
-	stranger := r.stranger
-	r.mu.Unlock()
-	if stranger { // Its few bytes are part of requestBytes.
-		if b.allowed > 0 || b.of.ContentLength > strangersBodyBytes {
-			return errStrangersBody
-		}
-		r.guest.lobby.awaitBudget()
-		b.allowed = strangersBodyBytes + 1
-		return nil
-	}
-	step := min(b.expected()-b.read, maxStep)
-	if r.reserveInAnnex(step*bodyCopies, &r.forBody) {
-		b.allowed += step
-		return nil
-	}
-	if r.cut != nil && !r.guest.Fits(step*bodyCopies) {
-		r.socket.countUnread(1)
-		defer r.socket.countUnread(-1)
-	}
-	if r.reserve(b.of.Context(), step*bodyCopies, &r.forBody) != nil {
-		return errNoRoom
-	}
-	b.allowed += step
-	return nil
 }
 
 // countedWriter holds each write until the client has taken it, unless its memory was reserved along with a reply.

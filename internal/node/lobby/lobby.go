@@ -2,8 +2,9 @@
 //
 // lobby.go keeps the accounts, reserve.go makes clients wait for memory, and evict.go closes those that will not
 // give it back. loan.go lets what is large through a pool full of waits.
-// tenant.go keeps one token or namespace from shutting out another. socket.go and http.go apply all that
-// to HTTP and gRPC requests, stalled.go ends single requests, and annex.go lets a connection carry more of them.
+// tenant.go keeps one token or namespace from shutting out another, and waits.go a client's waits from shutting out its writes.
+// socket.go, http.go, body.go and replies.go apply all that to HTTP and gRPC requests,
+// stalled.go ends single requests, and annex.go lets a connection carry more of them.
 package lobby
 
 import (
@@ -46,6 +47,10 @@ type Lobby struct {
 	held, pooled atomic.Int64
 	// annexed is the part that extra calls hold.
 	annexed atomic.Int64
+	// waits is the part that is counted for calls that wait.
+	waits atomic.Int64
+	// finishing holds a token while a request may overdraw the pool: see Request.Await.
+	finishing chan struct{}
 	// holders counts the tenants that have some of the pool.
 	holders atomic.Int64
 	evicted atomic.Uint64
@@ -72,7 +77,7 @@ func New(life context.Context, budget int64, onEvict func(guests int)) *Lobby {
 	// Connections may use only half of the process's file descriptors, since the disk needs some too.
 	fee := max(connectionBytes, 2*budget/resources.OpenFiles())
 	return &Lobby{
-		budget: budget, pool: budget / 3, fee: fee, onEvict: onEvict, began: time.Now(), life: life,
+		budget: budget, pool: budget / 3, fee: fee, onEvict: onEvict, began: time.Now(), life: life, finishing: make(chan struct{}, 1),
 		guests: map[*Guest]struct{}{}, tenants: map[string]*tenant{}, queued: map[*tenant]struct{}{},
 	}
 }
@@ -106,10 +111,12 @@ type Guest struct {
 	mu sync.Mutex
 	// tenant is changed under the lobby's mu too.
 	tenant *tenant
-	// forStrangers is what strangers' requests, extra calls and unread bodies hold besides held. It counts toward the budget, but not the pool.
+	// forStrangers is what strangers' requests, extra calls and bodies that were read ahead hold besides held. It counts toward the budget, but not the pool.
 	held, forStrangers int64
-	movedAt            time.Duration
-	gone               bool
+	// waits is the part of held that BeginWait has counted.
+	waits   int64
+	movedAt time.Duration
+	gone    bool
 	// requests are those under way that share the connection, and can be ended one by one.
 	requests map[*Request]struct{}
 }
@@ -209,6 +216,7 @@ func (g *Guest) leave() (wasThere bool) {
 	g.mu.Lock()
 	if wasThere = !g.gone; wasThere {
 		g.add(-g.held)
+		g.addWaits(-g.waits)
 		l.add(-g.forStrangers - g.settled)
 		l.settled -= g.settled
 		l.leaveTenant(g.tenant)

@@ -68,11 +68,9 @@ type socket struct {
 	mu sync.Mutex
 	// unseen is what was read since a handler last did anything, and held is the memory that was reserved for it.
 	unseen, held int
-	// unread counts its HTTP/2 requests that wait for the memory to read their bodies.
-	unread int
-	// calls counts those that are among its pooledCalls.
-	calls int
-	left  bool
+	// calls counts its HTTP/2 requests that are among its pooledCalls, and waits those among its maxWaits.
+	calls, waits int
+	left         bool
 }
 
 // socketOf looks below TLS.
@@ -129,16 +127,6 @@ func (s *socket) seen() {
 		s.guest.Release(s.held)
 	}
 	s.unseen, s.held = 0, 0
-}
-
-// countUnread holds the memory of a whole window for as long as any body is not read. The client will fill that,
-// and may have done so before a handler last saw something.
-func (s *socket) countUnread(change int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	before := min(s.unread, 1)
-	s.unread += change
-	s.guest.holdForStranger((min(s.unread, 1) - before) * windowBytes) // It must not have to come from the pool.
 }
 
 // leave is for a connection that is closed, or has been taken over by a handler.

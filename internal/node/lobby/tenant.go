@@ -9,8 +9,8 @@ import "sync/atomic"
 // the whole free as it would then have. One that is alone thus gets nothing of the reserve, and loses nothing to it.
 type tenant struct {
 	name string
-	// pooled is the sum of what its guests have from the pool.
-	pooled atomic.Int64
+	// pooled is the sum of what its guests have from the pool, and waits that of their waits.
+	pooled, waits atomic.Int64
 
 	// The lobby's mu guards these. waiters has the lightest first.
 	guests  int
@@ -32,7 +32,7 @@ func (g *Guest) WorkFor(name string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	pooled := l.fromPool(g.held)
-	if g.gone || len(g.waiters) > 0 || pooled > 0 && g.tenant.name != "" {
+	if g.gone || len(g.waiters) > 0 || g.waits > 0 || pooled > 0 && g.tenant.name != "" {
 		return
 	}
 	from := g.tenant

@@ -58,6 +58,11 @@ func (f callers) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
+		if mayWait(request.Any()) {
+			if err := lobby.RequestOf(ctx).Waits(); err != nil {
+				return nil, err
+			}
+		}
 		ctx, cancel := context.WithTimeout(ctx, timeFor(ctx, request.Any()))
 		defer cancel()
 		response, err := next(ctx, request)
@@ -74,6 +79,9 @@ func (f callers) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect
 		if err != nil {
 			return err
 		}
+		if err := lobby.RequestOf(ctx).Waits(); err != nil {
+			return err
+		}
 		if c := callerOf(ctx); c.session != nil {
 			setSession(ctx, c.session.with(map[uint32]uint64{everywhere: 1}, c.Layout().ClusterId))
 		}
@@ -83,6 +91,15 @@ func (f callers) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect
 
 func (callers) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return next
+}
+
+// mayWait tells whether a unary call may be parked.
+func mayWait(request any) bool {
+	if update, ok := request.(*api.UpdateRequest); ok && update.WaitMs == nil {
+		return true
+	}
+	r, ok := request.(interface{ GetWaitMs() uint32 })
+	return ok && r.GetWaitMs() > 0
 }
 
 // timeFor is how long the node works on a unary call.

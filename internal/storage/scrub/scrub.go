@@ -38,9 +38,10 @@ type Pace struct {
 	// Stored gives the size of all that is scrubbed. It may be nil.
 	Stored func() int64
 
-	mu    sync.Mutex
-	next  time.Time
-	turns chan struct{}
+	mu   sync.Mutex
+	next time.Time
+	// turns has the memory for the window of each check that may begin, which is nil at first.
+	turns chan []byte
 }
 
 // checksAtOnce bounds the memory and the files that scrubs hold while they wait for the pace.
@@ -50,13 +51,18 @@ const checksAtOnce = 8
 func (p *Pace) Check(ctx context.Context, fs vfs.FS, part Part) error {
 	p.mu.Lock()
 	if p.turns == nil {
-		p.turns = make(chan struct{}, checksAtOnce)
+		p.turns = make(chan []byte, checksAtOnce)
+		for range checksAtOnce {
+			p.turns <- nil
+		}
 	}
 	p.mu.Unlock()
 	select {
-	case p.turns <- struct{}{}:
-		defer func() { <-p.turns }()
-		return part.Check(p.FS(ctx, fs))
+	case window := <-p.turns:
+		paced := p.FS(ctx, fs).(*pacedFS)
+		paced.window = window
+		defer func() { p.turns <- paced.window }()
+		return part.Check(paced)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

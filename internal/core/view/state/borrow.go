@@ -16,7 +16,7 @@ const (
 	largeBytes  = 256 << 10
 	// maxLent bounds the values of one type that a Tx keeps for lending. Any more are allocated.
 	maxLent = 64
-	// arenaBytes is how far the arena grows, as items need it.
+	// arenaBytes is how far the arena grows, as items need it. That of one replica among very many ends sooner.
 	arenaBytes = 64 << 10
 	maxScratch = arenaBytes / 4
 )
@@ -28,7 +28,7 @@ func (tx *Tx) Scratch(size int) []byte {
 	}
 	n := len(tx.arena)
 	if n+size > cap(tx.arena) {
-		tx.arena, n = make([]byte, 0, min(2*(cap(tx.arena)+size), arenaBytes)), 0
+		tx.arena, n = make([]byte, 0, min(2*(cap(tx.arena)+size), max(tx.store.OverlayBytes(), maxScratch), arenaBytes)), 0
 	}
 	tx.arena = tx.arena[:n+size]
 	return tx.arena[n : n : n+size]
@@ -188,9 +188,6 @@ func (tx *Tx) reclaim() {
 
 // Release comes after an entry of some size. Now and then it empties the pools, and says so.
 func (tx *Tx) Release(entryBytes int) (released bool) {
-	if cap(tx.arena) > tx.store.OverlayBytes() { // It is one of very many on its node.
-		tx.arena = []byte{}
-	}
 	if max(entryBytes, tx.meter.costliest) < largeBytes && tx.meter.total-tx.releasedAt < releaseWork {
 		return false
 	}
