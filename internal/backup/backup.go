@@ -20,6 +20,8 @@ const (
 	copiesAtOnce = 8
 	// filesAtOnce bounds the files of all copies that are on their way, each with a few pieces in memory.
 	filesAtOnce = 8
+	// fileBytes is the Job.Memory that each of those needs.
+	fileBytes = 64 << 20
 )
 
 // Job is a backup's place, and the cluster that it comes from or goes to.
@@ -34,6 +36,8 @@ type Job struct {
 	Client *http.Client // of a trust.Client
 	// Full keeps Take from sharing files with earlier backups.
 	Full bool
+	// Memory is the bytes that the process may take, or 0 if nothing limits it. With few, less is done at once and kept in caches.
+	Memory int64
 	// Progress is called from many goroutines, one at a time.
 	Progress func(Progress)
 
@@ -70,7 +74,17 @@ func each[T any](ctx context.Context, items []T, do func(context.Context, T) err
 // turns are shared by all that may have at most filesAtOnce files on their way together.
 type turns chan struct{}
 
-func newTurns() turns { return make(turns, filesAtOnce) }
+func (j Job) newTurns() turns {
+	return make(turns, max(j.within(filesAtOnce*fileBytes, filesAtOnce), 1))
+}
+
+// within is as much of an amount as fits, if all of it needs so much Memory.
+func (j Job) within(memory int64, amount int) int {
+	if j.Memory == 0 || j.Memory >= memory {
+		return amount
+	}
+	return int(float64(amount) * float64(j.Memory) / float64(memory))
+}
 
 // eachInTurn is each for work that needs a turn.
 func eachInTurn[T any](ctx context.Context, shared turns, items []T, do func(context.Context, T) error) error {

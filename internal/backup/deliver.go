@@ -27,7 +27,7 @@ type delivery struct {
 
 func (j Job) stageAll(ctx context.Context, from opened, plan *api.Layout) error {
 	var deliveries []delivery
-	sent, turns := j.meter("sending", 0), newTurns()
+	sent, turns := j.meter("sending", 0), j.newTurns()
 	for _, c := range from.Copies {
 		d := delivery{Job: j, from: from, copy: c, sent: sent, turns: turns}
 		for _, node := range plan.Partition(c.Partition).GetNodes() {

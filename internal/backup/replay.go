@@ -25,11 +25,14 @@ import (
 	"keelson.dev/keelson/internal/storage/store"
 )
 
-// These are for all partitions of a replay together.
+// These are for all partitions of a replay together. The bytes are less if the process has under replayMemory.
 const (
+	replayMemory     = 4 << 30
 	replayCacheBytes = 256 << 20 // each for blocks, rows, catalogs and filters
 	replayDirtyBytes = 512 << 20
 	replayOpenFiles  = 768
+	// replayTurns is how many flush at once, and how many compact.
+	replayTurns = 16
 )
 
 const (
@@ -74,9 +77,10 @@ type replayed struct {
 // replayTo needs room in scratch for the whole state. It gives the backup's folder, which lies in there, and lists its files in the manifest.
 func (j Job) replayTo(ctx context.Context, survey *marks.Survey, target marks.Target, manifest *api.Manifest, scratch string) (dir string, err error) {
 	r := &replay{Job: j, survey: survey, work: j.FS.PathJoin(scratch, "work"), parts: map[uint32]*replayed{}}
+	cacheBytes, turns := j.within(replayMemory, replayCacheBytes), max(j.within(replayMemory, replayTurns), 1)
 	r.options = store.Options{
-		BlockCache: pebble.NewCache(replayCacheBytes), RowCache: store.NewRowCache(replayCacheBytes), FileCache: store.NewFileCache(replayOpenFiles),
-		Catalogs: store.NewCatalogBudget(replayCacheBytes), Filters: store.NewFilterBudget(replayCacheBytes),
+		BlockCache: pebble.NewCache(int64(cacheBytes)), RowCache: store.NewRowCache(cacheBytes), FileCache: store.NewFileCache(replayOpenFiles),
+		Catalogs: store.NewCatalogBudget(cacheBytes), Filters: store.NewFilterBudget(cacheBytes), Turns: store.NewTurns(turns, turns),
 	}
 	defer func() {
 		for _, p := range r.parts {
@@ -115,7 +119,7 @@ func (j Job) replayTo(ctx context.Context, survey *marks.Survey, target marks.Ta
 
 func (r *replay) fetch(ctx context.Context, base *catalog.Backup) error {
 	fetched := r.meter("fetching the base", archive.Size(base.Manifest.Copies...))
-	err := eachInTurn(ctx, newTurns(), slices.Collect(base.Files()), func(ctx context.Context, file catalog.File) error {
+	err := eachInTurn(ctx, r.newTurns(), slices.Collect(base.Files()), func(ctx context.Context, file catalog.File) error {
 		dir := archive.CopyDir(r.FS, r.work, file.Partition)
 		if err := r.FS.MkdirAll(dir, 0o700); err != nil {
 			return err
@@ -225,11 +229,12 @@ func (r *replay) apply(layout *api.Layout, pieces []marks.Piece) error {
 		var round errgroup.Group
 		round.SetLimit(runtime.GOMAXPROCS(0))
 		parts, before := maps.Clone(r.parts), len(waiting)
+		flushBytes := min(r.within(replayMemory, replayDirtyBytes)/len(parts), maxReplayFlushBytes)
 		for id, entries := range waiting {
 			if p := parts[id]; p != nil {
 				delete(waiting, id)
 				p.views.Refuse(layout.Partition(id))
-				round.Go(func() error { return r.applyTo(id, p, entries, min(replayDirtyBytes/len(parts), maxReplayFlushBytes)) })
+				round.Go(func() error { return r.applyTo(id, p, entries, flushBytes) })
 			}
 		}
 		if err := round.Wait(); err != nil {

@@ -53,7 +53,7 @@ func (s *toStore) begin(ctx context.Context) (err error) {
 	if s.draft, err = catalog.Begin(ctx, s.Store, plan, s.copied.warn); err != nil {
 		return err
 	}
-	s.holders, s.turns = map[origin][]catalog.Held{}, newTurns()
+	s.holders, s.turns = map[origin][]catalog.Held{}, s.newTurns()
 	for _, b := range s.draft.Earlier {
 		for file := range b.Files() {
 			if file.WrittenNs != 0 {

@@ -45,7 +45,7 @@ func (j Job) verify(ctx context.Context, from opened) error {
 			return archive.Check(j.FS, archive.CopyDir(j.FS, j.Dir, c.Partition), c, counter{ctx, read})
 		})
 	}
-	return eachInTurn(ctx, newTurns(), slices.Collect(from.stored.Files()), func(ctx context.Context, file catalog.File) error {
+	return eachInTurn(ctx, j.newTurns(), slices.Collect(from.stored.Files()), func(ctx context.Context, file catalog.File) error {
 		return from.stored.Read(ctx, file.Partition, file.CopyFile, func(data []byte) error {
 			read.add(int64(len(data)), 0)
 			return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,7 @@ import (
 	"keelson.dev/keelson/internal/backup/catalog"
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/node/resources"
 )
 
 const (
@@ -209,7 +211,7 @@ repeats its outside calls if you start it again. ` + tokens
 // placeJob is a job that needs no cluster.
 func (s *session) placeJob(flags *placeFlags, place string) (backup.Job, error) {
 	store, err := flags.open(s, place)
-	return backup.Job{FS: vfs.Default, Dir: filepath.Clean(place), Store: store, Number: int(flags.number), Progress: s.progressTeller()}, err
+	return backup.Job{FS: vfs.Default, Dir: filepath.Clean(place), Store: store, Number: int(flags.number), Progress: s.progressTeller(), Memory: keepWithinMemory()}, err
 }
 
 func (s *session) backupJob(flags *placeFlags, place string) (backup.Job, error) {
@@ -217,6 +219,18 @@ func (s *session) backupJob(flags *placeFlags, place string) (backup.Job, error)
 	client, err := s.reach()
 	job.Addrs, job.Client = driver.ParseAddrs(s.addr), client.HTTP(idleConnections)
 	return job, cmp.Or(misplaced, err, driver.CheckAddrs(job.Addrs))
+}
+
+// keepWithinMemory has the runtime collect harder near the container's limit, and gives that, or 0. $GOMEMLIMIT has the last word.
+func keepWithinMemory() int64 {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return debug.SetMemoryLimit(-1)
+	}
+	memory := int64(resources.DetectMemory())
+	if memory > 0 {
+		debug.SetMemoryLimit(memory / 4 * 3) // The rest is for the program's code, and for pieces that come in a burst.
+	}
+	return memory
 }
 
 // progressTeller writes to standard error, and says nothing of a job that is soon done.

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"bytes"
+	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -44,4 +46,19 @@ func watchForMemoryKills(dir, proc string) (none bool) {
 		_ = os.WriteFile(path, now, 0o600) // Failing that, the next process cannot know.
 	}
 	return none
+}
+
+// crashLogBytes has room for the cause of a crash, and for the goroutine that met it.
+const crashLogBytes = 16 << 10
+
+// logLastCrash must come before watchForCrash. The log may have had no room for the runtime's words.
+func logLastCrash(dir string, logger *slog.Logger) {
+	file, err := os.Open(filepath.Join(dir, crashFile))
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if words, _ := io.ReadAll(io.LimitReader(file, crashLogBytes)); len(words) > 0 {
+		logger.Error("the node's last process crashed", "output", string(words))
+	}
 }

@@ -55,6 +55,7 @@ It ignores SIGHUP, and drops lines of its log rather than wait for their reader.
 			}
 			// The first comes when the log's reader has gone, and the second from tools that rotate logs. systemd restarts after neither.
 			signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+			keepCrashFromWaiting()
 			log, err := logs.New(os.Stderr, format, level)
 			if err != nil {
 				return err
@@ -120,7 +121,8 @@ func runNode(ctx context.Context, cfg node.Config, listen, certs string, adjust 
 	}
 	collector.KeepWithin(cfg.Memory)
 	go collector.Run(ctx, cfg.Memory)
-	cfg.WasKilled = watchForCrash(cfg.Dir) // A folder that has yet to be made is watched from the next start on.
+	logLastCrash(cfg.Dir, cfg.Logger)
+	cfg.WasKilled = watchForCrash(cfg.Dir)
 	cfg.KilledFromOutside = watchForMemoryKills(cfg.Dir, "/proc") && cfg.WasKilled
 	n, err := node.Start(cfg)
 	if errors.Is(err, node.ErrRemoved) {
@@ -129,6 +131,7 @@ func runNode(ctx context.Context, cfg node.Config, listen, certs string, adjust 
 	} else if err != nil {
 		return err
 	}
+	watchForCrash(cfg.Dir) // The folder may only now have been made.
 	cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir, "tls", cfg.Certs != nil, "memory", cmp.Or(cfg.Memory, resources.StandardMemory))
 	return awaitEnd(ctx, n, cfg.Logger)
 }

@@ -69,7 +69,7 @@ func (n *Node) become(identity *nodepb.Identity, founded bool) error {
 		Machine: replicas.Machine{
 			Folder: n.folder, WitnessDir: n.cfg.WitnessDir, WasKilled: n.cfg.WasKilled, KilledFromOutside: n.cfg.KilledFromOutside,
 			Now: n.cfg.Now, Tune: n.cfg.Tune, ScrubEvery: n.cfg.ScrubEvery, Rows: n.cfg.Rows, Logger: n.logger,
-			Memory: n.cfg.Memory, CachesSharedBy: n.cfg.CachesSharedBy, KeepLog: n.cfg.KeepLog,
+			Memory: n.cfg.Memory, CachesSharedBy: n.cfg.CachesSharedBy, KeepLog: n.cfg.KeepLog, MakeRoomFor: n.leaveFilesFor,
 		},
 		Addr: n.Addr(), Zone: n.cfg.Zone, Seeds: n.cfg.Join, Founded: founded, Peers: n.peers, Refusals: &n.refusals, Describe: n.describe,
 		Receipts: n.cfg.Receipts,

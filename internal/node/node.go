@@ -151,6 +151,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.lobby = n.newLobby()
+	n.leaveFilesFor(0)
 	n.workers = remote.NewRoster()
 	n.server = n.newServer()
 	listener := n.lobby.Listen(cfg.Listener)

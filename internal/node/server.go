@@ -16,6 +16,7 @@ import (
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/member"
+	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/node/rpc"
 	"keelson.dev/keelson/internal/wire/transport"
 )
@@ -34,8 +35,12 @@ const (
 
 func (n *Node) newLobby() *lobby.Lobby {
 	return lobby.New(n.ctx, cmp.Or(n.cfg.ClientBytes, int64(n.cfg.Memory.Scale(defaultClientBytes))), func(guests int) {
-		n.logger.Warn("clients held too much memory, so the idlest and slowest connections were closed", "connections", guests)
+		n.logger.Warn("clients held too much memory or too many files, so the idlest and slowest connections were closed", "connections", guests)
 	})
+}
+
+func (n *Node) leaveFilesFor(replicas int) {
+	n.lobby.LimitGuests(resources.ClientFiles(resources.OpenFiles(), replicas))
 }
 
 // newServer puts everything on one port: HTTP/1.1, and HTTP/2 for gRPC, with or without TLS.

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -34,8 +35,19 @@ func keepVigil() {
 // addProcessor makes up for the one that a vigil holds. The runtime does not follow the CPU quota until that is undone.
 func addProcessor() (undo func()) {
 	before := runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
-	if os.Getenv("GOMAXPROCS") == "" {
-		return runtime.SetDefaultGOMAXPROCS
+	processors.Store(int64(before))
+	return func() {
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.SetDefaultGOMAXPROCS()
+		} else {
+			runtime.GOMAXPROCS(before)
+		}
+		processors.Store(0)
 	}
-	return func() { runtime.GOMAXPROCS(before) }
 }
+
+// processors is 0 unless one has been added.
+var processors atomic.Int64
+
+// Processors is the runtime's number of those, without the one that is only for the vigil.
+func Processors() int { return cmp.Or(int(processors.Load()), runtime.GOMAXPROCS(0)) }

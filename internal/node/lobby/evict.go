@@ -18,20 +18,22 @@ const (
 	calmTime = time.Second
 )
 
-// makeRoom brings the lobby within its budget. It frees an eighth of that, so that guests are not sorted for each newcomer.
+// makeRoom brings the lobby within its bounds. It frees an eighth of each, so that guests are not sorted for each newcomer.
 func (l *Lobby) makeRoom() {
 	l.makingRoom.Lock()
 	defer l.makingRoom.Unlock()
-	for l.held.Load() > l.budget {
-		l.noteShortage()
-		l.evictAmong(modestLast(l.worstFirst()), func(standing) bool { return l.held.Load() > l.budget-l.budget/8 })
+	for l.isOver(0) {
+		if l.held.Load() > l.budget {
+			l.noteShortage()
+		}
+		l.evictAmong(modestLast(l.worstFirst()), func(standing) bool { return l.isOver(1) })
 	}
 }
 
 // awaitBudget is for whoever is about to allocate. While the lobby is over its budget, they all stop here
 // until room has been made. Otherwise thousands of readers could outrun the one goroutine that closes connections.
 func (l *Lobby) awaitBudget() {
-	if l.held.Load() > l.budget {
+	if l.isOver(0) {
 		l.makeRoom()
 	}
 }

@@ -9,11 +9,10 @@ package lobby
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"keelson.dev/keelson/internal/node/resources"
 )
 
 const (
@@ -37,14 +36,14 @@ const (
 // credentials, gets none of the pool, and is no progress.
 type Lobby struct {
 	budget, pool int64
-	// fee is what a guest holds just by being there.
-	fee     int64
-	onEvict func(guests int)
-	began   time.Time
+	onEvict      func(guests int)
+	began        time.Time
 	// life ends the goroutine that runs while memory is scarce.
 	life context.Context
 	// held is what all guests hold, and pooled is the part of that which comes from the pool.
 	held, pooled atomic.Int64
+	// count is that of the guests, and most its bound.
+	count, most atomic.Int64
 	// annexed is the part that extra calls hold.
 	annexed atomic.Int64
 	// waits is the part that is counted for calls that wait.
@@ -74,12 +73,24 @@ type Lobby struct {
 
 // New makes a lobby, which tells onEvict each time that it has made room.
 func New(life context.Context, budget int64, onEvict func(guests int)) *Lobby {
-	// Connections may use only half of the process's file descriptors, since the disk needs some too.
-	fee := max(connectionBytes, 2*budget/resources.OpenFiles())
-	return &Lobby{
-		budget: budget, pool: budget / 3, fee: fee, onEvict: onEvict, began: time.Now(), life: life, finishing: make(chan struct{}, 1),
+	l := &Lobby{
+		budget: budget, pool: budget / 3, onEvict: onEvict, began: time.Now(), life: life, finishing: make(chan struct{}, 1),
 		guests: map[*Guest]struct{}{}, tenants: map[string]*tenant{}, queued: map[*tenant]struct{}{},
 	}
+	l.most.Store(math.MaxInt64)
+	return l
+}
+
+// LimitGuests is for the file descriptors that their connections take. It closes those that are too many.
+func (l *Lobby) LimitGuests(most int64) {
+	l.most.Store(most)
+	l.awaitBudget()
+}
+
+// isOver tells whether the lobby has passed either of its bounds, less some eighths of each.
+func (l *Lobby) isOver(eighths int64) bool {
+	most := l.most.Load()
+	return l.held.Load() > l.budget-l.budget/8*eighths || l.count.Load() > most-most/8*eighths
 }
 
 // Usage is a lobby at one moment.
@@ -127,7 +138,8 @@ func (l *Lobby) Enter(evict func()) *Guest {
 	l.mu.Lock()
 	l.guests[g], g.tenant = struct{}{}, l.joinTenant("")
 	l.mu.Unlock()
-	g.Hold(int(l.fee))
+	l.count.Add(1)
+	g.Hold(connectionBytes)
 	return g
 }
 
@@ -193,7 +205,7 @@ func (g *Guest) holdForStranger(bytes int) {
 }
 
 func (l *Lobby) add(bytes int64) {
-	if l.held.Add(bytes) > l.budget && l.evicting.CompareAndSwap(false, true) {
+	if l.held.Add(bytes); l.isOver(0) && l.evicting.CompareAndSwap(false, true) {
 		go func() {
 			l.makeRoom()
 			l.evicting.Store(false)
@@ -203,7 +215,7 @@ func (l *Lobby) add(bytes int64) {
 }
 
 // fromPool is how much of a guest's memory comes from the pool.
-func (l *Lobby) fromPool(held int64) int64 { return max(held-l.fee-lightBytes, 0) }
+func (l *Lobby) fromPool(held int64) int64 { return max(held-connectionBytes-lightBytes, 0) }
 
 // Leave stops counting the guest. It may be called again.
 func (g *Guest) Leave() { g.leave() }
@@ -215,6 +227,7 @@ func (g *Guest) leave() (wasThere bool) {
 	delete(l.guests, g)
 	g.mu.Lock()
 	if wasThere = !g.gone; wasThere {
+		l.count.Add(-1)
 		g.add(-g.held)
 		g.addWaits(-g.waits)
 		l.add(-g.forStrangers - g.settled)

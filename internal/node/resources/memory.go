@@ -2,6 +2,9 @@ package resources
 
 import (
 	"fmt"
+	"math"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -27,15 +30,21 @@ const (
 	maxMemory Memory = 1 << 50
 )
 
-// DetectMemory is the limit of the process's container. Without one it is zero, unless the machine has less than StandardMemory.
+// DetectMemory is the limit of the process's container, or where the kernel begins to throttle that. Without one it is zero, unless the machine has less than StandardMemory.
 // A larger machine is often shared, so a node does not take more of it unasked.
 func DetectMemory() Memory {
 	machine, _ := memlimit.FromSystem() // 0 if it is not known
-	if limit, err := memlimit.FromCgroup(); err == nil && limit <= machine {
-		return Memory(limit)
+	limit, _ := memlimit.FromCgroup()   // likewise
+	return memoryWithin(Memory(machine), Memory(min(limit, math.MaxInt64)), memoryHigh(os.DirFS("/")))
+}
+
+// memoryWithin is given limits that are 0 if there is none.
+func memoryWithin(machine Memory, limits ...Memory) Memory {
+	if limits = slices.DeleteFunc(limits, func(m Memory) bool { return m == 0 || m > machine }); len(limits) > 0 {
+		return slices.Min(limits)
 	}
-	if machine < uint64(StandardMemory) {
-		return Memory(machine)
+	if machine < StandardMemory {
+		return machine
 	}
 	return 0
 }
