@@ -240,7 +240,13 @@ func (p *Partition) answerOrPark(r *Request, o *outcome, now time.Duration) {
 	}
 	p.out.add(r, &api.Answer{Reply: o.encoded, Index: p.ShownIndex()})
 	p.reads.countAnswer(r.query.Namespace, len(o.encoded))
+	if views, ok := p.views.(*view.Machine); ok && len(o.encoded) > keptReplyBytes {
+		views.LetGo(len(o.encoded))
+	}
 }
+
+// keptReplyBytes is the size up to which the rows of a partition's last reply may stay in memory.
+const keptReplyBytes = 32 << 10
 
 func (rs *reads) countAnswer(namespace string, bytes int) {
 	if rs.answered += bytes; bytes <= lightBytes {

@@ -18,6 +18,12 @@ func (m *Machine) Query(q *api.Query) (reply *api.Reply, wait state.Topic) {
 	return m.query(q)
 }
 
+// LetGo follows a large reply. The views would otherwise keep its rows until their next item, whatever the bounds of their caches.
+func (m *Machine) LetGo(replyBytes int) {
+	m.tx.Enter("")
+	m.tx.Release(replyBytes)
+}
+
 // UseWatches has watches wait on topics of their own, which ws gives out in place of Applied.Woken.
 func (m *Machine) UseWatches(ws *state.Watches) { m.tx.Watches = ws }
 

@@ -108,7 +108,7 @@ func checkMemory(layout *api.Layout, node *api.Node, most uint32) *api.Error {
 		return nil
 	}
 	return api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %s would have %d replicas, and its memory holds %d: "+
-		"give it a MiB of --memory for each, or use more nodes or fewer partitions", node.Addr, replicas, most)
+		"give it 2 MiB of --memory for each, or use more nodes or fewer partitions", node.Addr, replicas, most)
 }
 
 // found does not stop half-way because its caller has gone.

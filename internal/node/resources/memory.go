@@ -21,9 +21,11 @@ const (
 	// MinMemory still leaves each budget room for the largest command.
 	MinMemory Memory = 512 << 20
 	// replicaBytes is what a replica takes whatever it stores: its goroutines, its views' tables and Pebble's buffers.
-	replicaBytes = 640 << 10
-	// bytesPerReplica is the memory that a node needs for each, so that a quarter of each budget is left. That is a MiB for each partition, with some for the directory.
-	bytesPerReplica = 1020 << 10
+	replicaBytes = 800 << 10
+	// bytesPerReplica is the memory that a node needs for each, so that half of each budget is left. The directory's replica comes on top.
+	bytesPerReplica = 2 << 20
+	// mostTaken is the share of a budget that replicas take at most, on a node that has more of them than it should.
+	mostTaken = 0.75
 	// spareMemory is for ScaleSpare.
 	spareMemory Memory = 1 << 30
 	// maxMemory keeps Scale from overflowing.
@@ -70,7 +72,7 @@ func (m Memory) MostReplicas() int {
 	if m == 0 {
 		return 0
 	}
-	return int(max(m, MinMemory) / bytesPerReplica)
+	return int(max(m, MinMemory)/bytesPerReplica) + 1
 }
 
 // LeftBy is the share of each budget that so many replicas leave, since what they take comes out of those.
@@ -78,7 +80,7 @@ func (m Memory) LeftBy(replicas int) float64 {
 	if m == 0 {
 		return 1
 	}
-	return 1 - float64(min(replicas, m.MostReplicas())*replicaBytes)/float64(max(m, MinMemory)/6*5)
+	return 1 - min(float64(replicas)*replicaBytes/float64(max(m, MinMemory)/6*5), mostTaken)
 }
 
 // Set reads a flag's value, such as 2GiB, or 2Gi as Kubernetes writes it.
