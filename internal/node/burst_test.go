@@ -7,6 +7,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	connectrpc "connectrpc.com/connect"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -40,5 +44,43 @@ func TestABurstOfLargePutsOnOneHTTP2ConnectionIsCarried(t *testing.T) {
 	}
 	if callers.Wait(); failed.Load() > 0 {
 		t.Errorf("%d of 1,000 puts of 45 KB failed on an idle node", failed.Load())
+	}
+}
+
+// The pool has room for three of them. The others must not keep those from getting their bytes.
+func TestABurstThatPassesThePoolKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		puts     int
+		protocol connectrpc.ClientOption
+	}{
+		"all find room to wait":       {16, connectrpc.WithGRPC()},
+		"their lengths are announced": {16, connectrpc.WithClientOptions()},
+		"ten times as many":           {160, connectrpc.WithGRPC()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := nodetest.Start(t, nodetest.Options{Configure: func(i int, cfg *node.Config) {
+				nodetest.InMemory(i, cfg)
+				cfg.ClientBytes = 48 << 20
+			}})
+			keys := apiconnect.NewKeysClient(dialHTTP2(t, cluster.Addrs[0]), "http://"+cluster.Addrs[0], c.protocol)
+			value := make([]byte, api.MaxValueBytes)
+			var stored atomic.Int64
+			var callers sync.WaitGroup
+			for range c.puts {
+				callers.Go(func() {
+					if _, err := keys.Put(t.Context(), &api.Put{Key: "k", Value: value}); err == nil {
+						stored.Add(1)
+					} else if connectrpc.CodeOf(err) != connectrpc.CodeResourceExhausted {
+						t.Error(err)
+					}
+				})
+			}
+			// A starved machine may refuse those that have waited too long, but has then stored some.
+			if callers.Wait(); stored.Load() == 0 {
+				t.Errorf("none of %d was stored", c.puts)
+			}
+		})
 	}
 }

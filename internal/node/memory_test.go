@@ -22,6 +22,7 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/wire/transport"
 )
 
@@ -245,5 +246,40 @@ func TestIdlePartitionsKeepNothingOfTheirLastLargeWrite(t *testing.T) {
 		} else if time.Since(began) > time.Minute {
 			t.Fatalf("%d partitions keep %d MiB", partitions, grown>>20)
 		}
+	}
+}
+
+func TestIdlePartitionsKeepNothingOfTheirLastLargeRead(t *testing.T) {
+	const partitions = 32
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: partitions, Configure: func(_ int, cfg *node.Config) {
+		cfg.Memory, cfg.CachesSharedBy = resources.MinMemory, 8
+		cfg.Tune = func(cfg *replica.Config) { cfg.Log.CacheBytes = 1 }
+	}})
+	user, value := connect(t, cluster.Addrs...), strings.Repeat("x", 1_000_000)
+	for i := range 2 * partitions {
+		user.put(fmt.Sprint("key", i), value)
+	}
+	cluster.Stop(0)
+	cluster.Restart(0)
+	for i := range 4 * partitions {
+		user.expect(api.Consistency_CONSISTENCY_LINEARIZABLE, fmt.Sprint("absent", i), "")
+	}
+	liveBytes()
+	before := liveBytes()
+	for i := range 2 * partitions {
+		user.expect(api.Consistency_CONSISTENCY_LINEARIZABLE, fmt.Sprint("key", i), value)
+	}
+	cluster.Await("the values to leave the memory", func() bool { return liveBytes()-before < partitions<<20/2 })
+}
+
+func TestNoClusterIsFoundedWhoseReplicasDoNotFitInMemory(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Empty: true, Configure: func(_ int, cfg *node.Config) { cfg.Memory = resources.MinMemory }})
+	service := apiconnect.NewClusterClient(cluster.Client.At(cluster.Addrs[0]))
+	if _, err := service.Init(t.Context(), &api.Init{Partitions: 257}); err == nil || !strings.Contains(err.Error(), "258 replicas, and its memory holds 257") {
+		t.Errorf("257 partitions on 512 MiB: %v", err)
+	}
+	if _, err := service.Init(t.Context(), &api.Init{Partitions: 2}); err != nil {
+		t.Errorf("after the refusal: %v", err)
 	}
 }

@@ -36,3 +36,31 @@ func TestAScanOverHTTPIsAnsweredHoweverManyPartitionsHaveLargeValues(t *testing.
 	}
 	t.Error("an idle node never gives the first page")
 }
+
+// One page needs more than the pool of the smallest node, and each partition offers one.
+func TestTheSmallestNodeListsAndPollsLargeValues(t *testing.T) {
+	t.Parallel()
+	const keys = 40
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: 8, Configure: func(i int, cfg *node.Config) {
+		nodetest.InMemory(i, cfg)
+		cfg.ClientBytes = 48 << 20
+	}})
+	service := apiconnect.NewKeysClient(cluster.Client.At(cluster.Addrs[0]))
+	start, err := service.Poll(t.Context(), &api.WatchRequest{Prefix: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range keys {
+		if _, err := service.Put(t.Context(), &api.Put{Key: fmt.Sprint(i), Value: make([]byte, 1_000_000)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 3 {
+		if page, err := service.Scan(t.Context(), &api.Scan{}); err != nil || len(page.Keys) == 0 || page.Keys[0].Key != "0" {
+			t.Fatalf("a scan gave %d keys: %v", len(page.GetKeys()), err)
+		}
+		if page, err := service.Poll(t.Context(), &api.WatchRequest{Prefix: true, Cursor: start.Cursor}); err != nil || len(page.Changes) == 0 {
+			t.Fatalf("a poll gave %d changes: %v", len(page.GetChanges()), err)
+		}
+	}
+}

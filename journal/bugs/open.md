@@ -10,8 +10,6 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 
 - TH4: Deletes of many small keys use up a disk with under a third of its headroom free, and its replica stops for some seconds. A pace alone would only put that off, since nothing comes back until a table is mostly tombstones.
 - DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
-- FD1: With a limit of under about 40 open files for each replica, [idle clients make replicas stop](descriptors-under-test.md#open-the-last-eighth-is-too-small-for-many-replicas) and open again
-- KN32\*: `--memory` is no hard bound: a node of 512 MiB with 512 partitions takes over 800. No container's limit was tried
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - RW3, SE1, SE3, US28 and TD4 answer wrongly, as the known issues say. SH2, TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
@@ -42,7 +40,6 @@ sentence of its line.
 - KN55\*: A branch's wait can lose its span
 - PR3\*: Under a full limit, a parent's time-out on its child may not strike if another branch has come to a sleep. So it is with a timed wait, a value, a child's start or a new branch, and with a call that a lost worker has left open
 - OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
-- ST 1: Once a client's waits fill a node's memory for clients, its own writes wait or time out. Its test passes now and then. This id is a lead's, and not the bug ST1
 - TY3\*: Under a limit, a parent that must work before it stops or signals its child hangs with that child. The signal is new in format 13, as the price of PR4's fix
 - A leader turns away a visitor whose code has not tried its blocked runs. So among many idle workers that panic, [one mended worker](wake-ups-under-test.md) frees those more slowly than in `c0b31c01`
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`

@@ -99,3 +99,39 @@ func TestARepairFillsNoDiskAndGoesOnOnceThereIsRoom(t *testing.T) {
 	w.run(patient)
 	w.requireDone()
 }
+
+func TestNoNodeGetsMoreReplicasThanItsMemoryHolds(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		most   map[uint32]uint32
+		change func(*world)
+	}{
+		"a split": {map[uint32]uint32{3: 13}, func(w *world) { w.layout.Partition(1).SplitAt = 1 }},
+		"a drain": {map[uint32]uint32{4: 5}, func(w *world) {
+			w.join("")
+			w.must(w.setDuty(1, api.Duty_DUTY_DRAIN))
+		}},
+		"a new node": {map[uint32]uint32{4: 5}, func(w *world) { w.join("") }},
+		"a repair": {map[uint32]uint32{4: 5}, func(w *world) {
+			w.join("")
+			w.down[1] = true
+		}},
+	} {
+		w := newWorld(t, 12, 3, "", "", "")
+		w.most = c.most
+		c.change(w)
+		w.run(3 * patient)
+		replicas, _ := w.counts()
+		for node, most := range c.most {
+			if replicas[node] > int(most) || replicas[node] < int(most)-1 { // The directory is not counted.
+				t.Errorf("after %s, node %d has %d replicas, and memory for %d", name, node, replicas[node], most)
+			}
+		}
+		if len(w.layout.Partitions) != 13 {
+			t.Errorf("after %s, there are %d groups", name, len(w.layout.Partitions))
+		}
+		w.most = nil
+		w.run(3 * patient)
+		w.requireDone()
+	}
+}

@@ -41,6 +41,8 @@ type world struct {
 	tied map[uint32]bool
 	// spare is the room that some nodes have with no replica.
 	spare map[uint32]int64
+	// most is how many replicas the memory of some nodes holds.
+	most map[uint32]uint32
 	// uselessMs is, by node and partition, for how long in all a status has shown no voter or a layout that is too old.
 	uselessMs map[[2]uint32]int64
 	// rate and size give what the slots [from, to) carry.
@@ -250,7 +252,7 @@ func (w *world) report() {
 	fresh := placement.Statuses{}
 	for _, n := range w.layout.Nodes {
 		if w.statuses[n.Id] == nil || w.random.Float64() < w.freshness {
-			fresh[n.Id] = &api.NodeStatus{DiskSpareBytes: w.spareOf(n.Id)}
+			fresh[n.Id] = &api.NodeStatus{DiskSpareBytes: w.spareOf(n.Id), MostReplicas: w.most[n.Id]}
 			if !w.unsaved[n.Id] {
 				fresh[n.Id].SavedLayoutVersion = w.layout.Version
 			}

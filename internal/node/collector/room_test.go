@@ -32,3 +32,15 @@ func TestATightGoalLeavesTheRoomOnlyBelowALimit(t *testing.T) {
 		t.Errorf("a small node has room for %d MiB", garbage>>20)
 	}
 }
+
+func TestOtherCachesGiveWayOnlyAfterTheGiver(t *testing.T) {
+	r, before := &room{wanted: leastRoom}, Shortages()
+	for i, c := range []struct {
+		left      int64
+		shortages uint64
+	}{{leastRoom / 4, 0}, {leastRoom * 3 / 4, 0}, {leastRoom / 4, 1}, {leastRoom / 4, 2}, {leastRoom, 2}} {
+		if r.ask(func(int64) int64 { return askStep }, c.left); Shortages()-before != c.shortages {
+			t.Errorf("after cycle %d there have been %d shortages, want %d", i, Shortages()-before, c.shortages)
+		}
+	}
+}

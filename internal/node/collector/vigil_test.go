@@ -15,3 +15,12 @@ func TestTheRuntimeCountsProcessorsAgainAfterAVigil(t *testing.T) {
 		t.Errorf("there are %d processors, want %d", now, quota)
 	}
 }
+
+func TestTheVigilsProcessorIsNotCounted(t *testing.T) {
+	before := Processors()
+	undo := addProcessor()
+	during := Processors()
+	if undo(); during != before {
+		t.Errorf("%d processors became %d", before, during)
+	}
+}

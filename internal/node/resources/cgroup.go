@@ -25,7 +25,7 @@ func cgroupDirs(root fs.FS, controller string) (dirs []string) {
 			if len(place) < 5 || len(kind) < 3 || parts[1] == "" && kind[0] != "cgroup2" || parts[1] != "" && (kind[0] != "cgroup" || !has(kind[2])) {
 				continue
 			}
-			below, isBelow := strings.CutPrefix(parts[2]+"/", strings.TrimSuffix(place[3], "/")+"/")
+			below, isBelow := strings.CutPrefix(strings.TrimSuffix(parts[2], "/")+"/", strings.TrimSuffix(place[3], "/")+"/")
 			for below = path.Clean(below); isBelow && fs.ValidPath(below); below = path.Dir(below) {
 				dirs, isBelow = append(dirs, path.Join(strings.TrimPrefix(place[4], "/"), below)), below != "."
 			}

@@ -2,7 +2,9 @@ package scrub
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,4 +28,24 @@ func TestASmallFileTakesOneReadEvenFromItsEnd(t *testing.T) {
 			t.Fatalf("at %d, after %d reads of the disk: %q, %v", at, reads, got, err)
 		}
 	}
+}
+
+func TestOnlyAFewChecksRunAtOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var pace Pace
+		var begun atomic.Int64
+		end := make(chan struct{})
+		for range 10 * checksAtOnce {
+			go func() {
+				_ = pace.Check(t.Context(), vfs.NewMem(), Part{Check: func(vfs.FS) error { begun.Add(1); <-end; return nil }})
+			}()
+		}
+		synctest.Wait()
+		atOnce := begun.Load()
+		close(end)
+		if synctest.Wait(); atOnce != checksAtOnce || begun.Load() != 10*checksAtOnce {
+			t.Errorf("%d ran at once, and %d in all", atOnce, begun.Load())
+		}
+	})
 }
