@@ -40,6 +40,32 @@ type Pace struct {
 
 	mu   sync.Mutex
 	next time.Time
+	// turns has the memory for the window of each check that may begin, which is nil at first.
+	turns chan []byte
+}
+
+// checksAtOnce bounds the memory and the files that scrubs hold while they wait for the pace.
+const checksAtOnce = 8
+
+// Check waits for a turn, and then checks a part through FS.
+func (p *Pace) Check(ctx context.Context, fs vfs.FS, part Part) error {
+	p.mu.Lock()
+	if p.turns == nil {
+		p.turns = make(chan []byte, checksAtOnce)
+		for range checksAtOnce {
+			p.turns <- nil
+		}
+	}
+	p.mu.Unlock()
+	select {
+	case window := <-p.turns:
+		paced := p.FS(ctx, fs).(*pacedFS)
+		paced.window = window
+		defer func() { p.turns <- paced.window }()
+		return part.Check(paced)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (p *Pace) bytesPerSecond() time.Duration {

@@ -15,7 +15,8 @@ const (
 	releaseWork = 64 << 20
 	largeBytes  = 256 << 10
 	// maxLent bounds the values of one type that a Tx keeps for lending. Any more are allocated.
-	maxLent    = 64
+	maxLent = 64
+	// arenaBytes is how far the arena grows, as items need it. That of one replica among very many ends sooner.
 	arenaBytes = 64 << 10
 	maxScratch = arenaBytes / 4
 )
@@ -27,7 +28,7 @@ func (tx *Tx) Scratch(size int) []byte {
 	}
 	n := len(tx.arena)
 	if n+size > cap(tx.arena) {
-		tx.arena, n = make([]byte, 0, arenaBytes), 0
+		tx.arena, n = make([]byte, 0, min(2*(cap(tx.arena)+size), max(tx.store.OverlayBytes(), maxScratch), arenaBytes)), 0
 	}
 	tx.arena = tx.arena[:n+size]
 	return tx.arena[n : n : n+size]
