@@ -20,3 +20,10 @@ unless all replicas were killed in it, and each try of a deadly one takes down a
 **Later still.** The runtime copies a crash's last words to a file in the node's folder, so a node knows a crash from a kill. After a kill, a group of several has one early try,
 after 5 s. An entry that crashes its nodes costs what it did, and one that has the kernel kill them for memory ends each twice more. An entry that hangs is ended with `SIGQUIT`,
 which counts as a crash. `TestAGroupIsTriedEarlyOnlyOnceAndOnlyAfterAKill` and `TestANodeKnowsWhetherItsLastProcessCrashed` have it.
+
+**At last.** "They look like an entry that kills" was too quick. The kernel counts its kills for memory, and a node now notes that count at each start. If the last process did not crash and the count stands,
+it was killed from outside, and a quarantine takes six deaths. They still count, since a supervisor may kill for what an entry takes, which then ends its node four more times. The count is the machine's,
+so another program's death for memory brings back the old rule for one start.
+
+After kills the tries never end: their wait doubles from five minutes to 21 hours. The directory's replica opens again without asking the directory, which therefore refuses no entry of its own.
+`TestTwoKillsWithinASoundEntryBeginNoQuarantine` now tells the node what it would have found, and `TestANodeKnowsWhetherTheKernelMayHaveKilledItsLastProcess` and `TestAQuarantinedDirectoryOpensAgainByItself` have the rest.

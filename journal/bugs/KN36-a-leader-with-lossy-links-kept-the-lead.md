@@ -9,7 +9,8 @@ the time that those lose to resending. The cost is about 100 kB on each link in 
 
 **Test.** `TestALeaderWithLossyLinksHandsOver`, which was expected to fail.
 
-`TestAStarvedNodeSeesThatItsLinksAreLossy` shows what is left, and is expected to fail.
+**A starved node** slept through those waits, and took them for its own stalls. A ping now also counts for up to 200 ms for each packet that the kernel has sent again, on Linux.
+`TestAStarvedNodeSeesThatItsLinksAreLossy` had a link that only slept, which nothing could tell from a stall. It now has the kernel drop real packets. The hand-over was not tried on starved processes.
 
 **Does the lead flap?** Only slowly. Three real nodes with three partitions took puts for about three minutes. With 2% of all nodes'
 packets lost, no lead moved. With 8%, chance in the measurement caused three needless hand-overs. With 10% on one node, its lead left,

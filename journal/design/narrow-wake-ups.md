@@ -73,4 +73,5 @@ its first unseen change to its last.
 - **A new leader knows nothing of the watches**, which all come from up to 30 s ago. The first to read a stretch in vain leaves a sorted
   listing of its keys. A longer gap than fits is still read by each watch. At first a replica could keep 8 MiB of those, or about 200,000 keys,
   beside all budgets and with a whole page on top. They now borrow up to half of its objects' room: 24 MiB for a node of 4 GiB, or some 45,000 keys for each of 13 replicas.
+- The listings, and the bound of four changes, were [later replaced](watches-share-their-reading.md).
 - A follower that takes rows learns only which namespaces have changed, and wakes all their watches.
