@@ -124,15 +124,16 @@ func (l Lease) excuse(ctx context.Context, c *Client, length time.Duration) erro
 	return c.apply(ctx, extend)
 }
 
-// openJobsOf opens in place the jobs that a transaction has popped. For one that stays sealed, Pending.Get tries again.
-func (c *Client) openJobsOf(ctx context.Context, results []*api.Result) {
-	for _, result := range results {
+// openJobsOf opens in place the jobs that a transaction has popped, and lists those results. For any other, Pending.Get tries again.
+func (c *Client) openJobsOf(ctx context.Context, results []*api.Result) (opened []int) {
+	for i, result := range results {
 		for _, job := range result.GetPop().GetJobs() {
 			if plain, err := c.sealer.open(job.Payload); err == nil {
-				job.Payload = plain
+				job.Payload, opened = plain, append(opened, i)
 			} else {
 				_ = Lease(job.Lease).excuse(ctx, c, time.Millisecond) // If this fails, the lease is still the caller's, and counts.
 			}
 		}
 	}
+	return opened
 }

@@ -58,7 +58,7 @@ type Entry[T any] struct {
 
 func (k Keys[T]) entry(s sealer, kv *api.KeyValue) (entry Entry[T], err error) {
 	entry = Entry[T]{Key: strings.TrimPrefix(kv.Key, k.prefix), Version: kv.Version, ExpiresAt: timeOf(kv.ExpiresAtMs)}
-	if entry.Value, err = decode[T](s, kv.Value); err != nil {
+	if entry.Value, err = decode[T](s.orPlain(k.plain), kv.Value); err != nil {
 		err = fmt.Errorf("key %q: %w", kv.Key, withOutcome(err, ErrNotApplied))
 	}
 	return entry, err

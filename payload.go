@@ -17,8 +17,8 @@ import (
 // failures. Its methods are called from many goroutines, and must not change or keep their arguments.
 //
 // The cluster has to read some things, so these stay as they are: names and ids of every kind, the values of tags,
-// the codes of errors, the reasons given to a cancel or a pause, and [Counters]. Data that was stored without a
-// codec is still read. docs/guides/encryption.md has a whole codec.
+// the codes of errors, the reasons given to a cancel or a pause, and [Counters]. A value that was stored without a
+// codec is refused, unless [Options.AcceptPlain] is set. docs/guides/encryption.md has a whole codec.
 type PayloadCodec interface {
 	// Encode may give different bytes each time. If keys change, it should note which one it has used.
 	Encode(plain []byte) ([]byte, error)
@@ -31,8 +31,8 @@ type PayloadCodec interface {
 	Digest(plain []byte) []byte
 }
 
-// ErrCodec means that the [PayloadCodec] has failed, or that a Client without one has met data that was
-// stored with one. In a workflow that blocks the run, so that no step fails because a key is missing.
+// ErrCodec means that the [PayloadCodec] has failed, or that a Client has met data that was stored with one
+// while it has none, or the reverse. In a workflow that blocks the run, so that no step fails because a key is missing.
 var ErrCodec = ownError("codec", "the payload codec has failed")
 
 const (
@@ -46,13 +46,22 @@ const (
 
 // A sealer applies a Client's codec: it seals payloads on their way out, and opens them on their way in.
 // The zero value has no codec. Plain bytes never begin with sealedPrefix, so that tells the two apart.
-type sealer struct{ codec PayloadCodec }
+type sealer struct {
+	codec        PayloadCodec
+	refusesPlain bool
+}
 
-func sealerOf(codec PayloadCodec) sealer {
+func sealerOf(codec PayloadCodec, acceptPlain bool) sealer {
 	if codec == nil {
 		return sealer{}
 	}
-	return sealer{unreplayedCodec{codec}}
+	return sealer{unreplayedCodec{codec}, !acceptPlain}
+}
+
+// orPlain also opens plain bytes, if those are expected, as a counter's are, or what has been opened already.
+func (s sealer) orPlain(expected bool) sealer {
+	s.refusesPlain = s.refusesPlain && !expected
+	return s
 }
 
 // unreplayedCodec lets a codec use a Client, as to fetch its keys, although it is also called between a workflow's steps.
@@ -100,6 +109,9 @@ func (s sealer) seal(plain []byte) ([]byte, error) {
 
 func (s sealer) open(stored []byte) ([]byte, error) {
 	if !isSealed(stored) {
+		if s.refusesPlain && len(stored) > 0 {
+			return nil, fmt.Errorf("%w: the data was stored without a codec, and Options.AcceptPlain is not set", ErrCodec)
+		}
 		return stored, nil
 	}
 	if s.codec == nil {

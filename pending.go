@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"reflect"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +28,8 @@ type receipt struct {
 type answers struct {
 	results []*api.Result
 	sealer  sealer
+	// opened has the results whose job has been through the sealer.
+	opened []int
 	// recording is set while a step encodes the result of this attempt.
 	recording bool
 	// recorded is set if they come from a step's record, and so are for a workflow's code.
@@ -52,7 +55,7 @@ func (p Pending[T]) Get() (value T, err error) {
 	if r.answers == nil || r.effect < 0 || r.effect >= len(r.answers.results) {
 		return value, invalidf("the write has no answer: it failed, has not committed, went to an outbox, or was not returned from its step")
 	}
-	value, err = answerOf[T](r.answers.sealer, r.answers.results[r.effect])
+	value, err = answerOf[T](r.answers.sealer.orPlain(slices.Contains(r.answers.opened, r.effect)), r.answers.results[r.effect])
 	if r.answers.recorded {
 		value = codec.WithFixedZones(value)
 	}

@@ -56,7 +56,7 @@ type Worker struct {
 // [Worker.Replay] needs no client.
 func NewWorker(client *Client, options ...WorkerOptions) *Worker {
 	opts, err := optionsOf(options)
-	s := sealerOf(opts.ReplayCodec)
+	s := sealerOf(opts.ReplayCodec, true)
 	if client != nil {
 		s = client.sealer
 	}

@@ -216,7 +216,7 @@ func (wf Workflow[In, Out]) runWithInput(ctx context.Context, c *Client, id stri
 	if err != nil || h.GetRun().GetWorkflow() != wf.name || h.Run.Generation > 0 {
 		return ""
 	}
-	stored, err := c.sealer.open(h.Input)
+	stored, err := c.sealer.orPlain(true).open(h.Input) // It is only compared with the caller's own.
 	if data, _ := encodeInput(input); err != nil || !bytes.Equal(stored, data) {
 		return ""
 	}

@@ -102,7 +102,7 @@ func (asStored) Digest(plain []byte) []byte    { return plain }
 // consume leaves it to the SDK to be a member. It gives handle one record at a time, and none after a failure.
 func (s *session) consume(group string, opts keelson.GroupOptions, limit int, handle func(context.Context, consumed) error) error {
 	options := s.sdkOptions()
-	options.Codec = asStored{}
+	options.Codec, options.AcceptPlain = asStored{}, true
 	client, err := keelson.Connect(s.ctx, options)
 	if err != nil {
 		return err

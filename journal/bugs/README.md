@@ -880,3 +880,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TT2](TT2-a-wave-trickles-to-a-distant-worker.md) | A wave of large runs trickles to a distant worker. |
 | [KN45, KN46](KN45-KN46-stolen-credentials.md) | A stolen operator's certificate, and a stolen token's own tokens, could not be ended. |
 | [KN48](KN48-a-reader-saw-a-leases-secret.md) | A token that may only read saw the secret of a job's lease. |
+| [KN47](KN47-a-planted-plain-value.md) | A client with a codec believed a value that was never encoded. |

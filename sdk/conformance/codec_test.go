@@ -11,6 +11,22 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 )
 
+func TestAClientWithACodecDoesNotBelieveAPlantedValue(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Partitions: 1})
+	var plays all
+	defer plays.Wait()
+	for sdk := range sdks {
+		s := startSubject(t, sdk)
+		plays.run(t, sdk, func(t *testing.T) {
+			plain := newPlace(c)
+			strict := with(plain, "secret", strings.Repeat("k", 32))
+			play(t, "testdata/planted", client{s, t, strict}, client{s, t, plain})
+			play(t, "testdata/planted-accepted", client{s, t, with(strict, "acceptPlain", true)}, client{s, t, plain})
+		})
+	}
+}
+
 func TestNoPayloadPassesTheCodecBy(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 3})

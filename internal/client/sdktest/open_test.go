@@ -29,11 +29,3 @@ func TestATransactionEndsBesidePlainPuts(t *testing.T) {
 		return errors.Join(err, numbers.PutTx(tx, "k", -n))
 	}))
 }
-
-func TestAClientWithACodecDoesNotBelieveAPlantedValue(t *testing.T) {
-	f := newFixture(t, inMemory)
-	owner := f.encoding(keyring(1))
-	f.ok(asStored.Put(f.ctx, owner.client, "payee", "Ada"))
-	f.ok(asStored.Put(f.ctx, f.client, "payee", "Eve"))
-	f.fails(errorOf(asStored.Get(f.ctx, owner.client, "payee")), keelson.ErrCodec)
-}

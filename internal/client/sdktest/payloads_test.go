@@ -46,8 +46,11 @@ func TestACodecCoversEveryTypeAndItsAbsenceIsAnError(t *testing.T) {
 	f.ok(cards.Put(bare.ctx, bare.client, "before", want))
 	f.ok(cards.Put(f.ctx, f.client, "after", want))
 
-	rotated := bare.encoding(keyring(1, 2))
-	f.gives([][]*card{want, want})(gathered(cards.Scan(f.ctx, rotated.client), func(e keelson.Entry[[]*card]) []*card { return e.Value }))
+	rotated, err := keelson.Connect(f.ctx, keelson.Options{Addr: f.cluster.Addrs[0], Codec: keyring(1, 2), AcceptPlain: true})
+	f.ok(err)
+	defer rotated.Close()
+	f.fails(errorOf(cards.Get(f.ctx, f.client, "before")), keelson.ErrCodec)
+	f.gives([][]*card{want, want})(gathered(cards.Scan(f.ctx, rotated), func(e keelson.Entry[[]*card]) []*card { return e.Value }))
 	f.fails(errorOf(texts.Get(f.ctx, bare.client, "after")), keelson.ErrCodec)
 	f.fails(errorOf(texts.Get(f.ctx, bare.encoding(keyring(2)).client, "after")), keelson.ErrCodec)
 	f.fails(texts.Put(f.ctx, bare.encoding(keyring()).client, "a", ""), keelson.ErrCodec, keelson.ErrNotApplied)

@@ -247,6 +247,7 @@ async def operate(client, r):
 
 
 async def connect(secret=None, **options):
+    options["accept_plain"] = options.pop("acceptPlain", False)
     if secret:
         sys.path.append(str(Path(__file__).parent.parent / "examples"))
         from encryption import Encryption

@@ -82,6 +82,11 @@ export interface ConnectOptions {
    * if the cluster's operators or disks must not see the data. Its cost was not measured. See journal/design/client-api.md.
    */
   codec?: PayloadCodec;
+  /**
+   * Lets a client with a codec also read values that were stored without one. It is off because any writer could then plant a value.
+   * Turn it on while data from before the codec remains. See journal/bugs/KN47-a-planted-plain-value.md.
+   */
+  acceptPlain?: boolean;
   /** Gives up connecting. The default is after ten seconds. The client outlives it. */
   signal?: AbortSignal;
 }
@@ -96,7 +101,7 @@ export interface TraceContext {
 
 /** Resolves once a node has been reached. It keeps trying, but not with the wrong CA or a bad token. */
 export async function connect(options: ConnectOptions = {}): Promise<Client> {
-  checkOptions(options, "addr", "namespace", "zone", "oneConnection", "token", "ca", "trace", "codec");
+  checkOptions(options, "addr", "namespace", "zone", "oneConnection", "token", "ca", "trace", "codec", "acceptPlain");
   const { env } = process;
   const addrs = (options.addr || env.KEELSON_ADDR || "localhost:7420").split(/[, ]+/).filter(Boolean);
   if (addrs.length === 0) throw invalid("there is no address to connect to");
@@ -105,7 +110,7 @@ export async function connect(options: ConnectOptions = {}): Promise<Client> {
   const oneConnection = isSet("KEELSON_ONE_CONNECTION") || !!options.oneConnection;
   const connection = await Connection.open({ addrs, credentials: await credentialsOf(options), zone, oneConnection }, options.signal);
   const driver = new Driver(connection, options.namespace || env.KEELSON_NAMESPACE || "default");
-  return new Client(driver, options.trace, new Sealer(options.codec, driver, driver.namespace));
+  return new Client(driver, options.trace, new Sealer(options.codec, driver, driver.namespace, !!options.codec && !options.acceptPlain));
 }
 
 function isSet(variable: string): boolean {
@@ -285,7 +290,9 @@ export class Client {
       return undefined;
     try {
       const { run, input: stored } = partOf(await this.driver.ask({ kind: { case: "history", value: { runId } } }, signal), "history");
-      return run?.workflow === workflow && !run.generation && Buffer.compare(this.sealer.open(stored), input) === 0 ? run.uid : undefined;
+      return run?.workflow === workflow && !run.generation && Buffer.compare(this.sealer.orPlain(true).open(stored), input) === 0
+        ? run.uid
+        : undefined;
     } catch {
       return undefined;
     }

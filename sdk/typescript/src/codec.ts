@@ -315,7 +315,8 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
 
 /** @internal `kind` and `name` say whose value it is. */
 export function decode<T>(codec: Codec<T>, data: Uint8Array, kind: string, name: string): T {
-  if (isSealed(data)) throw new CodecError(`${kind} "${name}" was stored with a payload codec, and this client cannot decode it`);
+  if (isSealed(data))
+    throw new CodecError(`${kind} "${name}" was stored with a payload codec that this client cannot decode, or without its own`);
   try {
     return codec.decode(data);
   } catch (cause) {

@@ -112,7 +112,7 @@ export class Keys<T> {
     checkOptions(options, "stale");
     const stored = await scope.readKey(fullName(this.#prefix, key), false, options);
     try {
-      return stored.version ? decode(this.#codec, scope.sealer.open(stored.value), "the key", stored.key) : undefined;
+      return stored.version ? decode(this.#codec, this.#open(scope.sealer, stored.value), "the key", stored.key) : undefined;
     } catch (error) {
       return failRead(scope, error);
     }
@@ -223,10 +223,14 @@ export class Keys<T> {
     }
   }
 
+  #open(sealer: Sealer, stored: Uint8Array): Uint8Array {
+    return sealer.orPlain(this instanceof Counters).open(stored);
+  }
+
   #entry({ key, value, version, expiresAtMs }: KeyValue, sealer: Sealer): Entry<T> {
     return {
       key: key.slice(this.#prefix.length),
-      value: decode(this.#codec, sealer.open(value), "the key", key),
+      value: decode(this.#codec, this.#open(sealer, value), "the key", key),
       version: version === UNCOMMITTED ? Infinity : Number(version),
       expiresAt: dateOf(expiresAtMs),
     };

@@ -12,7 +12,7 @@ import { create, toBinary } from "./protobuf.js";
  * signals, inputs, results, and the messages and details of failures. Its methods must not change or keep their arguments.
  *
  * The cluster has to read some things, so these stay as they are: names and ids of every kind, the codes of errors, the reasons given to
- * a cancel or a pause, and counters. Data that was stored without a codec is still read.
+ * a cancel or a pause, and counters. A value that was stored without a codec is refused, unless the client has `acceptPlain`.
  */
 export interface PayloadCodec {
   /** May give different bytes each time. If keys change, it should note which one it has used. */
@@ -27,8 +27,8 @@ export interface PayloadCodec {
 }
 
 /**
- * The `PayloadCodec` has thrown, or a client without one has met data that was stored with one. A write that fails so was not applied.
- * In a workflow it blocks the run, so that no step fails because a key is missing.
+ * The `PayloadCodec` has thrown, or a client has met data that was stored with one while it has none, or the reverse.
+ * A write that fails so was not applied. In a workflow it blocks the run, so that no step fails because a key is missing.
  */
 export class CodecError extends Error {
   static {
@@ -62,7 +62,13 @@ export class Sealer {
     private readonly cluster?: { hasFormat(format: number): boolean },
     /** The client's, which is part of the key of each job that it opens. */
     readonly namespace: string = "",
+    private readonly refusesPlain: boolean = false,
   ) {}
+
+  /** Also opens plain bytes, if those are expected: a counter's, or what has been opened already. */
+  orPlain(expected: boolean | undefined): Sealer {
+    return expected && this.refusesPlain ? new Sealer(this.codec, this.cluster, this.namespace) : this;
+  }
 
   seal(plain: Uint8Array): Uint8Array {
     if (isSealed(plain)) throw invalid("a value cannot begin with the bytes that mark the output of a payload codec");
@@ -70,7 +76,19 @@ export class Sealer {
   }
 
   open(stored: Uint8Array): Uint8Array {
-    return isSealed(stored) ? this.#use("decode", stored.subarray(SEALED_PREFIX.length)) : stored;
+    if (isSealed(stored)) return this.#use("decode", stored.subarray(SEALED_PREFIX.length));
+    if (this.refusesPlain && stored.length > 0)
+      throw new CodecError("the data was stored without a payload codec, and acceptPlain is not set");
+    return stored;
+  }
+
+  /** Is `open`, but what cannot be opened has the mark of sealed bytes, so that decoding it fails. */
+  openOrMark(stored: Uint8Array): Uint8Array {
+    try {
+      return this.open(stored);
+    } catch {
+      return isSealed(stored) ? stored : Buffer.concat([SEALED_PREFIX, stored]);
+    }
   }
 
   /** Is `open`, but leaves as it is stored what cannot be opened. */
@@ -159,7 +177,7 @@ export class Sealer {
 
   /** Leaves out the details that cannot be opened. */
   showFailure(failure: Failure): Failure {
-    const shown = (details: Uint8Array) => (isSealed((details = this.show(details))) ? new Uint8Array() : details);
+    const shown = (details: Uint8Array) => (isSealed((details = this.openOrMark(details))) ? new Uint8Array() : details);
     return changed(failure, this.showText(failure.message), shown);
   }
 

@@ -34,6 +34,7 @@ def connect(
     token: str | None = None,
     ca: str | os.PathLike[str] | None = None,
     codec: PayloadCodec | None = None,
+    accept_plain: bool = False,
 ) -> "Client":
     """Gives a client, for `async with` or `await`. Those fail if no node is reached within ten seconds.
 
@@ -44,6 +45,8 @@ def connect(
         token: Gives the client its rights. The default is $KEELSON_TOKEN. Without TLS it never leaves the machine.
         ca: The path of a secured cluster's ca.crt, which turns TLS on. The default is $KEELSON_CA.
         codec: Encrypts or compresses all that the client stores.
+        accept_plain: Lets a client with a codec also read values that were stored without one. It is off because any writer could
+            then plant a value. Turn it on while data from before the codec remains. See journal/bugs/KN47-a-planted-plain-value.md.
     """
     env = os.environ.get
     addrs = (addr or env("KEELSON_ADDR") or "localhost:7420").replace(",", " ").split()
@@ -58,7 +61,7 @@ def connect(
     certs = env("KEELSON_CERTS")
     credentials = Credentials(namespace, token, os.fspath(ca or env("KEELSON_CA") or (os.path.join(certs, "ca.crt") if certs else "")))
     credentials.tls()
-    return Client(Connection(addrs, credentials), Sealer(codec))
+    return Client(Connection(addrs, credentials), Sealer(codec, accept_plain=accept_plain))
 
 
 def _as_go(write: Write, own: Message) -> Message:
@@ -204,7 +207,7 @@ class Client(Scope):
             return None
         try:
             found = (await self._connection.ask(history={"run_id": own.start.run_id})).history
-            is_same = self._sealer.open(found.input) in (own.start.input, _as_go(write, own).start.input)
+            is_same = self._sealer.open(found.input, or_plain=True) in (own.start.input, _as_go(write, own).start.input)
         except (KeelsonError, CodecError):
             return None
         return found.run.uid if is_same and found.run.workflow == own.start.workflow and not found.run.generation else None
@@ -241,10 +244,10 @@ class Client(Scope):
         if write.check_old and effect.put.if_version:
             old = (await connection.ask(get={"key": effect.put.key})).key
             if old.version == effect.put.if_version:
-                kept = write.check_old(self._sealer.open(old.value), effect.put.value)
+                kept = write.check_old(self._sealer.open(old.value, or_plain=write.plain), effect.put.value)
                 if key and not is_sealed and kept != effect.put.value:  # A repeat would not find the old value, and be another command.
                     kept = _as_go(write, own).put.value  # It does try these bytes, whose whole numbers have no point.
-                    if write.check_old(self._sealer.open(old.value), kept) != kept:
+                    if write.check_old(self._sealer.open(old.value, or_plain=write.plain), kept) != kept:
                         raise invalid(
                             f'writing the key "{effect.put.key}" would erase a part of a time that its type cuts, which a swap with an '
                             "idempotency key cannot keep: give the key to a transaction, or name the value in dropping"

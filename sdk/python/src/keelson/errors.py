@@ -73,7 +73,7 @@ class UnheldNumber(ValueError):
 
 
 class CodecError(Exception):
-    """The payload codec has failed, or the data needs one and the client has none."""
+    """The payload codec has failed, or the data was stored with one while the client has none, or the reverse."""
 
     outcome_unknown = False
     """Is as in `DecodeError`."""

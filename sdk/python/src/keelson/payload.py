@@ -27,8 +27,9 @@ class PayloadCodec(Protocol):
 class Sealer:
     """Applies a client's codec, if it has one."""
 
-    def __init__(self, codec: PayloadCodec | None) -> None:
+    def __init__(self, codec: PayloadCodec | None, *, accept_plain: bool = False) -> None:
         self.codec = codec
+        self._refuses_plain = codec is not None and not accept_plain
 
     def _use(self, method: str, data: bytes) -> bytes:
         if self.codec is None:
@@ -46,8 +47,13 @@ class Sealer:
     def seal(self, plain: bytes) -> bytes:
         return plain if self.codec is None else _MARK + self._use("encode", plain)
 
-    def open(self, stored: bytes) -> bytes:
-        return self._use("decode", stored[len(_MARK) :]) if stored.startswith(_MARK) else stored
+    def open(self, stored: bytes, *, or_plain: bool = False) -> bytes:
+        """Plain bytes are expected of a counter, and may be compared with the caller's own."""
+        if stored.startswith(_MARK):
+            return self._use("decode", stored[len(_MARK) :])
+        if self._refuses_plain and stored and not or_plain:
+            raise CodecError("the data was stored without a payload codec, and accept_plain is not set")
+        return stored
 
     def show(self, stored: bytes) -> bytes:
         """Leaves as it is stored what cannot be opened."""

@@ -123,7 +123,7 @@ class Tx(Scope):
             effect = _effect_of(write)
             await self._judge(write, effect)
             if write.check_old and effect.put.key in self._keys and (old := await self._key(effect.put.key, versioned=False)).version:
-                effect.put.value = write.check_old(self._sealer.open(old.value), effect.put.value)
+                effect.put.value = write.check_old(self._sealer.open(old.value, or_plain=write.plain), effect.put.value)
             self._effects.append(self._sealed(write, effect))
             return Pending(write.answer, self._results, len(self._effects) - 1)
 
@@ -148,7 +148,7 @@ class Tx(Scope):
             part.ClearField("if_version")
         if kind == "put" and part.HasField("if_value"):
             now = await self._key(part.key, versioned=False)
-            stored = self._sealer.open(now.value)
+            stored = self._sealer.open(now.value, or_plain=write.plain)
             holds = holds and now.version and (stored == part.if_value or write.is_respelling(stored, part.if_value))
             part.ClearField("if_value")
         if not holds:
