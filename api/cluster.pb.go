@@ -864,7 +864,9 @@ type ReplicaStatus struct {
 	// Unless it is stopped for another reason.
 	EverApplied *AppliedBounds `protobuf:"bytes,41,opt,name=ever_applied,json=everApplied,proto3" json:"ever_applied,omitempty"`
 	// Set while its node's disk or links are measured to be much worse than those of another replica. It still takes part.
-	Ailment       *Ailment `protobuf:"bytes,100,opt,name=ailment,proto3" json:"ailment,omitempty"`
+	Ailment *Ailment `protobuf:"bytes,100,opt,name=ailment,proto3" json:"ailment,omitempty"`
+	// Its problem is that its state differs from a peer's, and no majority has found it wrong. It may be the only right one.
+	Disagrees     bool `protobuf:"varint,170,opt,name=disagrees,proto3" json:"disagrees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1137,13 @@ func (x *ReplicaStatus) GetAilment() *Ailment {
 		return x.Ailment
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetDisagrees() bool {
+	if x != nil {
+		return x.Disagrees
+	}
+	return false
 }
 
 type Ailment struct {
@@ -3017,7 +3026,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
 	"splitBytes\x12!\n" +
 	"\fleader_zones\x18\n" +
-	" \x03(\tR\vleaderZones\"\xa1\t\n" +
+	" \x03(\tR\vleaderZones\"\xc0\t\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -3060,7 +3069,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"quarantine\x18( \x01(\v2\x16.keelson.v1.QuarantineR\n" +
 	"quarantine\x12<\n" +
 	"\fever_applied\x18) \x01(\v2\x19.keelson.v1.AppliedBoundsR\veverApplied\x12-\n" +
-	"\aailment\x18d \x01(\v2\x13.keelson.v1.AilmentR\aailmentB\x0f\n" +
+	"\aailment\x18d \x01(\v2\x13.keelson.v1.AilmentR\aailment\x12\x1d\n" +
+	"\tdisagrees\x18\xaa\x01 \x01(\bR\tdisagreesB\x0f\n" +
 	"\r_scrub_age_ms\"5\n" +
 	"\aAilment\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +

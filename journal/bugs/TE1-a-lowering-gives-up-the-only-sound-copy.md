@@ -12,4 +12,6 @@ So for a while no move began in a tie, and one under way kept its voters. The di
 An independent test then had a wrong replica taken back, lead and answer (TN5), a lost node never replaced (TN1), and the runbook cost a majority (TN3). The replicas must say which they have.
 
 **Tests.** `TestALoweringKeepsALostReplicaWhileTooFewOthersAreSound`, `TestALoweringWithTooFewSoundReplicasMakesOneOnASpareNode`, and the model's rules.
-`TestADrainGivesUpNoReplicaWhileTheyDisagree` is expected to fail.
+
+**What was kept of it.** A replica's status now says that it disagrees and has not been outvoted. Such a replica is not broken, so its drain waits for the tie as every other move does (`TestADrainGivesUpNoReplicaWhileTheyDisagree`).
+A move under way goes on, and a lost node is replaced, so the three finds above stay mended. `TestAMoveThatMeetsATieKeepsItsVoters` is expected to fail.

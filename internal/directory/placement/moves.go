@@ -96,7 +96,7 @@ func (g *group) broken(replicas uint32) *node {
 		return nil
 	}
 	for _, n := range g.members {
-		if !n.wanted() && (n.failure() != "" || n.answers() && !g.well(n)) {
+		if !n.wanted() && (n.failure() != "" || n.answers() && !g.well(n) && !g.mayAloneBeRight(n)) {
 			return n
 		}
 	}
@@ -108,6 +108,12 @@ func (g *group) broken(replicas uint32) *node {
 		}
 	}
 	return nil
+}
+
+// mayAloneBeRight is true of a side of a tie of digests. A replica that is outvoted or damaged stops, and is then no such side.
+func (g *group) mayAloneBeRight(n *node) bool {
+	r := n.replica(g.Id)
+	return r.GetDisagrees() && r.TakesPart() && r.Damage == ""
 }
 
 func (r *round) replace(g *group, from *node) {

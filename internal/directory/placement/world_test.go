@@ -293,7 +293,7 @@ func (w *world) replica(partition uint32, g *group, node uint32) *api.ReplicaSta
 		r.Role = "leader"
 	}
 	if w.tied[partition] && r.TakesPart() {
-		r.Problem = "at index 7, the state differs from that of nodes [3]"
+		r.Problem, r.Disagrees = "at index 7, the state differs from that of nodes [3]", true
 	}
 	if this := (placement.Replica{Partition: partition, Node: node}); w.rotten[this] && w.asked[this] {
 		r.Damage, r.Problem = "rot", "rot"

@@ -1,0 +1,23 @@
+package placement_test
+
+import (
+	"slices"
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+// Any of them may be the only right one.
+func TestADrainGivesUpNoReplicaWhileTheyDisagree(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, "a", "a", "a", "a")
+	w.tied = map[uint32]bool{1: true}
+	had := slices.Clone(w.layout.Partition(1).Nodes)
+	w.must(w.setDuty(had[2], api.Duty_DUTY_DRAIN))
+	if w.settle(patient); !slices.Equal(w.layout.Partition(1).Nodes, had) {
+		t.Fatalf("a replica has gone in a tie: %q", w.notes)
+	}
+	w.tied = nil
+	w.settle(patient)
+	w.requireDone()
+}
