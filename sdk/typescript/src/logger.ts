@@ -12,11 +12,11 @@ export interface Logger {
 }
 
 /** @internal Gives a function that warns, unless it has just done so. */
-export function sparingly(logger: Logger): (message: string) => void {
+export function sparingly(logger: Logger, gapMs = WARNING_GAP_MS): (message: string) => void {
   let quietUntil = 0;
   return (message) => {
     if (performance.now() < quietUntil) return;
-    quietUntil = performance.now() + WARNING_GAP_MS;
+    quietUntil = performance.now() + gapMs;
     logger.warn(`keelson: ${message}`);
   };
 }

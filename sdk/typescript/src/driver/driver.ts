@@ -70,6 +70,8 @@ export interface Claimed {
 export class Driver {
   #cleanUps = 0;
   readonly turns: Turns = new Turns(this);
+  /** These are told whenever a nearly full disk refuses a request of a worker, which is then sent again. */
+  readonly onFullDisk = new Set<(why: string) => void>();
   readonly #lanes = new Map<number, Lane>();
   /**
    * Counts the steps with effects that it has been told of. Those may lie in a partition that has given it no index since,

@@ -66,7 +66,7 @@ export class Request implements Sendable {
     readonly kind: Call["kind"],
     message: { slot: number; waitMs: number; kind?: { case?: string } } & Partial<Writes>,
     readonly body: Uint8Array,
-    byWorker: boolean,
+    private readonly byWorker: boolean,
     private readonly signal?: Abort,
   ) {
     const { slot, waitMs, kind: asked } = message;
@@ -126,6 +126,7 @@ export class Request implements Sendable {
     const refusal = (this.#refusal = reply.error);
     this.driver.learn(answer, reply);
     if (!refusal) return reply;
+    if (refusal.diskFull && this.byWorker) for (const hear of this.driver.onFullDisk) hear(refusal.message);
     // A refusal that does not come from the log knows nothing of earlier copies. But a token's right never changes.
     refusal.outcomeUnknown ||= this.doubt && answer.index === 0n && refusal.code !== Code.DENIED;
     // A leader can hear of a raise later than its client.

@@ -4,6 +4,7 @@ import { cut, spanOf } from "../driver/spans.js";
 import { isTooNew } from "../driver/too-new.js";
 import { codeOf, giveUp, KeelsonError, messageOf } from "../errors.js";
 import { Code } from "../gen/api/errors_pb.js";
+import { sparingly } from "../logger.js";
 import { RENEW_EVERY_MS, type Config } from "./config.js";
 import { Lease, type Offer } from "./lease.js";
 
@@ -16,6 +17,7 @@ const FEW_PARTITIONS = 8;
 const LEAST_PARTITIONS = 2;
 const CROWD_MEMORY_MS = 30_000;
 const JOIN_EVERY_MS = 1000;
+const FULL_DISK_WARNING_GAP_MS = 10_000;
 
 /** Whether no new lease will be given after this. */
 function isFatal(reason: unknown): boolean {
@@ -105,6 +107,10 @@ export async function servePartitions(config: Config, fail: (error: unknown) => 
     if (upcoming.length > 0) join(upcoming.pop()!, nextComing());
   };
 
+  const warn = sparingly(logger, FULL_DISK_WARNING_GAP_MS);
+  const tellOfFullDisk = (why: string) => warn(`runs wait, since a nearly full disk refuses their steps: ${why}`);
+  driver.onFullDisk.add(tellOfFullDisk);
+
   for (let first = true; !stopping.aborted; first = false) {
     const fresh = cut(driver, spanOf(driver.namespace)).flatMap(({ slot }) => (known.has(slot) ? [] : [slot]));
     for (const slot of fresh) known.add(slot);
@@ -122,6 +128,7 @@ export async function servePartitions(config: Config, fail: (error: unknown) => 
       : layoutChanged.next(stopping));
   }
   while (tasks.size > 0) await Promise.all(tasks);
+  driver.onFullDisk.delete(tellOfFullDisk);
 }
 
 function shuffled<T>(items: T[]): T[] {
