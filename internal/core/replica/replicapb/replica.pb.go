@@ -370,7 +370,7 @@ type Raft struct {
 	ShortOfRoom bool `protobuf:"varint,40,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	// With that: its api.Shortage. 0 stands for the mildest.
 	Shortage uint32 `protobuf:"varint,41,opt,name=shortage,proto3" json:"shortage,omitempty"`
-	// In an append: the group commits without the receiver, which takes no entries if its disk is full.
+	// In an append or a heartbeat: the group commits without the receiver, which takes no entries if its disk is full.
 	Optional bool `protobuf:"varint,42,opt,name=optional,proto3" json:"optional,omitempty"`
 	// The sender has deleted its rows to make room, and needs a snapshot even if the leader's log reaches it.
 	Emptied bool `protobuf:"varint,43,opt,name=emptied,proto3" json:"emptied,omitempty"`
