@@ -121,7 +121,8 @@ func (f *flood) look() {
 	}
 	for _, d := range f.desks {
 		const share = headroomBytes / 8 / 2
-		d.p.LimitDisk(replica.DiskLimits{KeepLog: share, Shortage: replica.Shortage(f.space.Shortage()), ReserveRate: share, KeepFree: f.space.Reserve()})
+		d.p.LimitDisk(replica.DiskLimits{KeepLog: share, Shortage: replica.Shortage(f.space.Shortage()), ReserveRate: share, KeepFree: f.space.Reserve(),
+			DeleteRate: (min(f.space.Free, headroomBytes/4) - headroomBytes/32) / 4 / 2})
 	}
 }
 

@@ -14,6 +14,8 @@ func (p *proc) limitDisk() {
 		limits := replica.DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, Snapshot: p.g.room(p.id)}
 		if slices.Contains(p.g.full, p.id) {
 			limits.Shortage = replica.FullDisk
+		} else if slices.Contains(p.g.nearlyFull, p.id) {
+			limits.Shortage, limits.ReserveRate = replica.FullDisk-1, 64<<10
 		}
 		p.r.LimitDisk(limits)
 	}

@@ -48,6 +48,24 @@ func (r *Replica) reviewOptional(all []progress) {
 // isSpared is true of a peer that gets snapshots in place of entries.
 func (p *peer) isSpared() bool { return p.emptied || p.optional && p.shortage >= FullDisk }
 
+// lacksRoomForEntries is asked of those that the group commits without this follower. They take several times their size by the time
+// that they are flushed, and a backlog comes faster than the disk is measured. So near the end it takes a few, and flushes them first.
+func (r *Replica) lacksRoomForEntries() bool {
+	if r.disk.Shortage != FullDisk-1 {
+		return r.disk.Shortage >= FullDisk
+	}
+	waits := r.commit > r.flusher.flushed && r.log.BytesAfter(r.flusher.flushed) > r.disk.ReserveRate/2
+	if waits {
+		r.flusher.dueTick = min(r.flusher.dueTick, r.ticks)
+	}
+	return waits
+}
+
+// lacksRoomToFlush keeps a spared follower from stopping at each opening, before it can have made way for a snapshot.
+func (r *Replica) lacksRoomToFlush() bool {
+	return r.disk.Shortage >= FullDisk && r.soft.RaftState == raft.StateFollower && r.ticks < r.optionalAt+second && 2*int64(r.store.Dirty()) > r.disk.Snapshot
+}
+
 // yieldIfFull hands the lead to a follower with far more room, since a leader cannot be spared.
 func (r *Replica) yieldIfFull() {
 	if r.disk.Shortage != 0 && r.leader.leading && r.raft.BasicStatus().LeadTransferee == raft.None && r.ticks >= r.leader.yieldAt &&

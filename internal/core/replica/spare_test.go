@@ -54,6 +54,39 @@ func TestAFullFollowerTakesEntriesOnlyWhileTheGroupNeedsIt(t *testing.T) {
 	g.requireFounder(g.ids...)
 }
 
+func TestANearlyFullFollowerFlushesAsItTakesABacklog(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.padding = 50_000
+	g.write(1)
+	follower := g.others(g.awaitLeader(g.ids...))[0]
+	g.fill(0, follower)
+	g.write(100)
+	g.full, g.nearlyFull = nil, []uint32{follower}
+	var most uint64
+	g.await("the backlog", func() bool {
+		s := g.status(follower)
+		most = max(most, s.LastIndex-s.Flushed)
+		return g.procs[follower].count == len(g.history)
+	})
+	if most > 20 {
+		t.Errorf("it has had %d entries that were not flushed", most)
+	}
+}
+
+func TestASparedFollowerBeginsNoFlushThatCannotFit(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(100)
+	leader := g.awaitLeader(g.ids...)
+	follower := g.others(leader)[0]
+	g.fill(0, follower)
+	g.Run(time.Minute)
+	if s := g.status(follower); s.Flushed == s.Applied {
+		t.Fatal("it has flushed")
+	}
+	g.kill(g.others(leader)[1])
+	g.await("a flush, once it is needed", func() bool { return g.status(follower).Flushed > 100 })
+}
+
 func TestALeaderWithAFullDiskHandsOverUnlessAllAreFull(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.write(10)

@@ -34,6 +34,9 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 			return
 		}
 		r.election.leaderSeen = r.ticks
+		if r.optionalAt = r.ticks; !w.Optional {
+			r.optionalAt -= second
+		}
 		if w.Term >= r.term {
 			r.hearHeartbeat(from, w)
 		}
@@ -70,7 +73,7 @@ func (r *Replica) ignores(w *replicapb.Raft) bool {
 	case raftpb.MsgTimeoutNow:
 		return !r.mayCampaign()
 	case raftpb.MsgApp:
-		return len(w.Entries) > 0 && (r.backlogged() || r.isEmptied() || w.Optional && r.disk.Shortage >= FullDisk)
+		return len(w.Entries) > 0 && (r.backlogged() || r.isEmptied() || w.Optional && r.lacksRoomForEntries())
 	case raftpb.MsgAppResp:
 		return isImpatient(w) && !r.heedsImpatient(w)
 	}
@@ -111,6 +114,9 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 			w.Commit = 0
 		}
 		w.Rest = r.rest.until != 0
+		if p := r.peer(w.To); p != nil {
+			w.Optional = p.optional
+		}
 	case raftpb.MsgAppResp:
 		w.SyncingUs, w.StalledUs = uint32(r.timing.held.Syncing.Microseconds()), uint32(r.timing.held.Stalled.Microseconds())
 	case raftpb.MsgApp:

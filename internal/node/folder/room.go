@@ -117,9 +117,6 @@ func (r *Room) Look() time.Duration {
 	if space.Total == 0 {
 		return maxLookPause
 	}
-	if r.ballast > 0 && space.Free < space.Headroom()/16 { // before a replica stops for it
-		r.DropBallast()
-	}
 	spare := space.Spare()
 	replicas, unflushed := r.load()
 	wanted := min(((replicas*ballastPerReplica+unflushed)/ballastStep+1)*ballastStep, space.Headroom()/2)
@@ -138,6 +135,9 @@ func (r *Room) measure() Space {
 	space := Space{Total: int64(usage.TotalBytes), Free: max(int64(usage.AvailBytes)-unflushed, 0)}
 	if space.Total > 0 {
 		space.Compacting, space.Ballast = r.compacting(), r.ballast
+	}
+	if space.Ballast > 0 && int64(usage.AvailBytes) < space.Headroom()/16 { // before a replica stops for it
+		r.DropBallast()
 	}
 	switch r.space.Store(&space); {
 	case space.IsShort() && !r.warned:
