@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
 // A follower that took entries to its disk's last byte would stop, and so never see the deletions that follow. So the group spares one
@@ -48,15 +50,18 @@ func (r *Replica) reviewOptional(all []progress) {
 // isSpared is true of a peer that gets snapshots in place of entries.
 func (p *peer) isSpared() bool { return p.emptied || p.optional && p.shortage >= FullDisk }
 
-// lacksRoomForEntries is asked of those that the group commits without this follower. They take several times their size by the time
+// lacksRoomFor is asked of entries that the group commits without this follower. They take several times their size by the time
 // that they are flushed, and a backlog comes faster than the disk is measured. So near the end it takes a few, and flushes them first.
-func (r *Replica) lacksRoomForEntries() bool {
+func (r *Replica) lacksRoomFor(entries []*replicapb.Entry) bool {
 	if r.disk.Shortage != FullDisk-1 {
 		return r.disk.Shortage >= FullDisk
 	}
-	waits := r.commit > r.flusher.flushed && r.log.BytesAfter(r.flusher.flushed) > r.disk.ReserveRate/2
+	waits := r.writer.unstagedBytes > r.disk.ReserveRate/2 || r.commit > r.flusher.flushed && r.log.BytesAfter(r.flusher.flushed) > r.disk.ReserveRate/2
 	if waits {
 		r.flusher.dueTick = min(r.flusher.dueTick, r.ticks)
+	}
+	for _, e := range entries {
+		r.writer.unstagedBytes += int64(len(e.Data))
 	}
 	return waits
 }

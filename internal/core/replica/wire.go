@@ -73,7 +73,7 @@ func (r *Replica) ignores(w *replicapb.Raft) bool {
 	case raftpb.MsgTimeoutNow:
 		return !r.mayCampaign()
 	case raftpb.MsgApp:
-		return len(w.Entries) > 0 && (r.backlogged() || r.isEmptied() || w.Optional && r.lacksRoomForEntries())
+		return len(w.Entries) > 0 && (r.backlogged() || r.isEmptied() || w.Optional && r.lacksRoomFor(w.Entries))
 	case raftpb.MsgAppResp:
 		return isImpatient(w) && !r.heedsImpatient(w)
 	}
