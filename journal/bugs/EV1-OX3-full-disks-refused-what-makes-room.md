@@ -10,8 +10,11 @@ what was on its way, from its leeway. An empty batch each second asks whether th
 
 **Cost.** Runs of any partition wait at a step that sends data to a full one. Before, they went on, and their messages piled up.
 
-**Left.** If the leeway is gone before that data has arrived, as when another program fills the disk, later messages wait behind it until there is room.
-Schedules go on sending starts, and can use the leeway up. `TestADeleteReachesADiskWithoutLeewayBehindData` is expected to fail.
+**Without leeway.** A sender that sees a message which needs no room behind such data says so, and the receiver then takes the data down to a quarter of its headroom, in turn
+(`TestADeleteReachesADiskWithoutLeewayBehindData`). The sender sees 8 MiB ahead.
+
+**Left.** Below that quarter, later messages wait behind the data until there is room, since they must come in order and the reserve is not for data.
+`TestADeleteReachesADiskWithOnlyItsReserveBehindData` is expected to fail.
 
 **A repeat** of a keyed write, a signal, an update or a start was told `overloaded` and "not applied", though its first copy had applied. It now gets its true answer.
 

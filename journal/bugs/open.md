@@ -8,12 +8,10 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 
 `make open-checks` shows each of these on real processes. It needs root, and CI does not run it.
 
-- TH4: Deletes of many small keys use up a disk with under a third of its headroom free, and its replica stops for some seconds. A pace alone would only put that off, since nothing comes back until a table is mostly tombstones.
-- DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. A fix was taken back
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
-- RW3, SE1, SE3 and US28 answer wrongly, as the known issues say. SH2, TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
-- TO1 to TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
+- RW3, SE1, SE3 and US28 answer wrongly, as the known issues say. TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
+- TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
 - TT2: [A wave of large runs trickles to a distant worker](TT2-a-wave-trickles-to-a-distant-worker.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
 - OD3: In Go and Python, a call that hangs under the default time-out holds up the run's other branches for good, once one of those has had its code abandoned. It is new in format 13, as the price of KN9's fix
@@ -23,7 +21,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 `make open-bugs` shows these, and [the known issues](../../docs/known-issues.md) name the tests. A test shows only the first
 sentence of its line.
 
-- EV1\*: Once a disk's leeway is gone, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
+- EV1\*: Once a disk has only its reserve, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
 - Four remainders in stores: a full one cannot be adopted, one is founded beneath an absent volume, marks outlast failing bases, and format 13's outages are not shown
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
 - KN27\*: Two quick kills quarantine a sound replica for five seconds. A quarantined directory, or four kills in one entry, need an operator
@@ -37,7 +35,7 @@ sentence of its line.
 - KN55\*: A node that freezes late in a long transfer holds up a backup for 30 s
 - KN55\*: A branch's wait can lose its span
 - PR3\*: Under a full limit, a parent's time-out on its child does not strike beside a call that a lost worker has left open
-- OY3: Deleting only some values of 256 bytes or more may free no room until much more is written, so a full disk stays full
+- TH4\*: Deletes of small scattered keys free nothing while their compaction does not fit, and then slow to a trickle
 - TY3\*: Under a limit, a parent that must work before it stops or signals its child hangs with that child. The signal is new in format 13, as the price of PR4's fix
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`
 - After a power cut of all nodes, a group can still [wait for a follower that has not applied a split or a move](a-power-cut-waits-for-the-slowest-follower.md#open-a-split-or-a-move-that-the-laggard-has-not-applied)

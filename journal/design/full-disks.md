@@ -18,8 +18,9 @@ Three things keep a mistake in that table from filling a disk.
 - **Size.** Work that brings over 1 KiB needs leeway, unless it leads to a deletion. Then it is only paced.
 - **Pace.** The views count the bytes that each entry writes, whatever has written them. A leader may write its share of an eighth of the headroom
   in a second, and then refuses requests and holds deadlines until it is back in step. An entry's commands and timers get 256 KiB of work, and not 16 MiB.
-  In a total shortage the pace is a 128th of what is free, down to a 32nd of the headroom. Only small deletions, acks, renewals and repeats are not paced.
-  An ack gives its job's bytes back to the pace.
+  In a total shortage the pace is a 128th of what is free, down to a 32nd of the headroom. Only small erasures, acks, renewals and repeats are not paced.
+  Timers, polls, deletes of keys and other requests each have that pace to themselves. An ack gives its job's bytes back to that of polls.
+  Deletes may take a quarter of what is free in a second, counted with their log, until a 32nd of the headroom is left.
 - **The disk itself.** The shortage is measured, so all but the last row's work ends at a quarter of the headroom, however small each write is.
 
 The leader judges requests before it logs them, in any format. Deadlines come unasked, so from format 14 on the entry carries the shortage.
@@ -43,6 +44,8 @@ None of these was built.
 - Work could at first run two seconds ahead of the pace, which is all of the last quarter. It is now 0.6 s at most.
 - Pops, cancels and terminations ended at a quarter of the headroom, and keys and uids counted as data. Then a queue that had filled the disk could never be
   worked off. Whatever leads to a deletion may be slow, but must be served: see [TH1](../bugs/TH1-a-queue-could-not-be-worked-off.md).
+- All work shared one debt, with a longer lead for what is more urgent. But one large request overshoots any lead: see [TO1 to TO3](../bugs/TO1-TO3-one-kind-of-work-kept-out-another.md).
+- Deletes at the common pace of a total shortage came to 43 a second in a test, since the log counts too. So they have a faster one.
 - Pops were then paced by all that they write. But a pop's reply is kept with its payloads until the client has it, so a consumer got four jobs of 30 KB a second.
 - An entry every 400 ms asked whether held timers could go on, which seemed to cost nothing. It [filled the disk](../bugs/TH2-held-timers-filled-the-disk.md) of an idle node.
 - A large order of a bulk action was refused in a severe shortage. The action then stayed half begun, and held up its channel. Only its start is judged by size now.
@@ -63,6 +66,5 @@ Below five eighths of the headroom, workers get no runs, so a cancel is recorded
 
 Each bulk action keeps a row in every partition, and each idempotency key keeps a reply. Those that lead to a deletion are served in any shortage, so a flood
 of them with new ids still adds up, and the pace only makes that take minutes. The shared log grows to its full size in any shortage.
-Deletes of small keys write tombstones and changes at no pace, and can stop a replica for some seconds (TH4).
 Chores are never held back. `TestNoWorkFillsANearlyFullDisk` sends every kind of effect but the answer to an update. In 24 seeds it had rows of 20 tables come due,
 and none of those that need a recovery or a bug.
