@@ -1244,7 +1244,7 @@ type Offer struct {
 	Refusals uint32 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	// Takes the place of files if those are too many for one message.
 	Page *Page `protobuf:"bytes,40,opt,name=page,proto3" json:"page,omitempty"`
-	// The group commits without the member, which on a full disk takes the snapshot only if that gives it room.
+	// The group commits without the member, whose disk is full. That takes the snapshot only if that gives it room.
 	Optional      bool `protobuf:"varint,41,opt,name=optional,proto3" json:"optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
