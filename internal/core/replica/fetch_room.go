@@ -35,7 +35,7 @@ func (r *Replica) hasRoomFor(offer *replicapb.Offer) bool {
 	}
 	// A follower that is spared would be so again after a snapshot that gave it no room, and fetch one after another.
 	own := int64(r.store.Bytes())
-	inVain := offer.Optional && r.disk.Shortage >= FullDisk && r.forks.born.index == 0 && r.doubt == nil && size > own-own/spareShare
+	inVain := offer.Optional && r.forks.born.index == 0 && r.doubt == nil && size > own-own/spareShare
 	if !inVain && (size <= r.disk.Snapshot || r.partial.removeAt > r.ticks) { // The files of an earlier transfer may be most of it.
 		o.until = 0
 		return true
