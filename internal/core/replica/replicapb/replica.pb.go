@@ -370,7 +370,7 @@ type Raft struct {
 	ShortOfRoom bool `protobuf:"varint,40,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	// With that: its api.Shortage. 0 stands for the mildest.
 	Shortage uint32 `protobuf:"varint,41,opt,name=shortage,proto3" json:"shortage,omitempty"`
-	// In an append: the group commits without the receiver, which takes no entries if its disk is full.
+	// In an append or a heartbeat: the group commits without the receiver, which takes no entries if its disk is full.
 	Optional bool `protobuf:"varint,42,opt,name=optional,proto3" json:"optional,omitempty"`
 	// The sender has deleted its rows to make room, and needs a snapshot even if the leader's log reaches it.
 	Emptied bool `protobuf:"varint,43,opt,name=emptied,proto3" json:"emptied,omitempty"`
@@ -1244,7 +1244,7 @@ type Offer struct {
 	Refusals uint32 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	// Takes the place of files if those are too many for one message.
 	Page *Page `protobuf:"bytes,40,opt,name=page,proto3" json:"page,omitempty"`
-	// The group commits without the member, which on a full disk takes the snapshot only if that gives it room.
+	// The group commits without the member, whose disk is full. That takes the snapshot only if that gives it room.
 	Optional      bool `protobuf:"varint,41,opt,name=optional,proto3" json:"optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
