@@ -48,7 +48,7 @@ func (w *trial) drain() {
 	w.endJobs()
 	w.pass(hoursMs)
 	w.settle()
-	lasting := strings.Fields("chores sessions replies inbox change-logs streams records limits limit-versions limit-messages-sent limit-messages-received limit-gap")
+	lasting := strings.Fields("chores sessions replies inbox change-logs streams records limits limit-versions limit-messages-sent limit-messages-received limit-gap roll-call")
 	if w.recovered > 0 { // Only such trials release runs.
 		lasting = append(lasting, "gates", "releases")
 	}

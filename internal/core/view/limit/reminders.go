@@ -40,7 +40,9 @@ func Recount(tx *state.Tx, permits []*viewpb.Permit) (changed bool) {
 
 func scheduleReminders(tx *state.Tx, recovered uint64, from state.Key) {
 	row := tx.BareKey(Reminders).Name("").Uint(recovered).Bytes(from...).In(state.WholePartition)
-	tx.Reschedule(state.Deadlines, row, 0, tx.Now)
+	if !tx.HasFormat(14) || !tx.HasDeadline(row, tx.Now) { // A roll call begins walks for the same loss.
+		tx.Reschedule(state.Deadlines, row, 0, tx.Now)
+	}
 }
 
 // remind repeats the next asks, whatever their namespaces, has the next gates count afresh,

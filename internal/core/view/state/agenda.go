@@ -41,7 +41,7 @@ func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
 		return
 	}
 	if agenda == Deadlines {
-		tx.RescheduleIn(tx.Within(tx.Within(Flow(row.Table()), tx.namespaceOf(row)), ""), row, from, to)
+		tx.RescheduleIn(tx.flowOf(row), row, from, to)
 		return
 	}
 	if from != 0 {
@@ -52,6 +52,16 @@ func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
 		start := tx.agendaStart(agenda)
 		*start = min(*start, to)
 	}
+}
+
+func (tx *Tx) flowOf(row Key) Flow {
+	return tx.Within(tx.Within(Flow(row.Table()), tx.namespaceOf(row)), "")
+}
+
+// HasDeadline tells whether Reschedule has given a row this time, which has yet to be handled.
+func (tx *Tx) HasDeadline(row Key, at int64) bool {
+	_, found := tx.agenda(Deadlines).Get(Place{uint64(at), uint64(tx.flowOf(row)), row})
+	return found
 }
 
 // namespaceOf is Key.Namespace, but allocates only if that differs from the last one.
