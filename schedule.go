@@ -12,7 +12,7 @@ import (
 type ScheduleOptions struct {
 	// Zone is the time zone whose clocks the expression goes by, such as "America/Chicago". Empty means UTC.
 	// A time that the clocks skip runs at the end of the gap, and one that they repeat runs the first time.
-	// With * as the hour, it runs whenever the clocks show its time.
+	// An expression for all hours runs whenever the clocks show its time.
 	Zone string
 	// OnlyLatest starts one run after an outage or a restore, for the latest time that was missed. Otherwise each gets its run.
 	OnlyLatest bool
