@@ -13,6 +13,8 @@ const (
 	roomShare = 6
 	// Even a small one should leave leastRoom, since the runtime may begin a cycle when 70% of that is used.
 	leastRoom = minGarbage * 3 / 2
+	// Below shortRoom, the garbage of one cycle can take the process past its memory.
+	shortRoom = leastRoom / 2
 	// What has been given is taken back over about regrowCycles.
 	regrowCycles = 8
 	// askStep is more than a cache rounds off.
@@ -30,7 +32,7 @@ func MakeRoomWith(g Giver) { giver.Store(&g) }
 
 var shortages atomic.Uint64
 
-// Shortages counts the cycles that have left garbage under half of its room, though the Giver was asked.
+// Shortages counts the cycles that have left garbage under shortRoom, and found that the Giver had no more to give.
 // At each, all other caches should let go of what they can.
 func Shortages() uint64 { return shortages.Load() }
 
@@ -53,15 +55,16 @@ func (r *room) follow() {
 
 // ask asks for hardly more than can be given, so the cache grows again as soon as there is room.
 func (r *room) ask(give Giver, left int64) {
-	if r.asked > 0 && left < r.wanted/2 {
-		shortages.Add(1)
-	}
 	lack := r.wanted - left
 	if lack < 0 {
 		lack /= regrowCycles
 	}
 	if r.asked = max(r.asked+lack, 0); r.asked > 0 || lack < 0 {
-		r.asked = min(r.asked, give(r.asked)+askStep)
+		most := give(r.asked) + askStep
+		if r.asked > most && left < shortRoom {
+			shortages.Add(1)
+		}
+		r.asked = min(r.asked, most)
 	}
 }
 

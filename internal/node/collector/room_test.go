@@ -34,13 +34,13 @@ func TestATightGoalLeavesTheRoomOnlyBelowALimit(t *testing.T) {
 }
 
 func TestOtherCachesGiveWayOnlyAfterTheGiver(t *testing.T) {
-	r, before := &room{wanted: leastRoom}, Shortages()
-	for i, c := range []struct {
-		left      int64
-		shortages uint64
-	}{{leastRoom / 4, 0}, {leastRoom * 3 / 4, 0}, {leastRoom / 4, 1}, {leastRoom / 4, 2}, {leastRoom, 2}} {
-		if r.ask(func(int64) int64 { return askStep }, c.left); Shortages()-before != c.shortages {
-			t.Errorf("after cycle %d there have been %d shortages, want %d", i, Shortages()-before, c.shortages)
+	for _, c := range []struct {
+		left, toGive int64
+		isShort      bool
+	}{{shortRoom / 2, leastRoom, false}, {shortRoom, askStep, false}, {shortRoom / 2, askStep, true}} {
+		r, before := &room{wanted: leastRoom}, Shortages()
+		if r.ask(func(bytes int64) int64 { return min(bytes, c.toGive) }, c.left); Shortages() > before != c.isShort {
+			t.Errorf("%+v gave %d shortages", c, Shortages()-before)
 		}
 	}
 }
