@@ -195,7 +195,7 @@ func TestDeletesOfKeysKeepToThePaceOfATotalShortage(t *testing.T) {
 			}
 		}
 	}
-	if *written < pace/2 || *written > (seconds+1)*pace {
+	if *written < pace/2 || *written > 2*pace { // Most of the pace goes to their log.
 		t.Errorf("%d deletes have written %d bytes in %d s, at a pace of %d", deleted, *written, seconds, pace)
 	}
 }

@@ -333,8 +333,8 @@ func TestADeleteReachesADiskWithoutLeewayBehindData(t *testing.T) {
 	old := "{" + p.key + "}/old"
 	p.site.do(putSmall(old))
 	p.site.fillDisk(api.SevereShortage)
-	p.sendEffect(0, putLarge(p.key))
-	p.sendEffect(1, deleteKey(old))
+	want(t, "the refusal of data before home knows", p.sendEffect(0, putLarge(p.key)), nil)
+	want(t, "the refusal of the delete", p.sendEffect(1, deleteKey(old)), nil)
 	p.pass(4 * time.Second)
 	want(t, "the key is there", p.site.has(old), false)
 }
