@@ -8,7 +8,7 @@ A snapshot lies beside the old state until it is whole, so a partition that take
 
 | the replica | what happens |
 |---|---|
-| has under a quarter of its headroom free, and the others commit without it | It is *spared*: it gets no entries, and takes only a snapshot that is an eighth smaller than its state. If the group needs it, it gets the log again. |
+| has under a quarter of its headroom free, and the others commit without it | It is *spared*: it gets no entries, and takes only a snapshot that is an eighth smaller than its state and log. If the group needs it, it gets the log again. |
 | has under five eighths, likewise | It takes entries only as fast as it flushes them. A leader with such a disk hands over to a follower with far more room. |
 | is sound, and a snapshot fits only in the place of its state | It *empties* itself: see below. |
 | is sound, and a snapshot does not fit even so | It turns the snapshot down, says why, and goes on voting. It fetches as soon as there is room. |
@@ -34,6 +34,7 @@ commits wait until it has caught up. If that backlog does not fit, it stops as b
 
 - To spare a follower in a total shortage seemed enough. On real nodes it came just above that, took a backlog of 100 MB at once, and filled its disk with the flush. It then stopped at each opening, before it could empty itself.
   So it now flushes as it goes, and begins no flush that cannot fit while it is spared.
+- A state was first weighed by the size that its store reports. A follower on real nodes then refused snapshots for good that would have freed 100 MB. Its files, its unflushed rows and its log now count.
 - A snapshot could count on half of the headroom, for the ballast. But that is often only 4 MiB. It now counts on what the ballast has, and is given up if something else takes its room.
 
 ## The options that lost

@@ -29,20 +29,18 @@ func (r *Replica) mayEmptyFor(offer *replicapb.Offer) bool {
 		r.flusher.format >= emptiesSince && r.last().before(at) && r.emptiedIndex() < at.index && r.wantsOffer(offer)
 }
 
-// emptyIfItFits does so if the files that only this state has make up for the room that is lacking.
-func (r *Replica) emptyIfItFits(offer *replicapb.Offer, lacking int64) {
-	suffice := func(freed int64) bool { return freed-freed/spareShare >= lacking }
-	if !suffice(int64(r.store.Bytes())) || !r.mayEmptyFor(offer) {
-		return
-	}
-	fs, dir, freed := r.cfg.FS, r.stateDir, int64(0)
-	r.refusedOffer.clearing = true
+// weighState finds the room that the state takes, in files that only it has and in rows that wait for a flush.
+// If that makes up for what an offer lacks, the replica empties itself.
+func (r *Replica) weighState(offer *replicapb.Offer) {
+	o, fs, dir, files := &r.refusedOffer, r.cfg.FS, r.stateDir, int64(0)
+	o.clearing = true
 	r.background(func() error {
-		freed = store.UnsharedBytes(fs, dir)
+		files = store.UnsharedBytes(fs, dir)
 		return nil
 	}, func() {
-		r.refusedOffer.clearing, r.refusedOffer.clearAt = false, r.ticks+second
-		if suffice(freed) && r.mayEmptyFor(offer) && r.incoming == nil && !r.partial.removing {
+		o.clearing, o.clearAt, o.stateBytes = false, r.ticks+second, files+int64(r.store.Dirty())
+		lacking := totalSize(offer.Files) - r.disk.Snapshot
+		if lacking > 0 && lacking <= o.stateBytes-o.stateBytes/spareShare && !r.isInVain(offer) && r.mayEmptyFor(offer) && r.incoming == nil && !r.partial.removing {
 			r.incoming, r.partial = &incoming{offer: offer, empties: true}, partial{}
 		}
 	})

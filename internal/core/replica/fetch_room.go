@@ -25,6 +25,8 @@ type refusedOffer struct {
 	// clearing is true while the folders that may make way are looked at, which is not done again before clearAt.
 	clearing bool
 	clearAt  int64
+	// stateBytes is the room that its state would give back, as of the last weighState.
+	stateBytes int64
 }
 
 // hasRoomFor keeps a snapshot from filling the disk, which would stop the node's other replicas too.
@@ -33,10 +35,7 @@ func (r *Replica) hasRoomFor(offer *replicapb.Offer) bool {
 	if o.clearing {
 		return false
 	}
-	// A follower that is spared would be so again after a snapshot that gave it no room, and fetch one after another.
-	own := int64(r.store.Bytes())
-	inVain := offer.Optional && r.forks.born.index == 0 && r.doubt == nil && size > own-own/spareShare
-	if !inVain && (size <= r.disk.Snapshot || r.partial.removeAt > r.ticks) { // The files of an earlier transfer may be most of it.
+	if !r.isInVain(offer) && (size <= r.disk.Snapshot || r.partial.removeAt > r.ticks) { // The files of an earlier transfer may be most of it.
 		o.until = 0
 		return true
 	}
@@ -45,13 +44,22 @@ func (r *Replica) hasRoomFor(offer *replicapb.Offer) bool {
 		r.logger.Error(r.lacksRoom())
 	}
 	switch {
-	case inVain || r.ticks < o.clearAt:
+	case r.ticks < o.clearAt:
 	case r.log != nil:
-		r.emptyIfItFits(offer, size-r.disk.Snapshot)
+		r.weighState(offer)
 	case len(r.leftover) > 0:
 		r.clearDamaged(offer.State, size-r.disk.Snapshot)
 	}
 	return false
+}
+
+// isInVain is true of a snapshot that gives a spared follower no room. It would be spared again, and fetch one after another.
+func (r *Replica) isInVain(offer *replicapb.Offer) bool {
+	if !offer.Optional || r.forks.born.index > 0 || r.doubt != nil {
+		return false
+	}
+	replaced := r.refusedOffer.stateBytes + r.log.BytesAfter(0)
+	return totalSize(offer.Files) > replaced-replaced/spareShare
 }
 
 // restFits is false once something else, such as another replica's snapshot, has taken the room of what is yet to be fetched.

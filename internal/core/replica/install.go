@@ -93,7 +93,7 @@ func (r *Replica) finishInstall(h home, stateDir string) {
 		return
 	}
 	r.start()
-	if r.incoming = nil; in.empties {
+	if r.incoming, r.refusedOffer.stateBytes = nil, 0; in.empties {
 		r.logger.Warn("deleted the state to make room for a snapshot, and kept the log and the vote", "index", r.applied.index)
 	} else {
 		r.acceptance.counted = true // Its whole state is now the leader's.

@@ -30,11 +30,13 @@ func TestAFullFollowerTakesEntriesOnlyWhileTheGroupNeedsIt(t *testing.T) {
 	leader := g.awaitLeader(g.ids...)
 	full, other := g.others(leader)[0], g.others(leader)[1]
 	g.fill(math.MaxInt64, full)
+	g.write(1)
+	g.await("a snapshot, which frees its log", func() bool { return g.status(full).Snapshots == 1 })
 	last := g.status(full).LastIndex
-	g.write(100)
+	g.write(300)
 	g.Run(30 * time.Second)
-	if s := g.status(full); s.LastIndex != last || s.Snapshots != 0 {
-		t.Fatalf("it has gone from entry %d to %d, with %d snapshots that gave it no room", last, s.LastIndex, s.Snapshots)
+	if s := g.status(full); s.LastIndex != last || s.Snapshots != 1 {
+		t.Fatalf("it has gone from entry %d to %d, with %d snapshots that gave it no room", last, s.LastIndex, s.Snapshots-1)
 	}
 	g.requireWaiting(full, replica.TooFull)
 
