@@ -218,14 +218,44 @@ func TestRunsThatWaitForOthersTakeNoRoomInTheWindow(t *testing.T) {
 }
 
 func TestANamespaceThatFillsTheWindowLeavesOthersTheirShare(t *testing.T) {
-	d := newWindowDesk(t)
-	hog, other := d.join(fleet{namespace: "hog", workflow: "w", stepsPerRun: forEver}, 300), d.join(fleet{namespace: "other", workflow: "w", stepsPerRun: 1}, 300)
-	d.saturate()
-	d.slowRounds(8, hog)
-	before := hog.runs
-	d.slowRounds(20, hog, other)
-	want(t, "runs of the other namespace", other.runs, 20/4*underWay/2) // half of the room in four rounds
-	want(t, "further runs of the one that fills the window", hog.runs-before, 0)
+	for name, spare := range map[string]bool{"full cores": false, "cores to spare": true} {
+		t.Run(name, func(t *testing.T) {
+			d := newWindowDesk(t)
+			d.p.SetCoresToSpare(spare)
+			hog, other := d.join(fleet{namespace: "hog", workflow: "w", stepsPerRun: forEver}, 300), d.join(fleet{namespace: "other", workflow: "w", stepsPerRun: 1}, 300)
+			d.saturate()
+			d.slowRounds(8, hog)
+			before := hog.runs
+			d.slowRounds(20, hog, other)
+			runs := 20 / 4 * underWay / 2 // half of the room in four rounds
+			if !spare {                   // After its first steps have come, the room is one window.
+				runs = underWay/2 + 16/4*testWindow/2
+			}
+			want(t, "runs of the other namespace", other.runs, runs)
+			want(t, "further runs of the one that fills the window", hog.runs-before, 0)
+		})
+	}
+}
+
+func TestOnFullCoresAnotherNamespaceWaitsBehindOneWindowAndNotOneInEachEntry(t *testing.T) {
+	for name, c := range map[string]struct {
+		spare bool
+		ahead int
+	}{"full cores": {false, testWindow}, "cores to spare": {true, underWay}} {
+		t.Run(name, func(t *testing.T) {
+			d := newWindowDesk(t)
+			d.p.SetCoresToSpare(c.spare)
+			hog, small := d.join(fleet{namespace: "hog", workflow: "w", stepsPerRun: 8}, 2500), d.join(fleet{namespace: "small", workflow: "w", stepsPerRun: 2}, 1)
+			d.saturate()
+			d.slowRounds(20, hog, small)
+			if most := d.slowRounds(30, hog); most < c.ahead || most > c.ahead+runsPerClaim {
+				t.Errorf("%d steps were under way at once, with a window of %d", most, testWindow)
+			}
+			if d.slowRounds(400, hog); d.slowRounds(20, hog) < underWay {
+				t.Error("the other namespace is not forgotten")
+			}
+		})
+	}
 }
 
 func TestWorkflowsTakeTurnsAtTheRoomWhoeverIsNearer(t *testing.T) {
