@@ -12,6 +12,6 @@ That replaces the guesses at a failure, from a failed step or a bug.
 
 **Cost.** It was tried once before, and given up for this: runs without any compensation get letters too, and a mark that keeps them from a deletion.
 That includes a run which is replaced or whose parent is terminated, and one in a call that its worker has not opened. Eight tests of signals now
-pass over that letter, and two of owed refunds expect it or stand at a step.
+pass over that letter, and two of owed refunds expect it or stand at a step. The simulator's audit allows it too.
 
 **Test.** `TestATerminateJustAfterAFailureListsTheRefund`.

@@ -111,9 +111,11 @@ func (t *task) undeliveredIn(p *api.Partition) (letters []*api.Job) {
 func isOfCompensation(letter *api.Job) bool { return letter.Undelivered.Kind == "compensation" }
 
 // auditOwed gives the run's other letters. No planned compensation fails, so only a terminate after a cancel leaves one owed.
+// Any other terminate can only leave a doubt, and only after a step.
 func (c *cluster) auditOwed(r *run, info *api.RunInfo, letters []*api.Job) (others []*api.Job) {
 	others = slices.DeleteFunc(slices.Clone(letters), isOfCompensation)
-	listed, mayOwe := len(letters)-len(others), info.Status == api.RunStatus_RUN_STATUS_TERMINATED && info.CancelRequested && r.canceled
+	listed, inDoubt := len(letters)-len(others), info.OwedCompensation == api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT && info.Steps > 0
+	mayOwe := info.Status == api.RunStatus_RUN_STATUS_TERMINATED && (info.CancelRequested && r.canceled || inDoubt)
 	c.require(listed == int(min(info.OwedCompensation, 1)) && (mayOwe || listed == 0), stepsOnce, "%v is listed as %v", info, letters)
 	c.require(r.undo.event.GetFailure().GetKind() != api.Failure_KIND_TERMINATED || listed == 1, durability, "%s owes its compensation unlisted", r.id)
 	for _, letter := range letters {
