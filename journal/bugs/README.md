@@ -881,3 +881,25 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [KN45, KN46](KN45-KN46-stolen-credentials.md) | A stolen operator's certificate, and a stolen token's own tokens, could not be ended. |
 | [KN48](KN48-a-reader-saw-a-leases-secret.md) | A token that may only read saw the secret of a job's lease. |
 | [KN47](KN47-a-planted-plain-value.md) | A client with a codec believed a value that was never encoded. |
+| [FD1](FD1-idle-connections-stopped-replicas.md) | Idle connections stopped replicas. |
+| [KN26, TY3](KN26-TY3-lending-through-endless-waits.md) | A parent and its child wait for each other under a full limit (open). |
+| [KN32](KN32-many-partitions.md) | Many partitions passed a node's memory. |
+| [KO15](KO15-large-values-that-were-read.md) | Large values that were read stayed in memory. |
+| [KO16](KO16-a-panic-waited-for-the-log.md) | A panicking node hung if its log was full. |
+| [KO22, ST 1](KO22-waits-kept-out-writes.md) | A client's waits kept out its own writes. |
+| [KO26](KO26-kubernetes-evicted-a-node-that-still-voted.md) | Kubernetes could evict a node that still voted. |
+| [KO27](KO27-a-mended-worker-was-turned-away.md) | One mended worker among a hundred freed blocked runs slowly. |
+| [KO32](KO32-a-small-namespace-waited-behind-a-hog.md) | A small namespace waited behind a hog's entries in flight. |
+| [KO40](KO40-limits-of-containers.md) | A container's limits were overlooked. |
+| [RW3](RW3-readyz-counted-from-the-first-probe.md) | `/readyz` counted its 30 seconds from the first probe. |
+| [SE1](SE1-a-second-consumer-killed-a-short-command.md) | A second consumer killed a short command. |
+| [SE3](SE3-a-child-in-its-own-session-outlived-consume.md) | A child in its own session outlived `consume`. |
+| [SH2](SH2-a-half-kept-the-others-room.md) | A half of a split kept the other's sleeping runs, and was not split again. |
+| [TC4](TC4-a-burst-jammed-its-connection.md) | A burst of large puts jammed its gRPC connection. |
+| [TC5](TC5-a-scan-waited-for-its-own-memory.md) | A lone scan waited for its own memory. |
+| [TD4](TD4-a-backlog-made-a-limit-forget-its-popped-jobs.md) | After a recovery, a backlog made a limit forget its popped jobs. |
+| [TH4](TH4-deletes-filled-the-disk.md) | Deletes of small keys filled a nearly full disk, and stopped its replica. |
+| [TO1 to TO3](TO1-TO3-one-kind-of-work-kept-out-another.md) | On the fullest disks, one kind of work kept out another. |
+| [US28](US28-the-setup-ended-with-a-critical-alert.md) | The set-up ended with a critical alert. |
+| [WU1, WU2](WU1-WU2-watches-fell-behind-for-good.md) | Watches fell behind for good. |
+| [a-sound-node-was-said-to-be-replaced](a-sound-node-was-said-to-be-replaced.md) | A sound node was said to run twice. |

@@ -240,3 +240,5 @@ In about the order of the work.
 | [keys-of-keyed-starts](keys-of-keyed-starts.md) | The keys of a start that is sent again. |
 | [delay-causes-no-work](delay-causes-no-work.md) | A cluster that answers late is not sent more for it. |
 | [crowded-nodes](crowded-nodes.md) | A node with many leaders slows its beat and narrows their windows |
+| [giving-room-back](giving-room-back.md) | Giving room back. |
+| [watches-share-their-reading](watches-share-their-reading.md) | Watches share their reading. |

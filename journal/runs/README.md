@@ -54,3 +54,4 @@
 | [promises-before-format-14](promises-before-format-14.md) | The promises, before the fixes of format 14. |
 | [tests-of-format-14](tests-of-format-14.md) | Independent tests of format 14's first fixes. |
 | [behind-at-full-size](behind-at-full-size.md) | A cluster that is behind, at full size. |
+| [promises-under-overload](promises-under-overload.md) | The record against the promises, under overload. |
