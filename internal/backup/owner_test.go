@@ -98,6 +98,31 @@ func TestAnAdoptionEndsTheFormerClustersShipperAndOutranksItsMarks(t *testing.T)
 	replayed(t, store, time.Now()).requireChain(length)
 }
 
+func TestAnAdoptionEndsAShipperWhoseClusterIsGone(t *testing.T) {
+	t.Parallel()
+	old, store := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+	sh := old.ship(store)
+	sh.catchUp()
+	old.Stop(0)
+	replayed(t, store, time.Time{}).adopt(store)
+	sh.requireEnd(catalog.ErrStranger)
+}
+
+func (sh shipping) requireEnd(want error) {
+	sh.Helper()
+	sh.Await("the shipper's end", func() bool {
+		select {
+		case <-sh.ended:
+			return true
+		default:
+			return false
+		}
+	})
+	if err := sh.stop(); !errors.Is(err, want) {
+		sh.Fatalf("the shipper gives %v", err)
+	}
+}
+
 func TestTheMarksOfAClusterThatTookItsStoreBackOutrankADrillsBackup(t *testing.T) {
 	t.Parallel()
 	s := startInMemory(t, oneSmallNode)
