@@ -17,10 +17,10 @@ import (
 	"keelson.dev/keelson/internal/wire/trust"
 )
 
-// These bound a question, a call that moves a chunk, and one for which a node asks others.
+// These bound a question, a silence while a chunk is on its way, and a call for which a node asks others.
 const (
 	questionTime = 3 * time.Second
-	chunkTime    = 30 * time.Second
+	chunkSilence = 30 * time.Second
 	longCallTime = 90 * time.Second
 )
 
@@ -48,10 +48,15 @@ func isRetryable(err error) bool {
 // method is one of the Backups service, such as apiconnect.BackupsClient.Cut.
 type method[Request, Response any] func(apiconnect.BackupsClient, context.Context, Request) (Response, error)
 
-// call makes a *nodeError of any failure of the call itself.
+// call is for a small request and a small answer. The node is told how long it has.
 func call[Request, Response any](ctx context.Context, j Job, addr string, patience time.Duration, m method[Request, Response], request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	return send(ctx, j, addr, m, request)
+}
+
+// send makes a *nodeError of any failure of the call itself.
+func send[Request, Response any](ctx context.Context, j Job, addr string, m method[Request, Response], request Request) (Response, error) {
 	response, err := m(apiconnect.NewBackupsClient(sourceClient{j.Client, j.source}, trust.URL(addr)), ctx, request)
 	return response, explainCall(addr, err)
 }

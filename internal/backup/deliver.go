@@ -92,7 +92,7 @@ func (d delivery) send(ctx context.Context, file *api.CopyFile, addrs []string) 
 		chunk := &api.Chunk{Backup: d.copy.Backup, Partition: d.copy.Partition, Name: file.Name, Offset: offset, Data: data}
 		offset += int64(len(data))
 		return each(ctx, addrs, func(ctx context.Context, addr string) error {
-			if _, err := call(ctx, d.Job, addr, chunkTime, apiconnect.BackupsClient.WriteCopy, chunk); err != nil {
+			if _, err := transfer(ctx, d.Job, addr, chunkSilence, apiconnect.BackupsClient.WriteCopy, chunk); err != nil {
 				return err
 			}
 			d.sent.add(int64(len(data)), 0)

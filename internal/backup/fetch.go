@@ -47,7 +47,7 @@ func (f *fetch) find(ctx context.Context) error {
 	began := time.Now()
 	for len(f.hosts) > 0 {
 		addr := f.hosts[0]
-		listed, err := call(ctx, f.Job, addr, questionTime, apiconnect.BackupsClient.ListCopy, f.copy)
+		listed, err := transfer(ctx, f.Job, addr, questionTime, apiconnect.BackupsClient.ListCopy, f.copy)
 		// The last backup's source is worth waiting for, while it answers that it is making its copy.
 		wasSource := addr == f.manifest.Layout.Addr(f.sources[f.copy.Partition])
 		if !wasSource || driver.Refusal(err) == nil || time.Since(began) > findTime/3 {
@@ -107,7 +107,7 @@ func (f *fetch) readChunk(ctx context.Context, file *api.CopyFile, offset int64)
 		return nil, err
 	}
 	ask := &api.Chunk{Backup: f.copy.Backup, Partition: f.copy.Partition, Name: file.Name, Offset: offset}
-	chunk, err := call(ctx, f.Job, f.source, chunkTime, apiconnect.BackupsClient.ReadCopy, ask)
+	chunk, err := transfer(ctx, f.Job, f.source, chunkSilence, apiconnect.BackupsClient.ReadCopy, ask)
 	f.count(int64(len(chunk.GetData())))
 	return chunk.GetData(), err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -60,18 +59,7 @@ func (t *taking) listen() {
 func (h *hearing) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := h.next.RoundTrip(request)
 	if bytes := h.bytes[request.URL.Host]; err == nil && bytes != nil {
-		response.Body = countedBody{response.Body, bytes}
+		response.Body = countedBody{response.Body, func(n int) { bytes.Add(int64(n)) }}
 	}
 	return response, err
-}
-
-type countedBody struct {
-	io.ReadCloser
-	bytes *atomic.Int64
-}
-
-func (b countedBody) Read(into []byte) (int, error) {
-	n, err := b.ReadCloser.Read(into)
-	b.bytes.Add(int64(n))
-	return n, err
 }

@@ -47,7 +47,7 @@ func TestABackupLeavesANodeThatFreezesLateInATransfer(t *testing.T) {
 					heard: &hearing{bytes: map[string]*atomic.Int64{"source:1": new(atomic.Int64)}},
 				}}
 				err := f.transferUnlessFrozen(t.Context())
-				if waited := time.Since(nodes.at); waited < 0 || waited > chunkTime/2 {
+				if waited := time.Since(nodes.at); waited < 0 || waited > chunkSilence/2 {
 					t.Errorf("the transfer ended %v after the freeze: %v", waited, err)
 				}
 			})

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -49,7 +50,7 @@ func (m *muter) isOver() bool { return m.questions.Load() > 6 }
 
 func (m *muter) noteEnd(chunk *http.Request) error {
 	err := chunk.Context().Err()
-	if errors.Is(err, context.Canceled) {
+	if !errors.Is(context.Cause(chunk.Context()), backup.ErrSilent) {
 		m.left.Add(1)
 	} else {
 		m.waited.Add(1)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,7 +24,7 @@ import (
 const (
 	// packsAtOnce bounds the packs that are on their way to or from the store.
 	packsAtOnce = 4
-	// logPatience is how long a partition's nodes are asked for its next entries.
+	// logPatience is how long a partition's nodes are asked for its next entries, while no other's come either.
 	logPatience = 6 * time.Second
 	// suspectTime is how long a node that has not answered is asked last.
 	suspectTime = time.Minute
@@ -71,6 +72,8 @@ type shipment struct {
 	to      *marks.Mark
 	uploads *errgroup.Group
 	pace    *pace
+	// reads counts those that have succeeded. On a full link, they may have starved another.
+	reads atomic.Int64
 
 	packing sync.Mutex
 	pack    marks.Pack
@@ -216,10 +219,11 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 	}
 	var pause driver.Backoff
 	var gone, failure error
-	for began := time.Now(); len(addrs) > 0 && time.Since(began) < logPatience; {
+	for began, reads := time.Now(), sh.reads.Load(); len(addrs) > 0 && time.Since(began) < logPatience; {
 		for _, addr := range sh.sources.order(wanted.Partition, addrs) {
-			read, err := call(ctx, j, addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
+			read, err := transfer(ctx, j, addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
 			if err == nil && len(read.Entries) > 0 {
+				sh.reads.Add(1)
 				return read, nil
 			}
 			switch refusal := driver.Refusal(err); {
@@ -231,6 +235,9 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 				gone, addrs = err, slices.DeleteFunc(addrs, func(other string) bool { return other == addr })
 			}
 			failure = err
+		}
+		if now := sh.reads.Load(); now != reads {
+			began, reads = time.Now(), now
 		}
 		if err := pause.Wait(ctx); err != nil {
 			return nil, err

@@ -66,7 +66,7 @@ func Register(mux *access.Mux, n *Node) {
 		"Cut": admin, "KeepCopies": admin, "ListCopy": admin, "ReadCopy": admin,
 		"Record": admin, "Restore": admin, "StageCopy": admin, "WriteCopy": admin, "Mark": admin, "ReadLog": admin,
 		"KeepLogs": admin,
-	})(n.naming(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, options)))
+	})(n.naming(awaitingChunks(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, options))))
 }
 
 // refuseIdempotencyKey keeps a caller from counting on a key, which no method here remembers. A read is safe to repeat without one.

@@ -27,8 +27,8 @@ import (
 const (
 	// firstPatience is short, since a store that has never answered is most likely at another address.
 	firstPatience = 2 * time.Second
-	// objectTime ends the transfer of an object that only trickles. The nodes hold on to a backup's files meanwhile.
-	objectTime = 10 * time.Minute
+	// copyTime ends a copy for which the server only sends blanks.
+	copyTime = 10 * time.Minute
 	// coldCode is that of a read of an object that must first be thawed.
 	coldCode = "InvalidObjectState"
 )
@@ -47,8 +47,6 @@ func (b *Bucket) String() string { return strings.TrimSuffix("s3://"+b.name+"/"+
 
 // Create is part of objects.Store. The server checks the bytes against their sum.
 func (b *Bucket) Create(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTime)
-	defer cancel()
 	sum := md5.Sum(data)
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
@@ -60,8 +58,6 @@ func (b *Bucket) Create(ctx context.Context, name string, data []byte) error {
 
 // Read is part of objects.Store.
 func (b *Bucket) Read(ctx context.Context, name string, offset int64, into []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTime)
-	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(into))-1); err != nil {
 		return err
@@ -150,7 +146,7 @@ func (b *Bucket) Delete(ctx context.Context, name string) error {
 
 // Copy is part of objects.Copier.
 func (b *Bucket) Copy(ctx context.Context, from, to string) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTime)
+	ctx, cancel := context.WithTimeout(ctx, copyTime)
 	defer cancel()
 	return b.try(ctx, "copy", from, func() error {
 		_, err := b.client.CopyObject(ctx, b.name, b.prefix+from, b.name, b.prefix+to, nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})

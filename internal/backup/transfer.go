@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"syscall"
+	"time"
+
+	"keelson.dev/keelson/internal/backup/unsent"
+)
+
+var errSilent = errors.New("no byte has moved")
+
+// transfer is call for a request or an answer that may be large. It takes as long as the link needs, and fails only after a silence.
+func transfer[Request, Response any](ctx context.Context, j Job, addr string, silence time.Duration, m method[Request, Response], request Request) (Response, error) {
+	ctx, giveUp := context.WithCancelCause(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: limitUnsent}))
+	defer giveUp(nil)
+	alarm := time.AfterFunc(silence, func() { giveUp(errSilent) })
+	defer alarm.Stop()
+	client := *j.Client
+	client.Transport = moving{client.Transport, func(int) { alarm.Reset(silence) }}
+	j.Client = &client
+	response, err := send(ctx, j, addr, m, request)
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		err = &nodeError{addr, fmt.Errorf("%w for %v", errSilent, silence)}
+	}
+	return response, err
+}
+
+func limitUnsent(got httptrace.GotConnInfo) {
+	conn := got.Conn
+	for {
+		wrapper, ok := conn.(interface{ NetConn() net.Conn })
+		if !ok {
+			break
+		}
+		conn = wrapper.NetConn()
+	}
+	if system, ok := conn.(syscall.Conn); ok {
+		if socket, err := system.SyscallConn(); err == nil {
+			_ = unsent.Limit(socket) // If it is closed, the call fails.
+		}
+	}
+}
+
+// moving tells of the bytes of requests and answers as they pass.
+type moving struct {
+	next  http.RoundTripper
+	moved func(bytes int)
+}
+
+func (m moving) RoundTrip(request *http.Request) (*http.Response, error) {
+	counted := *request
+	if request.ContentLength > 0 {
+		counted.Body = countedBody{request.Body, m.moved}
+	}
+	response, err := m.next.RoundTrip(&counted)
+	if err == nil {
+		response.Body = countedBody{response.Body, m.moved}
+	}
+	return response, err
+}
+
+// countedBytes is the most for one read. That of a chunked answer returns only once its buffer is full.
+const countedBytes = 4 << 10
+
+type countedBody struct {
+	io.ReadCloser
+	count func(bytes int)
+}
+
+func (b countedBody) Read(into []byte) (int, error) {
+	n, err := b.ReadCloser.Read(into[:min(len(into), countedBytes)])
+	if n > 0 {
+		b.count(n)
+	}
+	return n, err
+}
