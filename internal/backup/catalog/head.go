@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"regexp"
@@ -37,6 +39,8 @@ type Head struct {
 	// Number is 0 in a store that has no head.
 	Number  int    `json:"number"`
 	Cluster string `json:"cluster"`
+	// Store is random, and the same in all of a store's heads. Two servers may each have a store of one address.
+	Store string `json:"store,omitempty"`
 	// Backups are the numbers that were in use, the highest first. Higher ones follow without a hole, since none of them is whole yet.
 	Backups []int `json:"backups,omitempty"`
 	// Pins were there, in the order of their marks.
@@ -232,7 +236,7 @@ func writeHead(ctx context.Context, store objects.Store, cluster string, isWante
 		if wanted, err := isWanted(c); err != nil || !wanted {
 			return c.head, err
 		}
-		next := Head{Version: version, Number: c.head.Number + 1, Cluster: cluster, Mark: c.head.Mark}
+		next := Head{Version: version, Number: c.head.Number + 1, Cluster: cluster, Store: cmp.Or(c.head.Store, rand.Text()), Mark: c.head.Mark}
 		for _, pin := range own {
 			next.Mark = max(next.Mark, pin.Mark)
 		}
