@@ -10,7 +10,8 @@ import (
 // A worker that gets a few answers at a time spends more on waking than on its steps. So leaders serve the warmest first, and work
 // gathers on few (partition/warm.go). That must stop before steps wait for each other here while other workers are idle. A worker
 // therefore asks for only a little more than it has lately finished, for no more than takes a small share of its processors, and for
-// nothing once the user's code has a backlog (backlog.go). It is then cold, and takes turns. journal/design/warm-workers.md has the numbers.
+// nothing once the user's code has a backlog (backlog.go) or keeps going wrong (setbacks.go). It is then cold, and takes turns.
+// journal/design/warm-workers.md has the numbers.
 
 const (
 	// warmthSince is the first format with Claim.warmth and Claim.appetite.
@@ -21,7 +22,7 @@ const (
 	leastRate      = 16
 	// A warm lease parks one more claim for each runsPerExtraClaim of its appetite, since each claim also gets a turn.
 	runsPerExtraClaim = 32
-	// After a backlog a worker is cold for firstChill. That doubles, up to longestChill, each time that warmth leads to another
+	// After a backlog or setbacks a worker is cold for firstChill. That doubles, up to longestChill, each time that warmth leads to more
 	// within longestChill. What warmth has brought is taken to be gone after afterglow.
 	firstChill, longestChill = 2 * time.Second, 64 * time.Second
 	afterglow                = time.Second
@@ -67,6 +68,7 @@ type appetite struct {
 	cpu   func() time.Duration
 	cores float64
 	code  [kindsOfCode]codeMeter
+	setbacks
 
 	// mu also guards the runRate of each lease.
 	mu   sync.Mutex
@@ -89,21 +91,21 @@ func (a *appetite) noteRuns(lease *runRate, runs int, now time.Duration) {
 	lease.add(runs, now)
 }
 
-// keepsUp tells what share of its runs the user's code keeps up with. That is none while a backlog, now or lately, keeps the worker cold.
+// keepsUp tells what share of its runs the user's code keeps up with. That is none while trouble, now or lately, keeps the worker cold.
 func (a *appetite) keepsUp(now time.Duration) float64 {
-	backlogAt, share := time.Duration(0), 1.0
+	troubleAt, share := time.Duration(a.sickAt.Load()), 1.0
 	for i := range a.code {
 		at, finishing := a.code[i].read(now)
-		backlogAt, share = max(backlogAt, at), min(share, finishing)
+		troubleAt, share = max(troubleAt, at), min(share, finishing)
 	}
-	if a.warmAt != 0 && backlogAt >= a.warmAt && backlogAt < a.warmAt+afterglow {
-		if backlogAt-a.coldUntil > longestChill {
+	if a.warmAt != 0 && troubleAt >= a.warmAt && troubleAt < a.warmAt+afterglow {
+		if troubleAt-a.coldUntil > longestChill {
 			a.chill = 0
 		}
 		a.chill = min(max(2*a.chill, firstChill), longestChill)
-		a.warmAt, a.coldUntil = 0, backlogAt+a.chill
+		a.warmAt, a.coldUntil = 0, troubleAt+a.chill
 	}
-	if now < a.coldUntil || backlogAt != 0 && now < backlogAt+afterglow {
+	if now < a.coldUntil || troubleAt != 0 && now < troubleAt+afterglow {
 		return 0
 	}
 	return share

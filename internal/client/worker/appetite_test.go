@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -125,6 +126,41 @@ func TestCallsThatTakeLongAtRandomLeaveAWorkerWarm(t *testing.T) {
 		d.took = nil
 		if d.dine(100, 10*time.Second); len(d.took) < 8000 {
 			t.Errorf("seed %d: it got %d runs in 10 s, and has room for 10,000", seed, len(d.took))
+		}
+	}
+}
+
+// Each sickness has a share of the steps fail, for as long as they come back to this worker. Other steps fail now and then, and once.
+func TestWarmthDrawsFewStepsThatGoWrong(t *testing.T) {
+	for seed := range uint64(30) {
+		d := newDiner(32, time.Millisecond, seed)
+		sickShare, hasOwnName, attempts := 0.0, seed%2 == 0, uint32(1+d.dice.IntN(5))
+		if !hasOwnName {
+			attempts += 2 // Only its retries can tell it from the others.
+		}
+		wrong := 0
+		d.ends = func() time.Duration {
+			if d.dice.Float64() < sickShare {
+				wrong++
+				for failures := range attempts {
+					d.noteSetback(map[bool]string{true: "rare", false: "charge"}[hasOwnName], failures, d.now)
+				}
+			} else if d.dice.IntN(50) == 0 {
+				d.noteSetback("charge", 0, d.now)
+				d.noteSuccess("charge", 1)
+			} else {
+				d.noteSuccess("charge", 0)
+			}
+			return d.now
+		}
+		const turns, length = 100, time.Minute
+		if _, last := d.dine(turns, 10*time.Second); last < 5*turns {
+			t.Errorf("seed %d: a healthy worker gets only %.0f runs a second", seed, last)
+		}
+		sickShare = math.Pow(100, -d.dice.Float64())
+		d.dine(turns, length)
+		if inTurn := sickShare * turns * length.Seconds(); float64(wrong) > 1.5*inTurn+20 {
+			t.Errorf("seed %d: %d steps went wrong, and about %.0f would have without warmth", seed, wrong, inTurn)
 		}
 	}
 }

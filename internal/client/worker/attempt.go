@@ -117,6 +117,7 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) steps.Acti
 
 // submit gives the machine an attempt's command, unless the code may run ahead of it.
 func (s *step) submit(cmd *api.Command, readBusyKey bool) steps.Action {
+	s.run.worker.appetite.noteStep(cmd.Step, s.failures)
 	s.run.crashPoint(s, beforeRecord)
 	if event := s.runAhead(cmd); event != nil {
 		return steps.Action{Kind: ranAhead, Event: event}

@@ -129,6 +129,7 @@ func (l *lease) release(r *run) {
 	if r.exit == nil || l.ctx.Err() != nil {
 		return
 	}
+	l.appetite.noteExit(r.Workflow, r.exit)
 	if failure := r.failure(); failure != nil {
 		l.Logger.Error("keelson: a run is blocked until other code can continue it", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
 		r.traceOutcome("halt", failure)
