@@ -9,8 +9,9 @@ import "go.etcd.io/raft/v3/raftpb"
 type arrivals struct {
 	// promptTerm is that of the newest, or 0 if that came late.
 	promptTerm uint64
-	// steady is the least that the steady clock can have shown at the monotonic time mono, which is that of the last arrival.
-	steady, mono int64
+	// time is the least that log time can have shown at the monotonic time mono, which is that of the last arrival.
+	// The steady clock would not do, since it stands while a leader is stalled.
+	time, mono int64
 	// wallOffset is as of the last look, and wokeAt is the monotonic time at which it was last seen to have leapt, or 0.
 	wallOffset, wokeAt int64
 }
@@ -29,13 +30,13 @@ func (r *Replica) noteArrival(e *raftpb.Entry) {
 	}
 	// An entry that has waited in a socket, as for a process that was paused, is behind what earlier ones lead one to expect.
 	if a.mono != 0 {
-		a.steady += now - a.mono - mostDrift(now-a.mono)*2 // The leader allows for drift too.
+		a.time += now - a.mono - mostDrift(now-a.mono)*2 // The leader allows for drift too.
 	}
 	r.watchForSleep()
-	if here.term == r.term && here.index > r.commit && at.steady >= a.steady-maxSkew {
+	if here.term == r.term && here.index > r.commit && at.time >= a.time-maxSkew {
 		a.promptTerm = here.term
 	}
-	a.steady, a.mono = max(a.steady, at.steady), now
+	a.time, a.mono = max(a.time, at.time), now
 }
 
 // watchForSleep notices that the monotonic clock may have stood still.

@@ -11,6 +11,18 @@ func TestANewLeaderKnowsWhetherItHasCountedAllOfTheTime(t *testing.T) {
 		counted bool
 	}{
 		"a failover": {func(g *group, leader uint32) { g.kill(leader) }, true},
+		"a freeze, and later a failover": {func(g *group, _ uint32) {
+			for _, id := range g.ids {
+				g.procs[id].Pause()
+			}
+			g.Run(3 * time.Second)
+			for _, id := range g.ids {
+				g.procs[id].Resume()
+			}
+			g.Run(5 * time.Second)
+			g.write(1)
+			g.kill(g.awaitLeader(g.ids...))
+		}, true},
 		"a sleep of the followers": {func(g *group, leader uint32) {
 			g.kill(leader)
 			for _, id := range g.ids {
