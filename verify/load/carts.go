@@ -224,7 +224,7 @@ func (a *actor) undelivered(ctx context.Context, op *record.Op) error {
 		if err != nil {
 			return err
 		}
-		if about := job.Undelivered; about.Signal == record.Added || about.Workflow == record.Cart {
+		if about := job.Undelivered; about.Signal == record.Added || about.Workflow == record.Cart && about.Kind != "compensation" {
 			op.Items = append(op.Items, record.Item{Name: about.Target, Value: string(job.Payload), Error: string(about.Reason)})
 		}
 	}
