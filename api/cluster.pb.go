@@ -122,8 +122,10 @@ type Layout struct {
 	VersionLead uint64 `protobuf:"varint,145,opt,name=version_lead,json=versionLead,proto3" json:"version_lead,omitempty"`
 	// The names of the operators whose certificates give no rights, oldest first, and at most 1,024. It is set from format 14 on. Only between nodes.
 	RevokedOperators []string `protobuf:"bytes,170,rep,name=revoked_operators,json=revokedOperators,proto3" json:"revoked_operators,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Hashes of the addresses of the file:// stores that have had a backup, oldest first, and at most 64. It is set from format 14 on.
+	FolderStores  []uint64 `protobuf:"fixed64,171,rep,packed,name=folder_stores,json=folderStores,proto3" json:"folder_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Layout) Reset() {
@@ -320,6 +322,13 @@ func (x *Layout) GetVersionLead() uint64 {
 func (x *Layout) GetRevokedOperators() []string {
 	if x != nil {
 		return x.RevokedOperators
+	}
+	return nil
+}
+
+func (x *Layout) GetFolderStores() []uint64 {
+	if x != nil {
+		return x.FolderStores
 	}
 	return nil
 }
@@ -2943,7 +2952,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xfc\x06\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xa2\a\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2975,7 +2984,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x12lowered_retentions\x18x \x03(\v2\x1d.keelson.v1.LoweredRetentionsR\x11loweredRetentions\x12\x1c\n" +
 	"\traised_ms\x18\x82\x01 \x01(\x03R\braisedMs\x12\"\n" +
 	"\fversion_lead\x18\x91\x01 \x01(\x04R\vversionLead\x12,\n" +
-	"\x11revoked_operators\x18\xaa\x01 \x03(\tR\x10revokedOperators\"@\n" +
+	"\x11revoked_operators\x18\xaa\x01 \x03(\tR\x10revokedOperators\x12$\n" +
+	"\rfolder_stores\x18\xab\x01 \x03(\x06R\ffolderStores\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +

@@ -66,7 +66,7 @@ type BackupsClient interface {
 	KeepCopies(context.Context, *api.KeepCopies) (*api.Empty, error)
 	ListCopy(context.Context, *api.Copy) (*api.Copy, error)
 	ReadCopy(context.Context, *api.Chunk) (*api.Chunk, error)
-	// Record notes a whole backup in the layout. It needs only the manifest's time.
+	// Record notes a whole backup in the layout. It needs only the manifest's time, and adds any folder_stores of its layout.
 	Record(context.Context, *api.Manifest) (*api.Empty, error)
 	// Mark is a cut for an archive, which says where each partition's log stood. See docs/archive.md.
 	Mark(context.Context, *api.MarkRequest) (*api.Mark, error)
@@ -287,7 +287,7 @@ type BackupsHandler interface {
 	KeepCopies(context.Context, *api.KeepCopies) (*api.Empty, error)
 	ListCopy(context.Context, *api.Copy) (*api.Copy, error)
 	ReadCopy(context.Context, *api.Chunk) (*api.Chunk, error)
-	// Record notes a whole backup in the layout. It needs only the manifest's time.
+	// Record notes a whole backup in the layout. It needs only the manifest's time, and adds any folder_stores of its layout.
 	Record(context.Context, *api.Manifest) (*api.Empty, error)
 	// Mark is a cut for an archive, which says where each partition's log stood. See docs/archive.md.
 	Mark(context.Context, *api.MarkRequest) (*api.Mark, error)
