@@ -90,6 +90,16 @@ func (l *Layout) Public() *Layout {
 	return l
 }
 
+// maxFolderStores bounds Layout.FolderStores.
+const maxFolderStores = 64
+
+// NoteFolderStores makes some the newest of the FolderStores.
+func (l *Layout) NoteFolderStores(stores []uint64) {
+	all := slices.DeleteFunc(slices.Clone(l.FolderStores), func(known uint64) bool { return slices.Contains(stores, known) })
+	all = append(all, stores...)
+	l.FolderStores = all[max(len(all)-maxFolderStores, 0):]
+}
+
 // ChangeHeader has a random number that is the same in all copies of an operator's change of the layout, so that only one applies.
 const ChangeHeader = "Keelson-Change"
 

@@ -19,15 +19,6 @@ func TestARestoredClusterAdoptsAFullArchive(t *testing.T) {
 	replayed(t, store, time.Time{}).adopt(store)
 }
 
-func TestNoStoreIsFoundedWhileItsVolumeIsAway(t *testing.T) {
-	s, dir := startInMemory(t, oneSmallNode), filepath.Join(t.TempDir(), "archive")
-	s.takeTo(objects.Folder(dir))
-	s.check(os.Rename(dir, dir+".away"))
-	if _, err := s.storeJob(objects.Folder(dir), nil).Take(t.Context(), unpaced); err == nil {
-		t.Error("the backup has gone to a new store beneath the mount point")
-	}
-}
-
 func TestMarksArePrunedWhileBasesFail(t *testing.T) {
 	s, folder := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
 	sh := s.ship(failing{folder, func(name string, create func() error) error {

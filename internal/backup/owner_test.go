@@ -157,6 +157,29 @@ func TestAShipperWaitsForAFolderThatIsAway(t *testing.T) {
 	replayed(t, store, time.Time{}).requireChain(length)
 }
 
+func TestNoStoreIsFoundedWhileItsVolumeIsAway(t *testing.T) {
+	t.Parallel()
+	s, dir := startInMemory(t, oneSmallNode), filepath.Join(t.TempDir(), "archive")
+	s.takeTo(objects.Folder(dir))
+	s.takeTo(objects.Folder(filepath.Join(t.TempDir(), "another")))
+	s.check(os.Rename(dir, dir+".away"))
+	for _, beneath := range []string{"no folder", "an empty mount point"} {
+		fresh := catalog.Witnessed(objects.Folder(dir))
+		if _, err := s.storeJob(fresh, nil).Take(t.Context(), unpaced); !errors.Is(err, catalog.ErrAway) {
+			t.Fatalf("with %s, a backup gives %v", beneath, err)
+		}
+		s.ship(fresh).requireEnd(catalog.ErrAway)
+		if left, _ := os.ReadDir(dir); len(left) > 0 {
+			t.Fatalf("with %s, the refused commands have left %v", beneath, left)
+		}
+		s.check(os.MkdirAll(dir, 0o700))
+	}
+	s.check(os.WriteFile(filepath.Join(dir, folderMarker), nil, 0o600))
+	if taken := s.takeTo(objects.Folder(dir)); taken.Number != 1 {
+		t.Errorf("a store that was begun anew has backup %d", taken.Number)
+	}
+}
+
 func TestAShipperThatIsCutOffInAMarkEndsAfterAnAdoption(t *testing.T) {
 	t.Parallel()
 	for name, heirShips := range map[string]bool{"its number is taken": true, "its number is free": false} {

@@ -113,7 +113,7 @@ func (j Job) takeOnce(ctx context.Context, bytesPerS float64) (_ Summary, err er
 	if err := t.to.finish(ctx); err != nil {
 		return Summary{}, err
 	}
-	if _, err := callAny(ctx, j, questionTime, apiconnect.BackupsClient.Record, &api.Manifest{TimeMs: t.manifest.TimeMs}); err != nil {
+	if _, err := callAny(ctx, j, questionTime, apiconnect.BackupsClient.Record, &api.Manifest{TimeMs: t.manifest.TimeMs, Layout: catalog.Remembered(j.Store)}); err != nil {
 		t.copied.warn(fmt.Errorf("the backup is whole, but the cluster has not noted its time: %w", err))
 	}
 	return Summary{t.manifest, t.number}, nil

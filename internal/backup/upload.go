@@ -42,7 +42,7 @@ func (s *toStore) prepare(ctx context.Context) (err error) {
 
 func (s *toStore) begin(ctx context.Context) (err error) {
 	if s.base == nil { // A shipper has done this at its start, and never makes its store anew.
-		if _, err := catalog.Claim(ctx, s.Store, s.source.id); err != nil {
+		if _, err := catalog.Claim(ctx, s.Store, s.manifest.Layout); err != nil {
 			return err
 		}
 	}

@@ -76,6 +76,7 @@ func salvage(recovered, logged *api.Layout) *api.Layout {
 	next.Settings, next.Tokens, next.Changes = logged.Settings, proto.CloneOf(logged).Tokens, logged.Changes
 	placement.SuspendTokens(next)
 	next.LoweredRetentions, next.RevokedOperators = logged.LoweredRetentions, logged.RevokedOperators
+	next.NoteFolderStores(logged.FolderStores)
 	if logged.Revoked > recovered.Revoked {
 		next.Revoked = recovered.Version + 1
 	}

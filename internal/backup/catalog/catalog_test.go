@@ -146,7 +146,7 @@ func takeAs(store objects.Store, layout *api.Layout, earlier int, names ...strin
 	if err != nil {
 		return nil, err
 	}
-	if _, err := Claim(ctx, store, layout.ClusterId); err != nil {
+	if _, err := Claim(ctx, store, layout); err != nil {
 		return nil, err
 	}
 	d, err := Begin(ctx, store, Plan{Number: number, Manifest: &api.Manifest{Format: 12, Backup: id, Layout: layout, Copies: []*api.Copy{c}}, Earlier: earlier}, ignore)

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/backup/objects"
@@ -26,8 +28,10 @@ var (
 
 	// ErrStranger is about a cluster that a store is not for.
 	ErrStranger = errors.New(`give each cluster a prefix of its own, or pass the store to one that was restored with "keelson backup adopt"`)
-	errNoOwner  = errors.New(`has a damaged head, so it is unknown whose it is: run "keelson backup adopt" against its cluster`)
-	errRacing   = errors.New("other commands keep changing the store: try again")
+	// ErrAway is about a folder that has had backups, and now shows nothing.
+	ErrAway    = errors.New("has had backups of this cluster, and is gone: mount its volume, or to begin anew there, make an empty file " + objects.MarkerFile + " in that folder")
+	errNoOwner = errors.New(`has a damaged head, so it is unknown whose it is: run "keelson backup adopt" against its cluster`)
+	errRacing  = errors.New("other commands keep changing the store: try again")
 )
 
 // Head says whose store it is, and which names to ask for. So nothing depends on what a list lacks.
@@ -186,14 +190,30 @@ func (c contents) checkOwner(ctx context.Context, store objects.Store, cluster s
 }
 
 // Claim comes once, as a command begins to write. It makes a store that is nobody's the cluster's, and refuses one that is another's.
-func Claim(ctx context.Context, store objects.Store, cluster string) (Head, error) {
-	return writeHead(ctx, store, cluster, func(c contents) (bool, error) {
-		if err := c.checkOwner(ctx, store, cluster); err != nil {
+// Only the cluster can tell a new folder from what a volume leaves when it is away.
+func Claim(ctx context.Context, store objects.Store, layout *api.Layout) (Head, error) {
+	return writeHead(ctx, store, layout.ClusterId, func(c contents) (bool, error) {
+		if err := c.checkOwner(ctx, store, layout.ClusterId); err != nil {
 			return false, err
+		}
+		if c.isNothing() && slices.Contains(layout.FolderStores, hashOf(store)) {
+			if isMade, err := objects.Exists(ctx, store, objects.MarkerFile); !isMade {
+				return false, cmp.Or(err, fmt.Errorf("%s %w", store, ErrAway))
+			}
 		}
 		return c.head.Cluster == "", objects.Found(ctx, store)
 	})
 }
+
+// Remembered is what a cluster's layout is to have of a store with a whole backup, which may be nil.
+func Remembered(store objects.Store) *api.Layout {
+	if store == nil || !objects.IsFolder(store) {
+		return nil
+	}
+	return &api.Layout{FolderStores: []uint64{hashOf(store)}}
+}
+
+func hashOf(store objects.Store) uint64 { return xxhash.Sum64String(store.String()) }
 
 // Adopt passes a store to a cluster, and gives its former owner. One that was never restored gets only a store that has backups of it,
 // or none at all. Otherwise an empty cluster that was founded by mistake could push out the backups of the real one.
