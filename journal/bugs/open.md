@@ -10,6 +10,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
+- KN32: A node of 512 MiB with 256 partitions [once took 578](KN32-many-partitions.md) under long, heavy writes
 - RW3, SE1, SE3 and US28 answer wrongly, as the known issues say. TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
 - TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
 - TT2: [A wave of large runs trickles to a distant worker](TT2-a-wave-trickles-to-a-distant-worker.md)
