@@ -15,6 +15,9 @@ import (
 // LossError says what a restore would give up. With Job.AcceptLoss it is only a warning.
 type LossError struct{ error }
 
+// ErrGivenBack is about a store that has returned to a cluster, and whose newest instant is still the other's.
+var ErrGivenBack = errors.New(`name an instant with --at or --backup: "keelson archive status" and "keelson backup ls" show whose each is`)
+
 // instant is what a restore takes from a store: a mark, or else the backup with a number.
 type instant struct {
 	survey *marks.Survey
@@ -23,9 +26,10 @@ type instant struct {
 }
 
 // giveUp lets a restore go on only if the operator has accepted the loss.
-func (j Job) giveUp(format string, args ...any) error {
-	loss := fmt.Errorf(format, args...)
-	if !j.AcceptLoss {
+func (j Job) giveUp(loss error) error {
+	if loss == nil {
+		return nil
+	} else if !j.AcceptLoss {
 		return LossError{loss}
 	}
 	j.meter("", 0).warn(loss)
@@ -45,7 +49,8 @@ func (j Job) findInstant(ctx context.Context) (instant, error) {
 		return instant{}, err
 	}
 	target, noMark := survey.Find(ctx, j.At, j.Number)
-	if noMark != nil && (j.Number != 0 || !errors.Is(noMark, marks.ErrNoInstant)) {
+	isDamaged := errors.Is(noMark, archive.ErrDamaged)
+	if noMark != nil && (j.Number != 0 || !isDamaged && !errors.Is(noMark, marks.ErrNoInstant)) {
 		return instant{}, blameReplay(noMark)
 	}
 	backup, err := j.newestBackup(ctx)
@@ -53,6 +58,12 @@ func (j Job) findInstant(ctx context.Context) (instant, error) {
 		return instant{}, blameReplay(err)
 	} else if err != nil {
 		return instant{}, err
+	}
+	if isDamaged { // That matters, unless the backup is known to be newer than the marks.
+		if last, err := survey.Search(ctx, j.At); err != nil || backup == nil || backup.Manifest.TimeMs <= last.Manifest.TimeMs {
+			return instant{}, blameReplay(noMark)
+		}
+		target = marks.Target{}
 	}
 	found := instant{survey: survey, target: target}
 	if noMark == nil && backup != nil {
@@ -86,35 +97,55 @@ func (j Job) outdates(ctx context.Context, backup *catalog.Backup, found instant
 }
 
 // checkLoss compares what is wanted with what would be restored, which rests on the backup with a number.
-func (j Job) checkLoss(ctx context.Context, found instant, manifest *api.Manifest, backup int) (err error) {
+func (j Job) checkLoss(ctx context.Context, found instant, manifest *api.Manifest, backup int) error {
+	restored, head := time.UnixMilli(manifest.TimeMs), found.survey.Head
+	loss, err := j.findLoss(ctx, found, manifest, backup)
+	if err != nil || loss == nil && !j.At.IsZero() {
+		return err
+	}
+	// The operator has not named this instant, so it must not be that of a cluster from which the store was taken back.
+	if cluster := manifest.Layout.ClusterId; cluster != head.Cluster && j.Number == 0 {
+		for b, err := range catalog.Backups(ctx, j.Store) {
+			if err != nil && !errors.Is(err, archive.ErrDamaged) {
+				return err
+			} else if err == nil && b.Number < backup && b.Manifest.Layout.ClusterId == head.Cluster {
+				return fmt.Errorf("%s has been given back to cluster %s, and this would restore %s of cluster %s: %w",
+					j.Store, head.Cluster, marks.Stamp(restored), cluster, ErrGivenBack)
+			}
+		}
+	}
+	return j.giveUp(loss)
+}
+
+func (j Job) findLoss(ctx context.Context, found instant, manifest *api.Manifest, backup int) (loss, err error) {
 	restored, head := time.UnixMilli(manifest.TimeMs), found.survey.Head
 	if later := found.target.Later; later != nil && later.Time().After(restored) {
 		counts := head.Cluster == "" || later.Cluster() == manifest.Layout.ClusterId
 		if !counts {
 			if counts, err = head.HasOwnedSince(ctx, j.Store, later.Cluster(), backup); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		if counts {
-			return j.giveUp("the archive has a gap, and no whole base after it: it would restore %s, and give up the %v until its mark of %s",
-				marks.Stamp(restored), later.Time().Sub(restored), marks.Stamp(later.Time()))
+			return fmt.Errorf("the archive has a gap, and no whole base after it: it would restore %s, and give up the %v until its mark of %s",
+				marks.Stamp(restored), later.Time().Sub(restored), marks.Stamp(later.Time())), nil
 		}
 	}
 	if !j.At.After(restored) {
-		return nil
+		return nil, nil
 	}
 	mark, early := found.target.Mark, j.At.Sub(restored)
 	isGap := early > marks.LongPause(mark)
 	if !isGap && mark != nil {
 		if isGap, err = found.survey.IsGapAfter(ctx, mark); err != nil {
-			return blameReplay(err)
+			return nil, blameReplay(err)
 		}
 	}
 	if isGap {
-		return j.giveUp("%s falls into a gap, or after the store's end: it would restore %s, and give up the %v between them",
-			marks.Stamp(j.At), marks.Stamp(restored), early)
+		return fmt.Errorf("%s falls into a gap, or after the store's end: it would restore %s, and give up the %v between them",
+			marks.Stamp(j.At), marks.Stamp(restored), early), nil
 	}
-	return nil
+	return nil, nil
 }
 
 // newestBackup gives the last up to At, or nil. Without At, it never takes an older one for a newest that is damaged.
@@ -140,8 +171,8 @@ func (j Job) checkBareBase(ctx context.Context) error {
 	}
 	for _, base := range survey.Bases {
 		if base.Backup == j.Number && base.Mark.Number < survey.Newest {
-			return j.giveUp("backup %d is a base of the archive, and without --at none of the %d marks after it is replayed: it would restore %s",
-				j.Number, survey.Newest-base.Mark.Number, marks.Stamp(base.Mark.Time()))
+			return j.giveUp(fmt.Errorf("backup %d is a base of the archive, and without --at none of the %d marks after it is replayed: it would restore %s",
+				j.Number, survey.Newest-base.Mark.Number, marks.Stamp(base.Mark.Time())))
 		}
 	}
 	return nil

@@ -161,7 +161,8 @@ func (g *globals) restoreCommand() *cobra.Command {
 Give --accept-loss to restore that, or an --at that "keelson archive status" lists`, err)
 			case errors.As(err, new(backup.ReplayError)):
 				return fmt.Errorf(`no cluster was founded: %w
-An earlier --at may do without it, or an earlier base: give both --backup and an --at that "keelson archive status" lists`, err)
+An earlier --at may do without it, or an earlier base: give both --backup and an --at that "keelson archive status" lists.
+A backup in "keelson backup ls" needs only --backup`, err)
 			case errors.Is(err, archive.ErrDamaged) && job.Store != nil:
 				return adviseOnDamage(job, fmt.Errorf("no cluster was founded: %w", err))
 			case errors.Is(err, archive.ErrDamaged):

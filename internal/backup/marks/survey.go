@@ -226,13 +226,13 @@ type Target struct {
 func (s *Survey) Find(ctx context.Context, at time.Time, backup int) (t Target, err error) {
 	if len(s.Bases) == 0 {
 		if len(s.Damage) == 0 && s.Newest > 0 {
-			if t.Later, err = s.search(ctx, at); err != nil && !errors.Is(err, ErrNoInstant) {
+			if t.Later, err = s.Search(ctx, at); err != nil && !errors.Is(err, ErrNoInstant) {
 				return t, err
 			}
 		}
 		return t, s.errNoInstant(at)
 	}
-	wanted, err := s.search(ctx, at)
+	wanted, err := s.Search(ctx, at)
 	if err != nil {
 		return t, err
 	}
@@ -264,8 +264,8 @@ func (s *Survey) Find(ctx context.Context, at time.Time, backup int) (t Target, 
 	}
 }
 
-// search reads few marks, and minds a damaged one only if that may be the answer.
-func (s *Survey) search(ctx context.Context, at time.Time) (found *Mark, err error) {
+// Search gives the last mark up to a time, whether or not it has a base. It minds a damaged one only if that may be the answer.
+func (s *Survey) Search(ctx context.Context, at time.Time) (found *Mark, err error) {
 	if at.IsZero() {
 		return s.Read(ctx, s.Newest)
 	}
