@@ -39,7 +39,7 @@ These are the arguments of the recorder's `run`, which grew between rounds. `kee
 | 303 | `303 --ext4 --disk 2G --cold --nodes 3 --partitions 32 --crowd 120000 --workers 2 --pace 15 --for 100s --at-once 2 --faults kill,kill,pause,stutter,term,isolate,halve,one-link,drop-replies,resets,kill-all,kill-worker,pause-worker,wipe,rewind,split,wave-cut,wave-cut` | 4 | 180732 | B18 and D2, both the harness: the crowd named routes with braces, and never eased while `cluster wait` waited for followers on full cores. Mended. |
 | 304 | `304 --ext4 --disk 2G --cold --nodes 3 --partitions 32 --crowd 120000 --workers 2 --pace 30 --for 100s --at-once 2 --faults kill,kill,pause,stutter,term,isolate,halve,one-link,drop-replies,resets,kill-all,kill-worker,pause-worker,wipe,rewind,split,wave-cut,wave-cut` | 22 | 158703 | **D215's rule**: a node of 512 MiB took 687. All else held. See the leads. |
 | 305 | `305 --ext4 --disk 2G --memory 1024 --cold --nodes 4 --partitions 128 --crowd 100000 --pad 1500 --burst 2500 --wave 15s --rows mixed --workers 2 --pace 30 --for 80s --at-once 3 --faults kill,kill,pause,stutter,term,isolate,halve,one-link,drop-replies,resets,kill-all,kill-worker,pause-worker,wipe,rewind,split,wave-cut,wave-cut,move,move,split,reboot` | 29 | 91135 | Held. |
-| 306 | `306 --ext4 --disk 2G --cold --nodes 3 --partitions 3 --crowd 14000 --pad 60000 --burst 1500 --wave 15s --upgrade keelson13 --workers 2 --pace 30 --for 80s --at-once 2 --faults kill,kill,pause,stutter,term,isolate,halve,one-link,drop-replies,resets,kill-all,kill-worker,pause-worker,wipe,rewind,split,wave-cut,wave-cut` |  |  | Void. I had sized it beyond its disks, and ended it. The part that was recorded broke nothing but the demand for an audit. |
+| 306 | `306 --ext4 --disk 2G --cold --nodes 3 --partitions 3 --crowd 14000 --pad 60000 --burst 1500 --wave 15s --upgrade keelson13 --workers 2 --pace 30 --for 80s --at-once 2 --faults kill,kill,pause,stutter,term,isolate,halve,one-link,drop-replies,resets,kill-all,kill-worker,pause-worker,wipe,rewind,split,wave-cut,wave-cut` |  |  | Void. It was sized beyond its disks, and was ended. The part that was recorded broke nothing but the demand for an audit. |
 | 307 | `307 --ext4 --disk 2G --cold --nodes 3 --partitions 6 --crowd 250000 --pad 200 --burst 3000 --wave 20s --rows always --workers 2 --pace 30 --for 100s --at-once 2 --faults kill,kill,pause,stutter,term,isolate,halve,one-link,drop-replies,resets,kill-all,kill-worker,pause-worker,wipe,rewind,split,wave-cut,wave-cut,split,split,split` | 28 | 185336 | Held. |
 | 308 | `308 --ext4 --disk 2G --cold --nodes 3 --partitions 3 --crowd 7000 --pad 50000 --burst 1500 --wave 15s --upgrade keelson13 --workers 2 --pace 30 --for 70s --at-once 2 --faults kill,kill,pause,stutter,term,isolate,halve,one-link,drop-replies,resets,kill-all,kill-worker,pause-worker,wipe,rewind,split,wave-cut,wave-cut` | 20 | 50845 | D51, a false alarm: the checker took format 13 for 12. Mended. With a `raised` event added by hand at the start, as the conductor now writes it, the record holds. |
 | 309 | `309 --ext4 --disk 2G --cold --nodes 3 --partitions 48 --crowd 50000 --pad 8000 --burst 8000 --wave 15s --workers 2 --pace 30 --for 80s --at-once 2 --faults pause-worker,pause-client,pause,cut-user,term,pause-worker,pause-client,pause,cut-user,term,pause-worker,pause-client,pause,cut-user,term,pause-worker,pause-client,pause,cut-user,term,pause-worker,pause-client,pause,cut-user,term,pause-worker,pause-client,pause,cut-user,term,pause-worker,pause-client,pause,cut-user,term,pause-worker,pause-client,pause,cut-user,term,isolate` | 22 | 73277 | Held. |
