@@ -6,6 +6,7 @@ An independent test of SD18's fix computed in pieces of 0.1 s, with no I/O betwe
 
 **Fix.** The hook that sees each await queues the same catching up as a microtask, every half second of a turn. It reads no further clock.
 
-**Left.** Timers do not run in such a chain, so its attempt's own time-out aborts the signal only once the turn ends.
+Timers do not run in such a chain, so at first an attempt heard of its own time-out only once the turn ended. Now the code that has run in a long turn
+looks at its clock at each catching up. That only aborts its signal: to abandon it there would fail a late success that was recorded before.
 
-**Test.** "a call that awaits only promises hears of a cancel", and of a terminate.
+**Test.** "a call that awaits only promises hears of a cancel", of a terminate, and of its time-out.

@@ -1,11 +1,13 @@
-# TT2: a wave of large runs trickles to a distant worker
+# TT2: a wave of large runs trickled to a distant worker
 
-**Found by** an independent test of the work on backlogs. It is open, and came with [the ration of waves](../design/waves-of-large-runs.md).
+An independent test of the work on backlogs found it by reading [the ration](../design/waves-of-large-runs.md). 600 runs of 128 KiB took 47 s to reach a worker 300 ms away, and 6.4 s before claims had a ration.
 
-**It shows** on an idle cluster. 600 runs of 128 KiB took 47 s to reach one worker that was 300 ms away, where they had taken 6.4. At 150 ms it does not show.
+**Cause.** The ration was for each entry, and an idle leader makes one only when a claim comes.
 
-**Cause**, from reading. The ration is for each entry, and what an entry leaves is lost. A claim comes once in a round trip, and the ration decays between them.
+**Fix.** A wave earns its ration between claims too, as if entries had followed each other, and saves what two claims can take. Those runs
+then took 3.5 s. Claims that come in every entry save nothing.
 
-**No fix has been tried.** A wave should earn its ration by the time since its last claim. To count the time since the last entry would help only an idle leader. That needs a ration apart from that of deadlines.
+**Rejected.** Earning only the least rate of 500 a second would keep the promise, and still be slower than before. A bucket that timers could
+use without a claim would begin each wave with a burst.
 
-**Test.** `make open-checks` shows it. The same test found that Python's throttle let a busy partition shut out the others (TT1), which ended with that throttle.
+**Test.** `TestAWaveEarnsItsRationBetweenTheClaimsOfADistantWorker`.

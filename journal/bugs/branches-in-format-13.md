@@ -18,7 +18,7 @@ job: a refused ack names one job of a batch, so a loop would give up its next ba
 
 **Left.** A loop that catches `lease_lost` and goes on with the same batch makes calls for the batch's other jobs. The guide says so.
 
-## OD2 (fixed) and OD3 (open): a hung call beside an abandoned one holds up the other branches
+## OD2 and OD3: a hung call beside an abandoned one holds up the other branches
 
 In Go and Python, abandoned code keeps its branch's goroutine. So the run is handed back once the other branches have finished their steps, and
 none begins another. If one of those is in a call that hangs under the default time-out, that is never. The last release went on after five minutes.
@@ -27,7 +27,7 @@ none begins another. If one of those is in a call that hangs under the default t
 wait. Test: `TestARaceIsWonBesideAnAbandonedCall`.
 
 **OD3.** Any other step still waits, and so does the abandoned branch, since its replay would abandon the overdue call. The run is listed as stuck, and a
-`Timeout` on the hung call avoids it. TypeScript goes on.
+`Timeout` on the hung call avoids it. TypeScript goes on. [Format 14 fixed that](OD3-a-hung-call-held-up-other-branches.md).
 
 ## What held
 

@@ -11,11 +11,9 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - KN32: A node of 512 MiB with 256 partitions [once took 578](KN32-many-partitions.md) under long, heavy writes
-- RW3, SE1, SE3 and US28 answer wrongly, as the known issues say. TE3\*, SD17, WU1, WU2, WU6 and TC3 to TC6 are there too
+- RW3, SE1, SE3 and US28 answer wrongly, as the known issues say. TE3\*, SD17, WU1, WU2, TC4 and TC5 are there too
 - TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
-- TT2: [A wave of large runs trickles to a distant worker](TT2-a-wave-trickles-to-a-distant-worker.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
-- OD3: In Go and Python, a call that hangs under the default time-out holds up the run's other branches for good, once one of those has had its code abandoned. It is new in format 13, as the price of KN9's fix
 
 ## With a test that is expected to fail
 
@@ -41,9 +39,9 @@ sentence of its line.
 - Clients whose round of turns on a key takes over a second [lose their places](../runs/hard-traffic.md#open-a-round-of-turns-that-outlasts-a-visit). Steps from other partitions then outlast their visits, as in `c0b31c01`
 - After a power cut of all nodes, a group can still [wait for a follower that has not applied a split or a move](a-power-cut-waits-for-the-slowest-follower.md#open-a-split-or-a-move-that-the-laggard-has-not-applied)
 
-[Why the last ones to get a test were not mended](last-without-a-test.md). Python's own tests have one more.
+[Why the last ones to get a test were not mended](last-without-a-test.md).
 
-- PT5\*: On Python 3.11, a worker can lose leases to threads that the user's code starts. On any version it can to a thousand calls that compute at one instant (`test_pings_go_on_while_many_threads_compute`)
+- PT5\*: A Python worker can lose leases to a thousand calls that compute at one instant, and on 3.11 to threads that are older than it
 
 ## What left this list with format 13
 

@@ -146,7 +146,7 @@ func TestAJobWakesFewOfTheCallersThatWait(t *testing.T) {
 		p := startProxy(t, nodes.Addrs()[0], func(cmd *api.Command) (lose bool) {
 			if isPop(cmd) {
 				pops.Add(1)
-				time.Sleep(20 * time.Millisecond)
+				time.Sleep(40 * time.Millisecond)
 			}
 			return false
 		})
