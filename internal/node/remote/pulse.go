@@ -152,6 +152,21 @@ func (w *Worker) watchSilence(ctx context.Context) {
 	}
 }
 
+// echoPings shows the process how old its news is. An abort may wait behind many large frames, and its calls must not go on meanwhile.
+func (w *Worker) echoPings(ctx context.Context) {
+	for pause := lookEvery; ; {
+		if last := w.last.Load(); last != nil {
+			w.link.Send(0, &api.ToWorker{Kind: &api.ToWorker_HeardUs{HeardUs: last.ClockUs}})
+			pause = quietTime
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // watchReach ends the link if this node is cut off. A driver that is in trouble dials, to try another node, but this one has no other.
 func (w *Worker) watchReach(ctx context.Context, redialed <-chan struct{}) {
 	for {

@@ -151,6 +151,10 @@ func (w *Worker) run(hello *api.RemoteHello) (err error) {
 		defer contain.Panic(w.link.HangUp)
 		w.handBackOutlived(life)
 	})
+	watching.Go(func() {
+		defer contain.Panic(w.link.HangUp)
+		w.echoPings(life)
+	})
 	config.Driver = w.driver
 	return worker.Run(w.stopping, config)
 }

@@ -229,6 +229,8 @@ class Attempt:
             for each in (self._tx and self._tx._failed, error):
                 if isinstance(each, BaseException) and _failures.needs_other_code(each):
                     raise each from None
+            if self._clearance.was_cut_short:
+                raise NotBegun from None
             is_cancel = isinstance(error, asyncio.CancelledError)
             outcome = self._failed(TimeoutError("the attempt has used up its time") if is_cancel and self._timed_out else error)
             # A program that ends may cancel all its tasks, as asyncio.run does.

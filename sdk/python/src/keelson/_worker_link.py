@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import threading
 from collections.abc import Callable
@@ -20,8 +21,9 @@ log = logging.getLogger("keelson")
 _PING_MS = 250
 # To leave a node costs the leases, so a worker waits as long as those last.
 _LEAST_SILENCE_TICKS = 6
-# Nothing else stops the calls of a worker that is cut off, and compensations wait only so long for those.
 _MOST_SILENCE_TICKS = 16
+# An abort may be among the frames that are still on their way, and compensations wait only so long for a call.
+_OLDEST_NEWS_SECONDS = 8
 # A loop that is behind but gets on is said to be blocked for only so long. The node then stops claiming, and hands nothing back.
 _BUSY_PINGS = 4
 # A run may be what has kept the pings back for so long, and that costs the lease.
@@ -39,7 +41,7 @@ class Clearance:
         self.token: str = attempt.token
         self._link, self._until = link, attempt.begin_by_us / 1e6
         self._taken = threading.Lock()
-        self.revoked = False
+        self.revoked = self.was_cut_short = False
         self.cancel = Cancel()
 
     def abort(self, *, timed_out: bool) -> None:
@@ -80,7 +82,9 @@ class WorkerLink:
         self._unbegun: set[int] = set()
         self._given_up: dict[int, int] = {}
         """Has the branches whose evictions or aborts wait for the loop, and for how many more pings each may keep that."""
-        link.to_worker = self._receive
+        self._heard_at = math.inf
+        """The node had read the ping of this time when it sent its last echo. Nodes of format 13 send none."""
+        link.to_worker, link.on_silence = self._receive, self._cut_calls_short
         link.bound_silence(_LEAST_SILENCE_TICKS, _MOST_SILENCE_TICKS)
 
     @property
@@ -118,6 +122,14 @@ class WorkerLink:
             if clearance.take():
                 self._write_late(tag)
 
+    def _cut_calls_short(self) -> None:
+        """Their runs may be with another worker by now. If not, the calls are made again, at no cost of an attempt."""
+        for tag, clearance in self._clearances.items():
+            if clearance.key and not clearance.cancel.done():
+                clearance.was_cut_short = True
+                self.service._to_user.post(partial(self._listener.hear, tag, "abort", False))
+                clearance.abort(timed_out=False)
+
     def _note_life(self) -> None:
         if (now := lease_clock()) - self._ticked_at > _FROZEN_SECONDS:
             self.holds.clear()
@@ -130,6 +142,8 @@ class WorkerLink:
             if not clearance.holds() and clearance.take():
                 self._write_late(tag)
         self._write_ping()
+        if lease_clock() - self._heard_at > _OLDEST_NEWS_SECONDS:
+            self._cut_calls_short()
         if self._given_up and (pings := self._given_up.get(tag := self._listener.running_now())):
             self._given_up[tag] = pings - 1 or _OVERSTAY_PINGS["evict"]
             if pings == 1:
@@ -139,6 +153,9 @@ class WorkerLink:
 
     def _receive(self, tag: int, message: Message) -> None:
         if not (kind := message.WhichOneof("kind")):
+            return
+        if kind == "heard_us":
+            self._heard_at = message.heard_us / 1e6
             return
         content, clearance = getattr(message, kind), self._clearances.get(tag)
         if kind in _OVERSTAY_PINGS:
