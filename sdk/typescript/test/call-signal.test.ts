@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { counters, workflow, type CallContext, type Client } from "keelson";
+import { Renewer, type Holder } from "../src/driver/renewer.js";
 import { eventually, serve } from "./fixture.js";
 
 /** Gives what a cancelable call returns, which begins by giving its own run an order. */
@@ -77,4 +78,19 @@ test("a request obeys the signal of a call's context, and of a copy of that", as
   });
   const codes = outcomes.map((outcome) => outcome.status === "rejected" && (outcome.reason as { code: string }).code);
   assert.deepEqual(codes, Array(4).fill("unavailable"));
+});
+
+test("a call is watched only once its code begins", async (t) => {
+  const keep = t.mock.method(Renewer.prototype, "keep");
+  const holders = () => keep.mock.calls.map((call) => (call.this as { holder: Holder }).holder);
+  const watches = () => holders().filter((holder) => holder.renewal().effect.case === "awaitStep").length;
+  const seen: number[] = [];
+  const price = () => (seen.push(watches()), void Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 20));
+  const quote = workflow("quote", (run) => run.call("price", price));
+  const client = await serve(t, [quote]);
+  await Promise.all(Array.from({ length: 30 }, (_, i) => quote.execute(client, `r${i}`, undefined)));
+  assert.deepEqual(
+    seen,
+    seen.map((_, i) => i + 1),
+  );
 });
