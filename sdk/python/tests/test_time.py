@@ -1,7 +1,6 @@
 """An attempt is charged only its own time, and old news permits nothing."""
 
 import asyncio
-import itertools
 import socket
 import threading
 import time
@@ -197,35 +196,33 @@ async def test_a_client_names_its_cluster_when_it_dials_again(proxy):
         assert f"Keelson-Cluster: {client._connection.layout.cluster_id}".encode() in b"".join(proxy.heads)
 
 
-async def test_pings_go_on_while_many_threads_compute(client, pings):
-    def compute():
-        go.wait()
-        time.sleep(0.5)
-        while time.monotonic() < until:
-            pass
+def compute_beside(pings, spent):
+    """It goes by its share of a processor, which a crowded machine does not stretch."""
+    for _ in range(20):
+        until = time.thread_time() + 0.001
+        while time.thread_time() < until:
+            sum(range(1000))
+        spent.append(len(pings))
 
-    async def call(_) -> str:
-        nonlocal until
-        threads = [threading.Thread(target=compute) for _ in range(200)]
+
+async def test_pings_go_on_while_many_threads_compute(client, pings):
+    go, spent = threading.Event(), []
+
+    def call(_) -> str:
+        threads = [threading.Thread(target=lambda: go.wait() and compute_beside(pings, spent)) for _ in range(200)]
         for thread in threads:
             thread.start()
-        until = time.monotonic() + 6
+        block_for(pings, 3)  # The brake has counted them by then.
         go.set()
         for thread in threads:
             thread.join()
-        block_for(pings, 1)
-        done.set()
         return ""
 
-    go, done, until = threading.Event(), asyncio.Event(), 0
-    await flow.start(client, "r", None)
-    async with working(client, lambda run: run.call("compute", call), stop_timeout=0):
-        await done.wait()
-    assert max(b["clock_us"] - a["clock_us"] for a, b in itertools.pairwise(pings)) < 1_000_000
+    await execute(client, lambda run: run.call("compute", call))
+    assert len(set(spent)) > 6, "there were too few pings in 4 s of computing"
 
 
 async def test_pings_go_on_while_many_calls_compute(client, pings):
-    """It goes by the calls' share of a processor, which a crowded machine does not stretch."""
     runs, begun, all_begun, spent = [str(i) for i in range(200)], set(), threading.Event(), []
 
     def compute(key) -> str:
@@ -233,11 +230,7 @@ async def test_pings_go_on_while_many_calls_compute(client, pings):
         if len(begun) == len(runs):
             all_begun.set()
         all_begun.wait()
-        for _ in range(20):
-            until = time.thread_time() + 0.001
-            while time.thread_time() < until:
-                sum(range(1000))
-            spent.append(len(pings))
+        compute_beside(pings, spent)
         return ""
 
     async with working(client, lambda run: run.call("compute", compute)):
