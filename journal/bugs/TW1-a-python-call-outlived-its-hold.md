@@ -1,16 +1,22 @@
-# TW1: a Python call went on while no abort could reach it
+# TW1: a Python call on a busy link charged after its refund
 
-An independent test gave a worker on a narrow link 40 MB of runs. The abort of a replaced run's call waited behind those, and the call charged after
-its successor's refund. Another test cut a worker off: since it now stays on a silent node until another answers, its call ran for 8 s where it had run for 3.
-A successor could repeat that call and refund meanwhile. The key made that harmless, and Go has the same 8 s, but it was worse than the last release.
+An independent test gave a worker on a narrow link 40 MB of runs. The abort of a replaced run's call waited behind those, for 28 s.
 
-**Cause.** Only the node's abort or the link's end stopped a call, and any byte counted as news, however old.
+**Cause.** Only the node's abort or 8 s of silence stopped a call, and any byte counted as news, however old.
 
-**Fix.** The worker itself stops its calls, and keeps its link: after 3 s of silence, and while the node's last echo of a ping is 8 s old. The echo waits in
-the same line as an abort. A failure after that is reported as late, and costs no attempt.
+**Fix.** The node echoes a ping each second, in the same line as its aborts. While the last echo is 8 s old, the worker stops its calls and keeps its link.
+A failure after that is reported as late, and costs no attempt. A lane for aborts would not have passed what is in the socket already.
 
-**Rejected.** A lane for aborts would not pass what is in the socket already. One limit of 3 s would stop calls behind every long history on a slow link.
+**Left.** The node goes on claiming for such a link, and blocks the runs that have waited 30 s for it as if their code hung.
 
-**Cost.** A stall of all nodes for over 3 s makes Python's calls begin again, as in the last release. Their leases are kept. An echo is one frame a second.
+**Tests.** `test_a_call_is_stopped_while_its_news_is_old_and_that_costs_no_attempt` and `TestTheNodeEchoesItsLatestPing`.
 
-**Tests.** `test_a_call_is_stopped_while_no_abort_could_reach_it_and_that_costs_no_attempt` and `TestTheNodeEchoesItsLatestPing`.
+## A call that is cut off goes on for 8 s
+
+Since [FZ1](FZ1-a-freeze-of-all-nodes-cuts-calls-short.md), a worker that reaches no node stops its calls after 8 s, where it took 3. Another test showed that a
+successor can repeat such a call, succeed and refund in that time. No promise breaks: the context ends within ten seconds, and the old attempt has the key that
+the service has seen. If the successor's attempt fails, compensations wait 20 s. Go and TypeScript have always had these 8 s.
+
+Stopping the calls after 3 s and keeping the link was built, and taken back. A worker cannot tell a cut link from a frozen cluster, so that failed
+`TestAFreezeOfAllNodesCutsNoCallShort`. Only home could give both, by having compensations wait after a success too. That would hold them up for 20 s after each
+crash or hand-back in a call, and was not built.

@@ -124,32 +124,20 @@ async def test_a_worker_leaves_a_silent_node_early_only_for_one_that_answers():
     assert [await ticks_to_leave(at) for at in (0, 10, None)] == [6, 12, 16]
 
 
-@pytest.mark.parametrize("trouble", ["silence", "old news"])
-async def test_a_call_is_stopped_while_no_abort_could_reach_it_and_that_costs_no_attempt(client, monkeypatch, trouble):
-    attempts, links = [], []
+async def test_a_call_is_stopped_while_its_news_is_old_and_that_costs_no_attempt(client, monkeypatch):
+    attempts = []
 
-    async def charge(_) -> str:
-        attempts.append(link := links[-1])
+    async def charge(key) -> str:
+        attempts.append(key)
         if len(attempts) > 1:
             return "again"
-        if trouble == "silence":  # Only the worker's ticks see it.
-            link._loop.call_soon_threadsafe(fall_silent, link)
-        else:
-            monkeypatch.setattr(_worker_link, "_OLDEST_NEWS_SECONDS", -1)
+        monkeypatch.setattr(_worker_link, "_OLDEST_NEWS_SECONDS", -1)
         try:
             await asyncio.sleep(60)
         finally:
-            monkeypatch.setattr(_worker_link, "_OLDEST_NEWS_SECONDS", 60)
+            monkeypatch.undo()
         return "went on"
 
-    def fall_silent(link):
-        link.await_another = asyncio.Event().wait
-        for _ in range(link.silence_ticks + 1):
-            link._timer.cancel()
-            link._tick()
-
-    bound = Link.bound_silence
-    monkeypatch.setattr(Link, "bound_silence", lambda link, *ticks: (links.append(link), bound(link, *ticks)))
     assert await execute(client, lambda run: run.call("charge", charge, max_attempts=1)) == "again"
 
 

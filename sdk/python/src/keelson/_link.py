@@ -75,8 +75,6 @@ class Link(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[None] = self._loop.create_future()
         self.to_worker: Callable[[int, Message], None] | None = None
-        self.on_silence: Callable[[], None] = lambda: None
-        """Is called at each tick for which it is kept only since no other node answers."""
         self.await_another: Callable[[], Coroutine[None, None, None]] | None = None
         """Returns once a new link to any node has been greeted."""
         self._scout: asyncio.Task[None] | None = None
@@ -191,8 +189,6 @@ class Link(asyncio.Protocol):
             self.silence_ticks = self._least_silence
         allowed = min(self.silence_ticks * (3 if self._received else 1), self._most_silence)
         if self._is_costly_to_leave and not self._has_somewhere_to_go(allowed):
-            if self._silent_ticks > allowed:
-                self.on_silence()
             allowed = self._most_silence
         too_long = self._silent_ticks > allowed or self._loop.time() - self._heard_at > self._most_silent_seconds
         self.fell_silent = too_long or any(due < self._ticks for _, _, due, _ in self._pending.values())

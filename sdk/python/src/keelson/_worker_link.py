@@ -21,8 +21,9 @@ log = logging.getLogger("keelson")
 _PING_MS = 250
 # To leave a node costs the leases, so a worker waits as long as those last.
 _LEAST_SILENCE_TICKS = 6
+# Nothing else stops the calls of a worker that is cut off, and compensations wait only so long for those.
 _MOST_SILENCE_TICKS = 16
-# An abort may be among the frames that are still on their way, and compensations wait only so long for a call.
+# So it is if frames keep coming, but an abort may be far behind them.
 _OLDEST_NEWS_SECONDS = 8
 # A loop that is behind but gets on is said to be blocked for only so long. The node then stops claiming, and hands nothing back.
 _BUSY_PINGS = 4
@@ -84,7 +85,7 @@ class WorkerLink:
         """Has the branches whose evictions or aborts wait for the loop, and for how many more pings each may keep that."""
         self._heard_at = math.inf
         """The node had read the ping of this time when it sent its last echo. Nodes of format 13 send none."""
-        link.to_worker, link.on_silence = self._receive, self._cut_calls_short
+        link.to_worker = self._receive
         link.bound_silence(_LEAST_SILENCE_TICKS, _MOST_SILENCE_TICKS)
 
     @property
