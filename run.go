@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -25,6 +26,8 @@ import (
 // functions run then, and a step in one does nothing, nor does it during a panic. So undo with
 // [Run.Compensate] instead.
 type Run struct {
+	// lastTx is that of the commit in progress. An attempt takes it, and leaves its own unless it has been abandoned.
+	lastTx atomic.Pointer[Tx]
 	branch *worker.Branch
 	worker *Worker
 	undo   []func(*Run) error
@@ -177,8 +180,8 @@ func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
 	if join.Failure != nil { // No branch has run.
 		return decodeFailure(join.Failure)
 	}
-	for _, arm := range arms {
-		run.undo = append(run.undo, arm.undo...)
+	for i := range arms {
+		run.undo = append(run.undo, arms[i].undo...)
 	}
 	var failures, continuations []error
 	for _, err := range errs {

@@ -125,6 +125,15 @@ func (s *step) submit(cmd *api.Command, readBusyKey bool) steps.Action {
 	return s.machine.Attempted(steps.Attempt{Command: cmd, ReadBusyKey: readBusyKey, Bulky: steps.IsBulky(cmd)})
 }
 
+// runCode runs the code of the attempt that has ctx. A closure would be allocated each time, since code may run apart.
+func runCode(ctx context.Context) Attempt {
+	s := ctx.Value(clockKey{}).(*attemptClock).owner.step
+	if s.kind == api.StepKind_STEP_KIND_CALL {
+		return s.callCode(ctx, s.key)
+	}
+	return s.commitCode(ctx, s.slot.Load())
+}
+
 // try runs the step's code once.
 func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run

@@ -17,6 +17,7 @@ const openedCallsSince = 10
 // Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
 func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) Outcome {
 	s := newStep(api.StepKind_STEP_KIND_CALL, name)
+	s.callCode = code
 	return b.doStep(s, func() *api.Event {
 		s.key = s.idempotencyKey()
 		if b.run.historyFull.Load() && !s.MayHaveCalled() && !b.compensating {
@@ -25,12 +26,12 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 					"keep large values in keys, or continue as new",
 				name, b.RunID(), api.MaxHistorySteps, api.MaxHistoryBytes).AsFailure()))
 		}
-		return s.attemptUntilRecorded(func(*api.Error) steps.Action { return s.submit(s.tryCall(policy, code), false) })
+		return s.attemptUntilRecorded(func(*api.Error) steps.Action { return s.submit(s.tryCall(policy), false) })
 	})
 }
 
 // tryCall makes one attempt at a call, if it may begin, and gives the command that is to follow.
-func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string) Attempt) *api.Command {
+func (s *step) tryCall(policy Policy) *api.Command {
 	if result, ok := s.run.worker.late.take(s.key); ok {
 		s.called = true
 		return s.commandFor(policy, Attempt{Result: result})
@@ -51,7 +52,7 @@ func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string)
 	defer s.run.worker.calls.give(s.name)
 	defer s.endCall()
 	defer s.keepJobs()()
-	attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, s.key) })
+	attempt := s.try(policy, runCode)
 	return s.commandFor(policy, attempt)
 }
 

@@ -26,6 +26,7 @@ func (b *Branch) Commit(
 	name string, policy Policy, code func(ctx context.Context, slot uint32) Attempt, lost func(context.Context, *api.Error),
 ) Outcome {
 	s := newStep(api.StepKind_STEP_KIND_COMMIT, name)
+	s.commitCode = code
 	return b.doStep(s, func() *api.Event {
 		defer func() { // The run may stop before the command is sent.
 			s.turn.Pass()
@@ -44,7 +45,8 @@ func (b *Branch) Commit(
 			if s.machine.MayCheckVisit() && time.Since(s.checked) > visitTrust {
 				return s.machine.CheckVisit(slot)
 			}
-			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) })
+			s.slot.Store(slot)
+			attempt := s.try(policy, runCode)
 			return s.submitCommit(policy, &attempt)
 		})
 		s.leaveSeat(true)
