@@ -46,7 +46,7 @@ if a trial has settled nothing, so not every open row is among the open bugs. So
 | KN25 | Collapse when state outgrows memory | fixed | By [the shelf](../design/shelf.md) and [paced signals](../design/paced-signals.md): `TestSignalsDoNotCrowdOutTheStepsOfTheRunsThatTheyHaveWoken`. [Its check](KN25-a-long-compaction-stalled-a-leader.md) holds. |
 | KN26 | Limits deadlock sound runs | open | Two limits and late limits are fixed. A wait for a signal is left: `TestAParentThatWaitsForItsHeldChildsSignalMakesRoom`. |
 | KN27 | Two kills quarantine a sound replica | open | It reopens by itself, at the latest after five minutes. A quarantined directory, and four kills in one entry, still need an operator. |
-| KN28 | A large fan-out blocks | open | Children are fixed, and signals are left: `TestAStepOfABranchFailsInAFullHistory`. |
+| KN28 | A large fan-out blocks | open | Children are fixed. Signals were left, and fail their waits from format 14 on: `TestAStepOfABranchFailsInAFullHistory`. |
 | KN29 | A slow transaction never commits | open | Two fixes were taken back. Reserving the key held up writes of other keys: `TestATransactionEndsBesidePlainPuts`. |
 | KN30 | A crowd of swaps takes minutes | open | It concerns speed. 3,000 runs on one key, with syncs of 5 ms, ended in 98 s and each counted once. |
 | KN31 | Logs have no bound for a node | fixed | They have one: `TestANodesLogsShareABudgetThatShrinksAsItsDiskFills`. Placement heeds room, and so do schedules: `TestAScheduleStartsItsRunsOnlyOnceTheDiskHasRoom`. |
