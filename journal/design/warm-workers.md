@@ -93,6 +93,28 @@ With the benchmark's calls of 20 to 200 ms, at 2,000 bookings a second on 25 par
 | Only their age, with an appetite that follows claims | New pieces hid the old. In a simulation one waited for 7 s. |
 | The present rule, with late warm workers still going last | At 600 a second their runs fell on the workers that were cold for their backlog, and the p99 was 9.7 s. |
 
+## Work that goes wrong
+
+A worker whose calls fail at once is quicker than ever, and so [drew nearly all runs and their retries](../bugs/TV2-a-warm-worker-whose-calls-failed-drew-all-runs.md).
+That was the second sickness that warmth made worse, so we looked for a rule that does not depend on the sickness.
+
+**A worker is warm only while each kind of its work ends well and in its usual time.** Work that a worker takes either succeeds, is late, or goes wrong: an attempt fails or is put off, or a run fails or is blocked.
+The meters above see the second. For the third, each name has a score for first attempts, one for second ones and one for later ones. A setback adds 4, a success takes 1 off, and at 32 the worker is cold as after a backlog.
+So warmth draws about eight setbacks of a kind, and then those that are under way at each return, which is ever rarer. A cold worker takes turns, as all did before.
+
+| not taken | why not |
+|---|---|
+| Any failure chills a worker | Not built. In most of our workloads 1.5% to 3.5% of calls fail anywhere, so no worker would ever be warm. |
+| Count only successes as finished, in the appetite | Not built. Steps that succeed would hide a rare one that always fails here, and its retries would still come back. |
+| Warmth passes from worker to worker after some seconds | Not built. It would bound even a sickness that shows nothing, but a sick worker would still get all attempts of its seconds. |
+| Take warm workers back | With 16 to 60 workers a step would cost them 14% to 33% more, by the pairs above, and with four nothing. With 100 partitions and 60 workers, which filled the cores, the p99 was six times as long. |
+
+What is left:
+
+- Code that gives a wrong result as a success, or swallows its error, looks healthy. A warm worker spreads that to most runs, and not to its share.
+- Under one in five attempts of a kind may fail at random in a warm worker. Their retries mostly succeed, but a step with one attempt has none.
+- Where over one in five fail everywhere, as when most bookings are turned down, all workers are cold, and warmth gains nothing.
+
 ## The benchmark's reports
 
 Each worker reported every 10 ms, and woke for that. Now all together report as often as four would, and each at least every 200 ms. With 5 partitions and 60 workers that alone took a step from 162 to 148 µs.
