@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 )
@@ -349,6 +351,44 @@ func TestAStandInWithAFullTapeOfKeysHandsAFullMailboxBack(t *testing.T) {
 	}
 	want(t, "the next run's input", string(c.takeAt(id).Input), "for item 0")
 	c.wantUndelivered("")
+}
+
+// floodStandIn sends signals from an outbox, to which the limits on unread ones do not apply. Every third is for the fork's own id.
+func floodStandIn(t *testing.T, count, size int) (c *cluster, fork *held, item func(i int) *api.Signal) {
+	c, _, h := story(t)
+	id := in(site, "kid")
+	fork = c.forkChild(c.startAndTake(h, "0", id))
+	item = func(i int) *api.Signal {
+		s := withStart([]string{id, id, fork.id()}[i%3], fmt.Sprint(i))
+		s.Name, s.Payload = fmt.Sprint("item ", 9-i%10), make([]byte, size)
+		return s
+	}
+	each := min(100, mib/size)
+	for step := range count / each {
+		h.step(fmt.Sprint(step+1), sending(commit("send"), times(each, func(i int) proto.Message { return item(step*each + i) })...))
+	}
+	c.settle()
+	return c, fork, item
+}
+
+func TestAStandInEndsHoweverManySignalsAreUnread(t *testing.T) {
+	for _, s := range []struct{ count, size, kept int }{{4000, 10, api.MaxUnreadSignals}, {256, 64 << 10, 31}} {
+		t.Run(fmt.Sprint(s.count, " of ", s.size, " bytes"), func(t *testing.T) {
+			c, fork, item := floodStandIn(t, s.count, s.size)
+			c.measure(2*state.PhaseWork, func() { fork.finish(""); c.pass(0) })
+			want(t, "signals that are listed", len(c.undelivered()), s.count-s.kept)
+			inputs := map[string]string{}
+			for _, next := range c.worker(site, longLease).claim(3) {
+				inputs[next.id()] = string(next.Input)
+			}
+			want(t, "the next run's input", inputs[item(0).RunId], "for 0")
+			want(t, "that under the fork's id", inputs[fork.id()], "for 2")
+			for i := range 3 {
+				want(t, "a repeat of one that was kept", c.send(item(s.kept-1-i)), "duplicate")
+			}
+			want(t, "a repeat of one that was listed", c.send(item(s.kept)), "accepted")
+		})
+	}
 }
 
 func TestTheForkOfACanceledRunListsNoSignalAgain(t *testing.T) {

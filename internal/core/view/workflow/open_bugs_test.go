@@ -3,9 +3,11 @@
 package workflow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
 )
 
 func TestAParentThatWaitsForItsHeldChildsSignalMakesRoom(t *testing.T) {
@@ -35,4 +37,35 @@ func TestABranchsWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace(t *testing
 	c.signal(h.id(), "a", "")
 	h.yield(seen)
 	want(t, "events that were seen", w.take().Seen, 0)
+}
+
+func TestAStandInHandsBackAllSignalsFromOutboxes(t *testing.T) {
+	c, fork, _ := floodStandIn(t, 2*api.MaxUnreadSignals, 10)
+	fork.finish("")
+	c.pass(0)
+	want(t, "signals that are listed", len(c.undelivered()), 0)
+}
+
+// Twice as many would pass state.MaxItemWork.
+func TestTheEndOfAStandInCostsLittleBehindManyWithFullTapes(t *testing.T) {
+	c, _, h := story(t)
+	id := in(site, "kid")
+	fork := c.startAndTake(h, "0", id)
+	for i := range 5 {
+		if fork = c.forkChild(fork); i >= 3 { // The fourth hands its keys back to all before it.
+			c.fillTape(fork)
+		}
+	}
+	c.measure(3*state.PhaseWork, func() { fork.finish("") })
+}
+
+func (c *cluster) fillTape(h *held) {
+	const perGeneration = 1024
+	for i := range api.SignalKeysKept {
+		c.send(keyed(h.id(), fmt.Sprint(h.id(), i)))
+		if h.read(fmt.Sprint(i % perGeneration)); i%perGeneration == perGeneration-1 {
+			h.continueAsNew("")
+			*h = *c.takeAt(h.id())
+		}
+	}
 }

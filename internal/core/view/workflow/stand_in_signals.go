@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -50,21 +51,16 @@ func (r *run) copyKeys(of []returnedSignal) {
 // takeOthersSignals leaves a stand-in only the signals with a start that were sent to its own id.
 // Tapes can be long, so that of the mailbox's keys is read once, and written anew.
 func (r *run) takeOthersSignals() (taken, own []returnedSignal) {
-	m := r.SignalsWithStart
-	if r.StandsInFor == "" || m == nil {
+	if r.StandsInFor == "" {
 		return nil, nil
 	}
-	marks := r.marksOn(m.Keys)
-	for _, key := range keysIn(r.tx, r.tx.Key(signals).Uint(m.Number), int(m.Unread)) {
-		name, number := parseSignalKey(key)
-		s := r.loadSignal(m, name, number)
-		receipt := r.receiptIn(s)
-		signal := &api.Signal{RunId: cmp.Or(receipt.Start.Start.RunId, r.id), Name: name, Payload: s.Result, Key: s.Key}
-		returned := returnedSignal{signal, receipt, marks(name, s.Key), s.Trace}
-		if _, old := r.oldKey(m.Keys, r.hashKey(name, s.Key)); old != nil && returned.mark == nil {
-			returned.mark = old.PayloadMark
-		}
-		if signal.RunId == r.id {
+	r.listSignalsBeyondLimits()
+	m := r.SignalsWithStart
+	if m == nil {
+		return nil, nil
+	}
+	for s, returned := range r.oldestWithStart() {
+		if returned.RunId == r.id {
 			own = append(own, returned)
 			continue
 		}
@@ -78,6 +74,59 @@ func (r *run) takeOthersSignals() (taken, own []returnedSignal) {
 		}
 	}
 	return taken, own
+}
+
+// oldestWithStart yields the unread signals with a start in their order, as far as the limits on unread signals go.
+// The caller may remove the one that it is given.
+func (r *run) oldestWithStart() iter.Seq2[unreadSignal, returnedSignal] {
+	return func(yield func(unreadSignal, returnedSignal) bool) {
+		m, size := r.SignalsWithStart, 0
+		marks := r.marksOn(m.Keys)
+		for _, key := range keysIn(r.tx, r.tx.Key(signalStarts).Uint(m.Number), int(min(m.Unread, api.MaxUnreadSignals))) {
+			start := new(pb.PendingStart)
+			r.tx.Load(key, start)
+			s := r.loadSignal(m, start.Signal, parseSignalStartKey(key))
+			if size += len(s.Result) + len(start.Start.Input); size > api.MaxUnreadSignalBytes {
+				return
+			}
+			mark := marks(s.name, s.Key)
+			if _, old := r.oldKey(m.Keys, r.hashKey(s.name, s.Key)); old != nil && mark == nil {
+				mark = old.PayloadMark
+			}
+			signal := &api.Signal{RunId: cmp.Or(start.Start.RunId, r.id), Name: s.name, Payload: s.Result, Key: s.Key}
+			if !yield(s, returnedSignal{signal, &pb.Receipt{Number: s.number, TimeMs: s.TimeMs, Start: start}, mark, s.Trace}) {
+				return
+			}
+		}
+	}
+}
+
+// listSignalsBeyondLimits bounds the work of a stand-in's end, since outboxes can fill a mailbox without limit. The oldest
+// signals move to a new one, and the old one is closed with the rest. Updates stay in that, since their rows name it.
+func (r *run) listSignalsBeyondLimits() {
+	m := r.SignalsWithStart
+	if m.GetUnread() <= api.MaxUnreadSignals && m.GetUnreadBytes() <= api.MaxUnreadSignalBytes {
+		return
+	}
+	var kept []returnedSignal
+	for s, returned := range r.oldestWithStart() {
+		if s.UpdateId == "" {
+			kept = append(kept, returned)
+			r.removeSignal(s)
+		}
+	}
+	r.closeMailbox(&r.SignalsWithStart)
+	for _, s := range kept {
+		r.putBack(s)
+	}
+}
+
+func (r *run) putBack(s returnedSignal) {
+	trace := r.tx.Trace
+	r.tx.Next()
+	r.tx.Trace = s.trace
+	r.putSignal(s.Signal, s.receipt, s.mark)
+	r.tx.Trace = trace
 }
 
 // listReturned is for signals that cannot go back.
@@ -100,19 +149,17 @@ func (back *handedBack) deliver(tx *state.Tx) {
 		r.keepKey(r.SignalKeys, entry)
 	}
 	r.copyKeys(back.atHome)
-	further, trace := &handedBack{to: r.StandsInFor, read: back.read, atHome: back.atHome}, tx.Trace
+	further := &handedBack{to: r.StandsInFor, read: back.read, atHome: back.atHome}
 	for _, s := range back.unread {
 		if s.RunId != r.id {
 			further.unread = append(further.unread, s)
 			continue
 		}
-		tx.Next()
-		tx.Trace = s.trace
-		r.putSignal(s.Signal, s.receipt, s.mark)
+		r.putBack(s)
 		further.atHome = append(further.atHome, s)
 	}
 	r.copyKeys(further.unread)
-	if tx.Trace = trace; further.to != "" {
+	if further.to != "" {
 		r.handedBack = further
 	}
 	r.beginNext()
