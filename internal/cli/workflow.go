@@ -135,50 +135,6 @@ func (g *globals) controlVerb(name, short string, action api.Control_Action) *co
 	return withUID(cmd)
 }
 
-func (g *globals) workflowRelease() *cobra.Command {
-	var workflow string
-	cmd := g.verb("release", cobra.NoArgs, "Resume all runs whose idempotency keys a restore, a recovery or a vouch has put in doubt",
-		"  keelson workflow release --workflow booking",
-		func(s *session, _ []string) error {
-			// This comes first, so that no run is paused behind the list.
-			s.wrote = true // A failure may leave some partitions released.
-			release, err := s.ReleaseRuns(s.ctx, s.namespace, workflow, s.timeout)
-			if err != nil {
-				return err
-			}
-			defer s.paced()()
-			released := 0
-			for run, err := range pace(s, release.Paused(s.ctx)) {
-				if err == nil && run.HasKeyInDoubt() {
-					resume := &api.Control{RunId: run.RunId, Uid: run.Uid, Action: api.Control_ACTION_RESUME, Reason: api.KeyInDoubtCode}
-					if _, err = s.apply(&api.Effect{Kind: &api.Effect_Control{Control: resume}}); err == nil {
-						released++
-					} else if driver.Refusal(err).GetCode() == api.Code_CODE_WRONG_STATUS {
-						continue // It has ended since it was listed.
-					}
-				}
-				if err != nil {
-					return fmt.Errorf("after %s had been released: %w", counted(released, "run"), err)
-				}
-			}
-			if len(release.Missed) > 0 {
-				return fmt.Errorf("released %s in the partitions that answered, but partitions %v did not, so run this again when they are back: %w",
-					counted(released, "run"), release.Missed, release.Why)
-			}
-			return s.print(&api.Empty{}, "released %s, and no more will be paused over the losses so far, unless their keys may be new", counted(released, "run"))
-		})
-	cmd.Long = `Resume all runs of a namespace whose idempotency keys a restore, a recovery or a vouch has put in doubt.
-
-Such a run is paused before a call, since it may have taken another path than the one that was lost. Once it is
-released, its calls have their old keys. That is right if a call of one name always asks for the same thing, such as a
-booking's one charge. It is wrong for a charge for each signal, unless the signals have come again in their old order.
-
-Runs whose keys may be new stay paused: see docs/backup.md. If some partitions do not answer within --timeout,
-it names them and exits with 3. Run it again when they are back.`
-	cmd.Flags().StringVar(&workflow, "workflow", "", "only runs of this workflow")
-	return cmd
-}
-
 func (g *globals) workflowTerminate() *cobra.Command {
 	cmd := g.controlVerb("terminate", "End a run and its children at once, without running their compensations", api.Control_ACTION_TERMINATE)
 	return needingForce(cmd, "a terminated run undoes nothing and cannot go on: confirm with --force, or use cancel")
