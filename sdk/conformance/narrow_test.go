@@ -1,16 +1,19 @@
 package conformance
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/node/thin"
 )
 
 // narrowBytesPerSecond makes the largest value take longer to send than a lease lasts.
@@ -99,6 +102,56 @@ func TestALargePageArrivesOverANarrowLink(t *testing.T) {
 		read := client{writer.subject, t, with(writer.options, "addr", f.first)}.begin(`read {"name": "s"}`).value()
 		if got := strings.Count(fmt.Sprint(read), "x"); got != records*narrowBackBytesPerSecond {
 			t.Errorf("read %d bytes", got)
+		}
+	})
+}
+
+// narrowThinListener narrows only thin links, and not those of the driver that serves them.
+type narrowThinListener struct{ net.Listener }
+
+func (l narrowThinListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &narrowThinConn{Conn: conn}, err
+}
+
+type narrowThinConn struct {
+	net.Conn
+	thin atomic.Bool
+}
+
+func (c *narrowThinConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if bytes.HasPrefix(p[:n], []byte("GET "+thin.Path)) {
+		c.thin.Store(true)
+	}
+	return n, err
+}
+
+func (c *narrowThinConn) Write(p []byte) (int, error) {
+	if c.thin.Load() {
+		return narrowBackConn{c.Conn}.Write(p)
+	}
+	return c.Conn.Write(p)
+}
+
+// The job takes longer to arrive than a pop waits for a silent partition. To give it up would only put a copy on the link behind it.
+func TestAPopWaitsForAJobThatIsArriving(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		var delivered atomic.Int32
+		narrow := func(l net.Listener) net.Listener { return narrowThinListener{l} }
+		f := startFronts(t, c, frontRules{narrowBack: sdk != "python", wrap: narrow, onAnswer: func(_ *api.Call, answer *api.Answer) verdict {
+			if len(answer.Reply) > narrowBackBytesPerSecond {
+				delivered.Add(1)
+			}
+			return passOn
+		}})
+		writer := client{startSubject(t, sdk), t, newPlace(c)}
+		writer.begin(`push {"value": %q}`, strings.Repeat("x", 5*narrowBackBytesPerSecond)).value()
+		client{writer.subject, t, with(writer.options, "addr", f.first)}.begin(`pop {"ms": 60000}`).want(`{"attempt": 1}`)
+		if n := delivered.Load(); n > 1 {
+			t.Errorf("the job was sent %d times", n)
 		}
 	})
 }

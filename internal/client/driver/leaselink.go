@@ -1,7 +1,9 @@
 package driver
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -95,6 +97,28 @@ type slowAnswer struct {
 	mu       sync.Mutex
 	arriving bool
 	signal   chan struct{}
+	// noted counts the times that such bytes have come.
+	noted atomic.Uint64
+}
+
+// withPatience ends once so long has passed without any such bytes. To give up on an answer would not take it off its link.
+func (d *Driver) withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for {
+			noted := d.slowAnswer.noted.Load()
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(patience):
+			}
+			if d.slowAnswer.noted.Load() == noted {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // SlowAnswer is closed while an answer is slow to arrive. That may be a claim's, whose lease must then be renewed.
@@ -102,6 +126,7 @@ func (d *Driver) SlowAnswer() <-chan struct{} { return d.slowAnswer.channel(fals
 
 func (d *Driver) noteSlowAnswer(l *link) {
 	l.trickled.Store(true)
+	d.slowAnswer.noted.Add(1)
 	d.slowAnswer.channel(true)
 	nudge(d.attempted) // which ends the supervisor's nap
 }

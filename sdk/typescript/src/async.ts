@@ -175,10 +175,17 @@ export function sleep(ms: number, signal?: Abort): Promise<void> {
   });
 }
 
-/** Runs `work` with a signal that aborts after `ms`, or with its parent. */
-export async function within<T>(ms: number, parent: AbortSignal | undefined, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+/** Runs `work` with a signal that aborts after `ms`, or with its parent. The time begins anew whenever `progress` rings. */
+export async function within<T>(
+  ms: number,
+  parent: AbortSignal | undefined,
+  work: (signal: AbortSignal) => Promise<T>,
+  progress?: Bell,
+): Promise<T> {
   const limit = childOf(parent);
   const timer = setTimeout(() => limit.abort(new Error("no answer came in time")), Math.min(Math.max(ms, 0), MAX_TIMER_MS));
+  const heed = (bell: Bell): void => void bell.next(limit.signal).then(() => limit.signal.aborted || (timer.refresh(), heed(bell)));
+  if (progress) heed(progress);
   try {
     return await work(limit.signal);
   } finally {

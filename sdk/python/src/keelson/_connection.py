@@ -7,9 +7,9 @@ import logging
 import os
 import random
 import socket
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from contextvars import ContextVar
 from typing import Any
 
@@ -317,6 +317,30 @@ class Connection:
         if its.version < ours.recovered or from_before_growth:
             return ConnectionError(f"{link.addr} belongs to an abandoned past of this cluster")
         return None
+
+    @asynccontextmanager
+    async def patience(self, seconds: float) -> AsyncIterator[None]:
+        """Times out once so long has passed with no slow response arriving. To give up on one would not take it off its link."""
+        loop = asyncio.get_running_loop()
+
+        def progress() -> int:
+            return self._link.slow_ticks if self._link else 0
+
+        timer: asyncio.TimerHandle
+
+        def look(before: int) -> None:
+            nonlocal timer
+            if progress() > before:
+                timer = loop.call_later(seconds, look, progress())
+            else:
+                timeout.reschedule(loop.time())
+
+        async with asyncio.timeout(None) as timeout:
+            timer = loop.call_later(seconds, look, progress())
+            try:
+                yield
+            finally:
+                timer.cancel()
 
     def clean_up(self, work: Coroutine[Any, Any, object]) -> None:
         """Does work for a caller who has given up. If that fails, a lease runs out."""

@@ -83,7 +83,7 @@ async def await_jobs(connection: Connection, pop: dict[str, Any]) -> tuple[list[
             if pop["route"]:
                 popped = await pop_at(connection, pop, 0, WAIT_MS)
             elif spans := (await connection.call(build(Request, find_jobs=pop, wait_ms=WAIT_MS))).spans:
-                async with asyncio.timeout(seconds):
+                async with connection.patience(seconds):
                     popped = await pop_at(connection, pop, spans[0].slot, 0)
         except TimeoutError:
             seconds = min(2 * seconds, _MAX_POP_SECONDS)

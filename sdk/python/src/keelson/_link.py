@@ -68,6 +68,8 @@ class Link(asyncio.Protocol):
         self.layout: Message = None
         self.time_ms = 0
         self.successes = 0
+        self.slow_ticks = 0
+        """Counts the ticks that have found a response still arriving."""
         self.ended = False
         self.fell_silent = False
         self.refuses_token = self.clock_is_ahead = False
@@ -182,7 +184,9 @@ class Link(asyncio.Protocol):
     def _tick(self) -> None:
         self._timer = self._loop.call_later(TICK, self._tick)
         self._silent_ticks += 1
-        if not self._received:  # Nothing is overdue behind a response that is still arriving.
+        if self._received:  # Nothing is overdue behind a response that is still arriving.
+            self.slow_ticks += 1
+        else:
             self._ticks += 1
         self._calm_ticks = 0 if self._silent_ticks > self._least_silence else self._calm_ticks + 1
         if self._calm_ticks >= _CALM_TICKS:

@@ -123,13 +123,14 @@ export class Popper {
     const patienceMs = Math.min(Math.max(2 * part.tookMs, PART_PATIENCE_MS), MAX_PART_PATIENCE_MS);
     const asked = performance.now();
     let popped: Popped | undefined;
+    const pop = (limit: AbortSignal) =>
+      this.#popLive(request, part.span.slot, 0, limit).catch((error: unknown) => {
+        if (!limit.aborted || signal?.aborted) throw error;
+        return undefined;
+      });
     try {
-      popped = await within(patienceMs, signal, (limit) =>
-        this.#popLive(request, part.span.slot, 0, limit).catch((error: unknown) => {
-          if (!limit.aborted || signal?.aborted) throw error;
-          return undefined;
-        }),
-      );
+      // To give up on an answer that is arriving would not take it off its link.
+      popped = await within(patienceMs, signal, pop, this.#driver.connection.slowAnswer);
     } finally {
       if (!signal?.aborted) part.tookMs = performance.now() - asked;
       finder.popped(part, !!popped?.jobs.length, !!signal?.aborted);
