@@ -903,3 +903,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [US28](US28-the-setup-ended-with-a-critical-alert.md) | The set-up ended with a critical alert. |
 | [WU1, WU2](WU1-WU2-watches-fell-behind-for-good.md) | Watches fell behind for good. |
 | [a-sound-node-was-said-to-be-replaced](a-sound-node-was-said-to-be-replaced.md) | A sound node was said to run twice. |
+| [KO41](KO41-the-front-of-a-workers-line.md) | Runs at the front of a Go worker's line could wait for over a minute. |
+| [OD3](OD3-a-hung-call-held-up-other-branches.md) | A hung call beside an abandoned one held up a Go or Python run for good. |
+| [PT5](PT5-a-python-worker-lost-its-leases-with-its-node.md) | A Python worker lost its leases with its node, and on 3.11 to its user's threads. |
+| [TC3](TC3-the-brake-stopped-another-clients-leases.md) | From Python 3.12 on, the brake cost a second client's consumer its leases. |
+| [TC6](TC6-a-delegating-context-manager-blocked-a-run.md) | A context manager that caught an exception through `yield from` blocked a sound Python run. |
+| [TW1](TW1-a-python-call-outlived-its-hold.md) | A Python call on a busy link charged after its refund. |
+| [WU6](WU6-a-job-woke-dozens-of-python-consumers.md) | A job woke dozens of idle Python consumers. |

@@ -242,3 +242,4 @@ In about the order of the work.
 | [crowded-nodes](crowded-nodes.md) | A node with many leaders slows its beat and narrows their windows |
 | [giving-room-back](giving-room-back.md) | Giving room back. |
 | [watches-share-their-reading](watches-share-their-reading.md) | Watches share their reading. |
+| [memory-of-replicas](memory-of-replicas.md) | The memory of many replicas. |
