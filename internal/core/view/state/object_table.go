@@ -20,7 +20,8 @@ const (
 	maxVisitors = 8
 	// missesRemembered is about how many misses of a table may lie between the two that get an object cached.
 	// With little room for objects, it is about one for each missBytes of that.
-	missesRemembered, missBytes = 1 << 13, 16
+	missesRemembered = 1 << 13
+	missBytes        = 16
 	// maxKeptEdits bounds the room for edits that is kept from one item to the next.
 	maxKeptEdits = 256
 )
