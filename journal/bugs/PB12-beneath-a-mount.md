@@ -12,7 +12,7 @@ Each write made all missing folders.
 
 ## Fix
 
-A folder takes objects only while its marker is there, which only a command's start makes. Before each mark the shipper asks for the head and the mark before. A command that starts while the volume is away cannot be told from a first use, and still makes a new store.
+A folder takes objects only while its marker is there, which only a command's start makes. Before each mark the shipper asks for the head and the mark before. A command that starts while the volume is away was [mended later](a-store-beneath-a-mount-point.md).
 
 ## Test
 

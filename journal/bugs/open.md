@@ -22,7 +22,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 sentence of its line.
 
 - EV1\*: Once a disk has only its reserve, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
-- Four remainders in stores: a full one cannot be adopted, one is founded beneath an absent volume, marks outlast failing bases, and format 13's outages are not shown
+- Three remainders in stores: a full one cannot be adopted, marks outlast failing bases, and format 13's outages are not shown
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
 - KN27\*: Two quick kills quarantine a sound replica for five seconds. A quarantined directory, or four kills in one entry, need an operator
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
