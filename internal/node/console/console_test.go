@@ -208,7 +208,7 @@ func TestEachReasonToBeStuckHasItsSentence(t *testing.T) {
 	s.press("Runs")
 	s.see("unserved no worker")
 	s.press("Failing")
-	s.see("panic flow failing", "no:lonely")
+	s.see("panic flow blocked", "no:lonely")
 	s.press("Terminated")
 	s.see("No run matches.")
 }

@@ -55,7 +55,7 @@ function noteCluster(response) {
   if (known && known !== session.cluster) session.onlapse();
 }
 
-// call throws an Error with the stable code, and with whether the request may have been applied all the same.
+// call throws an Error with the stable code, with whether the request may have been applied all the same, and with the refusal's other fields.
 export async function call(method, request, namespace, leaving) {
   const signal = AbortSignal.any([leaving, AbortSignal.timeout(patienceMs + (request.waitMs ?? 0))]);
   if (/^ | $/.test(namespace)) throw new Error("HTTP cannot name a namespace that begins or ends with a space.");
@@ -78,7 +78,8 @@ export async function call(method, request, namespace, leaving) {
     session.rights = null;
     session.onlapse();
   }
-  throw Object.assign(new Error(sentence(body.message ?? body.code)), { code, unknown: response.headers.get("Keelson-Outcome") === "unknown" });
+  const unknown = response.headers.get("Keelson-Outcome") === "unknown";
+  throw Object.assign(new Error(sentence(body.message ?? body.code)), { code, unknown, refusal: body.details?.[0]?.debug });
 }
 
 // unlessAbsent gives null in place of not_found.

@@ -24,6 +24,12 @@ export function problem(error, ...more) {
   return h("p.problem", { role: "alert" }, error.message, more, lead);
 }
 
+// misfit is for a parameter of the address that a page cannot take.
+export const misfit = (name, value, wanted) => problem({ message: `The address has “${value}” for its ${name}, which must be ${wanted}.` });
+
+// typed leaves out the blanks around what was typed or pasted, but keeps a name that the page has offered as it is.
+export const typed = (input) => (input.value === input.defaultValue ? input.value : input.value.trim());
+
 export const overcounted = () => h("p.foot.quiet", "A partition has just been split, so these counts may be too high for a while.");
 
 export const field = (label, input) => h("div.field", h("label", { for: input.id }, label), input);

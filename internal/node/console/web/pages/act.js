@@ -4,7 +4,7 @@ import { go, link } from "../kit/address.js";
 import { hasFormat13, latin1 } from "../kit/api.js";
 import { h, patch } from "../kit/dom.js";
 import { count, num, plural } from "../kit/format.js";
-import { confirmed, field, problem } from "../kit/widgets.js";
+import { confirmed, field, problem, typed } from "../kit/widgets.js";
 import { conditions, counting, partId } from "./bulks.js";
 import { hasEnded } from "./verdict.js";
 
@@ -23,7 +23,7 @@ const consequences = {
 const capital = (text) => text[0].toUpperCase() + text.slice(1);
 
 // gather lists a filter's runs, each once, until they are more than most.
-async function gather(page, filter, most, onward) {
+export async function gather(page, filter, most, onward) {
   const runs = new Map();
   let next;
   do {
@@ -111,7 +111,7 @@ export function actOnAll(page, filter, listed) {
     return (way = found);
   }, (error) => void patch(taken, problem(error)));
   const act = async (report) => {
-    const more = verb.value === "signal" ? { name: name.value, payload: btoa(latin1(payload.value)) } : { reason: reason.value };
+    const more = verb.value === "signal" ? { name: typed(name), payload: btoa(latin1(payload.value)) } : { reason: reason.value };
     const progress = () => `It has been sent for ${count(way.parts.slice(0, sent).reduce((sum, part) => sum + part.length, 0))} of the runs.`;
     try {
       for (; sent < way.parts.length; sent++) {

@@ -2,10 +2,10 @@
 
 import { href, link } from "../kit/address.js";
 import { h } from "../kit/dom.js";
-import { count, num } from "../kit/format.js";
+import { count } from "../kit/format.js";
 import { byName, live, paged, pageSize } from "../kit/regions.js";
 import { badge, card, empty, heading, prefixSearch, table, tiles } from "../kit/widgets.js";
-import { lag, streamsOrGroups } from "./streams.js";
+import { fate, lag, streamsOrGroups } from "./streams.js";
 
 export function groups(page) {
   return [
@@ -22,12 +22,15 @@ export function groups(page) {
   ];
 }
 
+// A group passes over what was erased, and stops at what retention has removed.
+const fates = { erased: ["idle", "passes over erased records"], retention: ["bad", "overtaken by retention"] };
+
 const columns = [
   ["Stream", (s) => link("stream", s.stream), "wide"],
   ["Read by", (s) => s.owner ?? h("span.quiet", "nobody")],
   ["Position", (s) => count(s.offset), "number"],
   ["End", (s) => count(s.info.end), "number"],
-  ["Lag", (s) => [num(s.offset) < num(s.info.firstOffset) && badge("bad", "overtaken by retention"), " ", count(lag(s.info, s.offset))], "number"],
+  ["Lag", (s) => [s.fate && badge(...fates[s.fate]), " ", count(lag(s.info, s.offset))], "number"],
 ];
 
 // A group knows its streams only by name, so each end is a call of its own. So they are shown a page at a time.
@@ -37,7 +40,11 @@ export function group(page) {
   const turn = (label, to) => h("a", { href: href("group", { name, from: to }) }, label);
   const draw = async () => {
     const { members = [], streams = [] } = await page.call("Streams/DescribeGroup", { group: name });
-    const shown = await Promise.all(streams.slice(from, from + pageSize).map(async (s) => ({ ...s, info: await page.call("Streams/Describe", { stream: s.stream }) })));
+    if (members.length + streams.length === 0) return card(null, empty("This namespace has no such group."));
+    const shown = await Promise.all(streams.slice(from, from + pageSize).map(async (s) => {
+      const info = await page.call("Streams/Describe", { stream: s.stream });
+      return { ...s, info, fate: await fate(page, info, s.offset) };
+    }));
     const behind = shown.reduce((sum, s) => sum + lag(s.info, s.offset), 0);
     return [
       tiles([

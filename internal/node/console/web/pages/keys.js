@@ -2,6 +2,7 @@
 
 import { link } from "../kit/address.js";
 import { unlessAbsent } from "../kit/api.js";
+import { h } from "../kit/dom.js";
 import { ago } from "../kit/format.js";
 import { byName, live, paged } from "../kit/regions.js";
 import { preview, value } from "../kit/value.js";
@@ -26,11 +27,14 @@ export function keys(page) {
 }
 
 export function key(page) {
-  const { name = "" } = page.params;
+  const { name = "", version } = page.params;
   const draw = async () => {
     const kv = await unlessAbsent(page.call("Keys/Get", { key: name }));
     if (!kv) return card(null, empty("There is no such key now."));
-    return [tiles([["Version", kv.version], ["Expires", expiry(kv)]]), card("Value", value(kv.value, kv.version))];
+    return [
+      version && version !== kv.version && h("p", h("b", "The key has changed since that step,"), ` which wrote version ${version}. Only its present value is kept.`),
+      tiles([["Version", kv.version], ["Expires", expiry(kv)]]), card("Value", value(kv.value, kv.version)),
+    ];
   };
   return [heading(name, ["Keys", "keys"]), live(page, draw, () => 2000)];
 }

@@ -13,7 +13,7 @@ import { bounds } from "./verdict.js";
 const listed = 200;
 
 // It has a dead letter for each signal, start or write that was accepted and could not be delivered.
-const undeliveredQueue = "keelson.undelivered";
+export const undeliveredQueue = "keelson.undelivered";
 
 export const undeliveredLink = (text = "undelivered messages") => h("a", { href: href("queue", { name: undeliveredQueue }) }, text);
 
@@ -145,6 +145,7 @@ function deadLetters(page, queue) {
     h("div.heading", h("h2", undelivered ? "Undelivered messages" : "Dead letters"), forAll),
     paged(page, {
       load: byName(page, "Queues/ListDead", { queue }, "jobs"),
+      key: (job) => job.id,
       onrows: (jobs) => patch(forAll, jobs.length > 0 && actions(jobs, ` the ${count(jobs.length)} shown`)),
       nothing: undelivered ? "Nothing is undelivered." : "No job has used up its attempts.",
       columns: [

@@ -4,19 +4,31 @@ import { href, link } from "../kit/address.js";
 import { hasFormat13, latin1, unlessAbsent } from "../kit/api.js";
 import { h, patch } from "../kit/dom.js";
 import { num, plural, time, word } from "../kit/format.js";
-import { live } from "../kit/regions.js";
+import { live, rest } from "../kit/regions.js";
 import { value } from "../kit/value.js";
-import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
+import { action, card, confirmed, empty, facts, field, heading, typed } from "../kit/widgets.js";
+import { searchMessages, standing } from "./owed.js";
 import { undeliveredLink } from "./queues.js";
 import { tagLinks } from "./runs.js";
 import { timeline } from "./timeline.js";
 import { debt, gist, hasEnded, isBlocked, statusBadge, unfinishedChildren, unread, verdict } from "./verdict.js";
 
+// Between two searches for a run's undelivered messages, the page rests this many times as long as the last one took.
+const searchRest = 20;
+
 export function run(page) {
   const { name: runId, uid } = page.params;
   // A history may be megabytes, so it is fetched again only when the run has moved, and a long one less often.
   const progress = (run) => [run.uid, run.generation, run.steps].join();
-  let history, fetchedSteps;
+  let history, fetchedSteps, searching, owed;
+  // The search asks every partition, so the page does not wait for it.
+  const search = async (run) => {
+    searching = true;
+    const began = Date.now();
+    owed = { uid: run.uid, messages: (await searchMessages(page))(run) };
+    await rest(searchRest * (Date.now() - began));
+    searching = false;
+  };
   const draw = async () => {
     fetchedSteps = 0;
     let run = await unlessAbsent(page.call("Workflows/Describe", { runId, uid })).catch((error) => {
@@ -29,7 +41,8 @@ export function run(page) {
       history = await page.call("Workflows/History", { runId, uid: run.uid }).catch((error) => (error.code === "too_large" ? { run, error } : Promise.reject(error)));
       [run, fetchedSteps] = [history.run, num(history.run.steps)];
     }
-    return [banner(page, run, history), h("div.columns", h("div.stack", card("Timeline", timeline(run, history)), wholeError(run)), h("div.stack", details(run, history)))];
+    if (debt(run) && !searching) search(run);
+    return [banner(page, run, history, owed?.uid === run.uid ? owed.messages : undefined), h("div.columns", h("div.stack", card("Timeline", timeline(run, history)), wholeError(run)), h("div.stack", details(run, history)))];
   };
   return [heading(runId ?? "", ["Runs", "runs"]), live(page, draw, () => 1000 + fetchedSteps)];
 }
@@ -41,11 +54,11 @@ function absent(id, uid) {
     h("a", { href: href("queues") }, "a queue"), ". Or ", h("a", { href: href("runs", { id }) }, "search for it as part of an id"), "."));
 }
 
-function banner(page, run, { events }) {
+function banner(page, run, { events }, messages) {
   const { tone, sentence, advice } = verdict(run, events?.at(-1));
   return h(`section.verdict.${tone}`,
     h("div", statusBadge(run), h("p#verdict", sentence),
-      debt(run) && h("p", h("b", debt(run)), " It is among the ", undeliveredLink(), " until somebody has dealt with it."),
+      debt(run) && h("p", h("b", debt(run)), " ", standing(messages)),
       advice && h("p.quiet", advice),
       run.unreadSignals && h("p.quiet", unread(run)),
       run.unansweredUpdates && h("p.quiet", `It has taken ${plural(run.unansweredUpdates, "update")} that it has yet to answer.`),
@@ -125,7 +138,7 @@ function signal(page, run) {
   // With a key, trying again after an unknown outcome cannot deliver it twice.
   const key = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
   const act = async () => {
-    const { accepted } = await page.send("Workflows/Signal", { runId: run.runId, uid: run.uid, name: name.value, payload: btoa(latin1(payload.value)), key });
+    const { accepted } = await page.send("Workflows/Signal", { runId: run.runId, uid: run.uid, name: typed(name), payload: btoa(latin1(payload.value)), key });
     return accepted ? "Signal sent." : "The run has this signal already.";
   };
   confirmed({

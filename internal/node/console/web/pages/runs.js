@@ -2,12 +2,13 @@
 
 import { go, href, link } from "../kit/address.js";
 import { hasFormat13, unlessAbsent } from "../kit/api.js";
-import { h } from "../kit/dom.js";
+import { h, patch } from "../kit/dom.js";
 import { absolute, ago, count, plural } from "../kit/format.js";
 import { live, paged, pageSize } from "../kit/regions.js";
-import { action, badge, card, choices, field, heading, overcounted, table } from "../kit/widgets.js";
-import { actOnAll } from "./act.js";
+import { action, badge, card, choices, field, heading, misfit, overcounted, table } from "../kit/widgets.js";
+import { actOnAll, gather } from "./act.js";
 import { countRuns, tally } from "./bulks.js";
+import { isDealtWith, mostSearched, owedInBrief, searchMessages } from "./owed.js";
 import { undeliveredLink } from "./queues.js";
 import { debt, statusBadge, verdict } from "./verdict.js";
 
@@ -17,7 +18,7 @@ const states = ["", "owing", "stuck", "failing", "paused", "ready", "running", "
 const meanings = new Map([
   ["owing", () => ["These may have left standing what they should have undone. Those that nobody has dealt with are among the ", undeliveredLink(), "."]],
   ["stuck", () => "These have failed five times or more in a row. For those that wait too long without failing, choose Waiting and an age."],
-  ["failing", () => "These are repeating a step that has failed, or backing off after a crash. Most get over it."],
+  ["failing", () => "These are repeating a step that has failed, or backing off after a crash. Those that are blocked need other code: the rest may get over it."],
 ]);
 
 // In minutes. Negative ones ask for what is newer.
@@ -42,12 +43,23 @@ const columns = [
   ["Run", (run) => link("run", run.runId, { uid: debt(run) && run.uid })],
   ["Workflow", (run) => run.workflow],
   ["State", statusBadge],
-  ["What it is doing", (run) => [verdict(run).sentence, run.tags && h("div", tagLinks(run))], "wide"],
+  ["What it is doing", (run) => [verdict(run).sentence, debt(run) && owedInBrief(run.messages), run.tags && h("div", tagLinks(run))], "wide"],
   ["Created", (run) => ago(run.createdAtMs), "number"],
 ];
 
+function misfitOf({ state = "", wait = "", age }) {
+  const oneOf = (values) => `one of ${values.filter(Boolean).join(", ")}`;
+  if (!states.includes(state)) return misfit("state", state, oneOf(states));
+  if (!waits.some(([value]) => value === wait)) return misfit("wait", wait, oneOf(waits.map(([value]) => value)));
+  return age && !/^-?\d{1,7}$/.test(age) && misfit("age", age, "a whole number of minutes, of up to seven digits");
+}
+
 export function runs(page) {
   const { state = "" } = page.params;
+  const mistake = misfitOf(page.params);
+  if (mistake) return [heading("Runs"), mistake, h("a", { href: href("runs") }, "Show all runs")];
+  const stateLinks = (params) => choices("State", states.map((s) => [s || "all", href("runs", { ...params, state: s }), s === state]));
+  const byState = h("div", stateLinks(page.params));
   const filter = filterOf(page.params);
   const filtered = Object.keys(filter).length > 0;
   const total = h("span", h("button", { onclick: () => total.replaceChildren(tally(page, filter)) }, "Count"));
@@ -56,13 +68,13 @@ export function runs(page) {
     heading("Runs", null, h("div.heading",
       filtered && [total, action("Act on all…", "admin", () => actOnAll(page, filter, listed))], h("a", { href: href("bulks") }, "Bulk actions"),
       h("a", { href: href("schedules") }, "Schedules"))),
-    form(page.params),
+    form(page.params, (params) => patch(byState, stateLinks(params))),
     !filtered && [live(page, () => owing(page), () => 10_000), live(page, () => census(page), () => 2000)],
     h("div.heading",
-      choices("State", states.map((s) => [s || "all", href("runs", { ...page.params, state: s }), s === state])),
+      byState,
       h("span.quiet", "Listed ", ago(Date.now()))), // Rows that moved could not be read or reached, so they stay as they were.
     meanings.has(state) && h("p.quiet", meanings.get(state)()),
-    card(null, paged(page, {
+    h("section.card.stacked", paged(page, {
       columns,
       load: search(page, filter),
       onrows: (runs, whole) => (listed = whole ? runs : undefined),
@@ -74,9 +86,13 @@ export function runs(page) {
   ];
 }
 
-// owing says nothing in a cluster whose format is too old to count these.
+// owing leaves out the runs that are known to have been dealt with. It says nothing in a cluster whose format is too old to count these.
 async function owing(page) {
-  const sum = (await hasFormat13(page)) ? await countRuns(page, { owesCompensation: true }) : 0;
+  const filter = { owesCompensation: true };
+  const marked = (await hasFormat13(page)) ? await gather(page, filter, mostSearched, () => true) : [];
+  if (marked.length === 0) return null;
+  const all = marked.length > mostSearched ? await countRuns(page, filter) : marked.length;
+  const sum = all - marked.map(await searchMessages(page)).filter(isDealtWith).length;
   return sum > 0 && h("p.problem", h("a", { href: href("runs", { state: "owing" }) }, `${plural(sum, "run")} may owe a compensation`), ".");
 }
 
@@ -98,7 +114,8 @@ async function census(page) {
   workflows.some((entry) => entry.overcounted) && overcounted());
 }
 
-function form(params) {
+// form tells onedit what a search would now be for.
+function form(params, onedit) {
   const text = (name, placeholder, more) => h(`input#${name}`, { value: params[name], placeholder, spellcheck: "false", ...more });
   const choice = (name, options) => h(`select#${name}`, options.map(([value, label]) => h("option", { value, selected: value === params[name] }, label)));
   const inputs = [
@@ -110,8 +127,9 @@ function form(params) {
     ["Awaited signal", text("awaited", "Any", { size: 8 })],
     ["Created", choice("age", ages)],
   ];
-  const submit = () => go("runs", { state: params.state, ...Object.fromEntries(inputs.map(([, input]) => [input.id, input.value.trim()])) });
-  return h("form.search", { role: "search", onsubmit: submit }, inputs.map(([label, input]) => field(label, input)), h("button.primary", "Search"));
+  const wanted = () => ({ state: params.state, ...Object.fromEntries(inputs.map(([, input]) => [input.id, input.value.trim()])) });
+  return h("form.search", { role: "search", onsubmit: () => go("runs", wanted()), oninput: () => onedit(wanted()) },
+    inputs.map(([label, input]) => field(label, input)), h("button.primary", "Search"));
 }
 
 // filterOf has only the conditions that are set.
@@ -124,6 +142,12 @@ function filterOf({ id, prefix, tags, workflow, wait, awaited, state, age }) {
   return Object.fromEntries(Object.entries(filter).filter(([, value]) => value));
 }
 
+async function withMessages(page, runs) {
+  if (!runs.some(debt)) return runs;
+  const messagesOf = await searchMessages(page);
+  return runs.map((run) => ({ ...run, messages: messagesOf(run) }));
+}
+
 // search first looks the text up as a whole id, which takes no time however many runs there are.
 function search(page, filter) {
   const { id } = page.params;
@@ -132,11 +156,11 @@ function search(page, filter) {
   return async (cursor) => {
     if (lookUp && !cursor) {
       const run = await unlessAbsent(page.call("Workflows/Describe", { runId: id }));
-      return run ? { items: [run], next: {}, enough: true, progress: "Other ids may contain this one." } : { next: {}, progress: "Searching…" };
+      return run ? { items: await withMessages(page, [run]), next: {}, enough: true, progress: "Other ids may contain this one." } : { next: {}, progress: "Searching…" };
     }
     const { runs = [], nextPage, reachedMs } = await page.call("Workflows/List", { ...request, ...cursor });
     return {
-      items: runs.filter((run) => !lookUp || run.runId !== id),
+      items: await withMessages(page, runs.filter((run) => !lookUp || run.runId !== id)),
       next: nextPage && { page: nextPage },
       progress: nextPage && (reachedMs ? `Searched back to ${absolute(reachedMs)}…` : "Searching…"),
     };

@@ -11,6 +11,7 @@ export function schedules(page) {
     heading("Schedules", ["Runs", "runs"]),
     card(null, paged(page, {
       load: byName(page, "Workflows/ListSchedules", {}, "schedules"),
+      key: ({ schedule }) => schedule.name,
       nothing: "This namespace has no schedules.",
       columns: [
         ["Schedule", ({ schedule }) => h("span.name", schedule.name), "wide"],

@@ -13,7 +13,7 @@ const batch = 100;
 export function timeline(run, { events = [], incarnation, error }) {
   if (error) return problem(error);
   const open = (run.openSteps ?? []).map((step) =>
-    entry(step.attempts ? "bad.open" : "idle.open", step.name, kind(step), "now", h("p", step.attempts && "It ", awaited(step))));
+    entry(step.attempts ? "bad.open" : "idle.open", step.name, kind(step), "now", h("p", step.attempts && "It ", awaited(step, run))));
   return h("div.timeline",
     h("ol", entry("idle", run.generation ? "Continued as new" : "Started", null, !run.generation && time(run.createdAtMs))),
     recorded(events, run, incarnation),
@@ -79,8 +79,8 @@ function describe({ kind, name, sent, position, number, jobs = [] }) {
   if (kind === "answer_update" || kind === "tag") return h("code", name);
   const ids = jobs.map((job) => job.id).join(", ");
   const [subject, outcome] = {
-    put: [link("key", name), `version ${position}`],
-    add: [link("key", name), `left ${number ?? 0}`],
+    put: [link("key", name, { version: position }), `version ${position}`],
+    add: [link("key", name, { version: position }), `left ${number ?? 0}`],
     delete: [link("key", name)],
     append: [link("stream", name, { offset: sent ? null : position ?? 0 }), `at offset ${position ?? 0}`],
     push: [link("queue", name), `job ${ids}`],

@@ -31,8 +31,10 @@ export const debt = (run) => debts[run.owedCompensation]?.[1];
 
 export function statusBadge(run) {
   const status = word(run.status);
-  return [isFailing(run) && status !== "paused" ? badge("bad", "failing") : badge(tones[status], status), debt(run) && [" ", badge("bad", debts[run.owedCompensation][0])]];
+  return [isFailing(run) && status !== "paused" ? badge("bad", isBlocked(run) ? "blocked" : "failing") : badge(tones[status], status), debt(run) && [" ", badge("bad", debts[run.owedCompensation][0])]];
 }
+
+const noTaker = "If this lasts, the workers are full, or have stopped within the last minute.";
 
 // verdict gives a tone, the sentence, and perhaps what to do. The first cause that would hold the run up by itself wins.
 // The run's last event may be left out.
@@ -62,15 +64,15 @@ export function verdict(run, last) {
     return say("bad", "Blocked, because the workers’ code does not match it.", "Deploy code that matches, and it goes on by itself.");
   }
   if (run.failure?.kind === "KIND_PANIC") {
-    return say("bad", ["Its code crashed with ", quote(run.failure.message), ", and ", retry(run.wakeAtMs)], "Deploy a fix, and it goes on by itself.");
+    return say("bad", ["Its code crashed with ", quote(run.failure.message), ", and ", retry(run, run.wakeAtMs)], "Deploy a fix, and it goes on by itself.");
   }
   const unserved = !run.served && ["No worker serves ", name(run.workflow), " now, so it could not go on after that."];
-  if (failing) return say("bad", ["Step ", name(failing.name), " ", awaited(failing)], unserved);
-  if (status === "ready") return say("idle", "Ready, and in line for a worker.", "If this lasts, the workers are full: add more.");
+  if (failing) return say("bad", ["Step ", name(failing.name), " ", awaited(failing, run)], unserved || (status === "ready" && noTaker));
+  if (status === "ready") return say("idle", "Ready, and in line for a worker.", noTaker);
   if (run.wakeAtMs) return say("idle", ["Waiting to start at ", when(run.wakeAtMs), "."], unserved);
   const calling = run.worker && steps.find((step) => word(step.kind) === "call" && !step.wakeAtMs);
-  if (calling) return say("busy", ["Running on the worker ", name(run.worker), "."], awaited(calling));
-  if (steps.length > 0) return say(unserved ? "warn" : "idle", awaited(steps[0]), unserved || (steps.length > 1 && "Other branches wait too: the timeline has them."));
+  if (calling) return say("busy", ["Running on the worker ", name(run.worker), "."], awaited(calling, run));
+  if (steps.length > 0) return say(unserved ? "warn" : "idle", awaited(steps[0], run), unserved || (steps.length > 1 && "Other branches wait too: the timeline has them."));
   if (!run.worker) return say("busy", "Its worker has gone, and another is about to take over.");
   return say("busy", ["Running on the worker ", name(run.worker), "."],
     last && ["Its last step, ", name(last.name), ", was recorded ", ago(last.timeMs), "."]);
@@ -94,7 +96,12 @@ function ending(run, status) {
   return [status[0].toUpperCase() + status.slice(1), " ", ago(run.endedAtMs), ",", after, reason && reason !== status && [": ", quote(reason)], "."];
 }
 
-const retry = (ms) => (ms ? ["will be tried again at ", when(ms), "."] : "is being tried again now.");
+// A worker that has died counts as serving for a while, so only one that holds the run shows that an attempt is under way.
+function retry(run, ms, remote) {
+  if (ms) return ["will be tried again at ", when(ms), "."];
+  if (remote || (word(run.status) === "running" && run.worker)) return "is being tried again now.";
+  return word(run.status) === "ready" ? "waits for a worker to try it again." : "has yet to be tried again.";
+}
 
 export const bounds = ({ concurrency, rate }) => [concurrency && `${count(concurrency)} at once`, rate && `${rate} a second`].filter(Boolean).join(" and ");
 
@@ -109,9 +116,9 @@ export const source = ({ signal, childRunId }) => (childRunId ? ["the child ", l
 const mostCauses = 5;
 
 // awaited says what keeps a step open. For one that has failed, it goes on from the step's name.
-export function awaited(step) {
+export function awaited(step, run) {
   if (step.attempts) {
-    return ["has failed ", step.attempts === 1 ? "once" : plural(step.attempts, "time"), " with ", quote(step.lastError), ", and ", retry(step.wakeAtMs)];
+    return ["has failed ", step.attempts === 1 ? "once" : plural(step.attempts, "time"), " with ", quote(step.lastError), ", and ", retry(run, step.wakeAtMs, step.remote)];
   }
   if (step.remote) return ["Committing ", name(step.name), " in another partition."];
   if (word(step.kind) !== "wait" && !step.wakeAtMs) return ["Step ", name(step.name), step.lastError ? [" is held up: ", quote(step.lastError), "."] : " has begun."];
