@@ -18,6 +18,7 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
+	"strings"
 	"syscall"
 	"time"
 
@@ -42,8 +43,9 @@ var errLogged = errors.New("see the log")
 // afterWrite is the failure of a command that has changed something already, and so must not be blindly repeated.
 type afterWrite struct{ error }
 
+// Error leaves out a refusal's "not applied", which is true only of the last request.
 func (e afterWrite) Error() string {
-	return "the command has made a change, and then failed: " + e.error.Error()
+	return "the command has made a change, and then failed: " + strings.ReplaceAll(e.error.Error(), ", not applied)", ")")
 }
 func (e afterWrite) Unwrap() error { return e.error }
 

@@ -61,6 +61,11 @@ func TestAVouchForAllCoversAHalfThatForksAfterIt(t *testing.T) {
 		if got := cluster.vouches.Load(); got != want || want == 2 && err != nil || want == 1 && !named {
 			t.Errorf("with the parent %d there were %d vouches, and the command gives %v", parent, got, err)
 		}
+		if named {
+			if said := asMessage(err); !said.OutcomeUnknown || !strings.Contains(said.Message, "has made a change") || strings.Contains(said.Message, "not applied") {
+				t.Errorf("a vouch for some of the groups says: %v", said)
+			}
+		}
 	}
 }
 
