@@ -83,7 +83,7 @@ func (w *Worker) handle(workflow, queue string, version uint32, handler worker.H
 	w.config.Handlers[workflow] = handler
 	w.config.Sources = append(w.config.Sources, &api.Claim_Source{Workflow: workflow, Queue: queue, Version: version})
 	if w.client != nil && w.client.harness != nil {
-		w.client.harness.Handling(workflow, queue)
+		w.client.harness.Handling(workflow, queue, version)
 	}
 }
 

@@ -73,7 +73,7 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID string, over func
 		if over(seen) {
 			return nil
 		}
-		if err := seen.stuck(); err != nil {
+		if err := seen.stuck(runID); err != nil {
 			return err
 		}
 		atRest := !seen.busy && reflect.DeepEqual(seen, last)

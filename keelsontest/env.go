@@ -52,7 +52,8 @@ type Options struct {
 //
 // Execute, Await and Ask fail, where a real cluster would let them wait for a fix, if any run panics,
 // fills or stops matching its history, or has failed at one step a thousand times. They also fail, and say
-// what the run waits for, once nothing has moved for ten seconds and no timer is set.
+// what the run waits for, once nothing has moved for ten seconds and no timer is set. A run that waits for its
+// version, as after a rollback, fails only a wait for that very run.
 type Env struct {
 	// Client is connected to the node.
 	Client *keelson.Client
@@ -68,8 +69,14 @@ type Env struct {
 	mu sync.Mutex
 	// stopWorker is nil until Worker has started.
 	stopWorker context.CancelFunc
-	// queues has each workflow that any worker handles, with the queue that starts it, or "".
-	queues map[string]string
+	// handled has each workflow that any worker handles.
+	handled map[string]handler
+}
+
+type handler struct {
+	// queue starts the workflow, unless it is "".
+	queue   string
+	version uint32
 }
 
 // New starts an Env with no data.
@@ -79,7 +86,7 @@ func New(t testing.TB, options ...Options) *Env {
 	if len(options) > 0 {
 		opts = options[len(options)-1]
 	}
-	env := &Env{t: t, queues: map[string]string{}}
+	env := &Env{t: t, handled: map[string]handler{}}
 	addr, err := env.startNode(opts.RunRetention)
 	if err != nil {
 		t.Fatalf("keelsontest: start a node: %v", err)
@@ -126,16 +133,16 @@ func (e *Env) startNode(runRetention time.Duration) (addr string, err error) {
 	return n.Addr(), err
 }
 
-func (e *Env) handling(workflow, queue string) {
+func (e *Env) handling(workflow, queue string, version uint32) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.queues[workflow] = queue
+	e.handled[workflow] = handler{queue, version}
 }
 
 func (e *Env) startWorker() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if len(e.queues) == 0 || e.stopWorker != nil {
+	if len(e.handled) == 0 || e.stopWorker != nil {
 		return
 	}
 	ctx, stop := context.WithCancel(e.t.Context())
@@ -157,7 +164,7 @@ func (e *Env) Deploy() *keelson.Worker {
 		e.stopWorker()
 	}
 	e.stopWorker = nil
-	clear(e.queues)
+	clear(e.handled)
 	e.Worker = keelson.NewWorker(e.Client, e.workerOptions)
 	e.mu.Unlock()
 	e.work.Wait()

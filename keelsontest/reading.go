@@ -16,6 +16,8 @@ import (
 type reading struct {
 	runs      []keelson.RunInfo
 	schedules []keelson.ScheduleInfo
+	// rolledBack has the ids of the runs that wait for a later version of their code.
+	rolledBack map[string]bool
 	// delayedUntil is zero unless a workflow's queue has a delayed job. None is due before then.
 	delayedUntil time.Time
 	busy         bool
@@ -25,8 +27,9 @@ type reading struct {
 
 func (e *Env) read(ctx context.Context) (r reading, err error) {
 	e.mu.Lock()
-	queues := maps.Clone(e.queues)
+	handled := maps.Clone(e.handled)
 	e.mu.Unlock()
+	r.rolledBack = map[string]bool{}
 	for bulk, err := range e.Client.Bulks(ctx) {
 		if err != nil {
 			return r, err
@@ -34,7 +37,8 @@ func (e *Env) read(ctx context.Context) (r reading, err error) {
 		r.busy = r.busy || bulk.Status == keelson.BulkRunning
 	}
 	var held uint64
-	for _, queue := range queues {
+	for _, h := range handled {
+		queue := h.queue
 		if queue == "" {
 			continue
 		}
@@ -56,15 +60,19 @@ func (e *Env) read(ctx context.Context) (r reading, err error) {
 		if err != nil {
 			return r, err
 		}
-		_, handled := queues[run.Workflow]
-		run.Served = handled // The node learns of the worker a moment later.
-		r.busy = r.busy || run.Status == keelson.RunRunning || run.Status == keelson.RunReady && handled
+		h, served := handled[run.Workflow]
+		run.Served = served // The node learns of the worker a moment later.
+		r.busy = r.busy || run.Status == keelson.RunRunning || run.Status == keelson.RunReady && served
+		if errors.Is(run.Err, keelson.ErrMismatch) && h.version < run.NeedsVersion {
+			r.rolledBack[run.ID] = true
+			run.WakeAt = time.Time{} // Its back-off leads nowhere.
+		}
 		r.runs = append(r.runs, run)
 		if run.HeldBy != nil {
 			held++
 		}
 	}
-	stopped, err := e.stoppedByLimits(ctx, &r, queues)
+	stopped, err := e.stoppedByLimits(ctx, &r, handled)
 	if err != nil {
 		return r, err
 	}
@@ -80,14 +88,14 @@ func (e *Env) read(ctx context.Context) (r reading, err error) {
 
 // stoppedByLimits counts the work that waits at a limit which has been reached. A limit hears of a
 // run's end a moment later, so one that counts more runs than there are is about to let more go.
-func (e *Env) stoppedByLimits(ctx context.Context, r *reading, queues map[string]string) (stopped uint64, err error) {
+func (e *Env) stoppedByLimits(ctx context.Context, r *reading, handled map[string]handler) (stopped uint64, err error) {
 	for usage, err := range e.Client.LimitUsage(ctx, keelson.LimitUsageFilter{Held: true}) {
 		if err != nil {
 			return 0, err
 		}
 		var active uint64
 		for _, run := range r.runs {
-			under := run.Workflow == usage.Workflow || usage.Queue != "" && queues[run.Workflow] == usage.Queue
+			under := run.Workflow == usage.Workflow || usage.Queue != "" && handled[run.Workflow].queue == usage.Queue
 			held := run.HeldBy != nil && *run.HeldBy == usage.LimitInfo
 			if under && !held && run.EndedAt.IsZero() && (usage.Key == "" || usage.Key == run.FairnessKey) {
 				active++
@@ -135,10 +143,10 @@ func isBlocked(run keelson.RunInfo) bool {
 	return isFull || errors.Is(run.Err, keelson.ErrPanic) || errors.Is(run.Err, keelson.ErrMismatch)
 }
 
-// stuck tells of a run that only other code could move on.
-func (r reading) stuck() error {
+// stuck tells of a run that only other code could move on. To wait for a version is no fault, unless the test awaits that run.
+func (r reading) stuck(awaited string) error {
 	for _, run := range r.runs {
-		if isBlocked(run) {
+		if isBlocked(run) && (!r.rolledBack[run.ID] || run.ID == awaited) {
 			return fmt.Errorf("keelsontest: run %q is stuck: %w", run.ID, run.Err)
 		}
 		for _, step := range run.OpenSteps {

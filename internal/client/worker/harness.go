@@ -8,8 +8,8 @@ import (
 // Harness is how package keelsontest reaches into a client and its workers, without the SDK
 // exporting anything for it. Under a harness no run waits in memory, so the clock can skip.
 type Harness struct {
-	// Handling hears of each workflow that a worker is given, and of its queue if it has one.
-	Handling func(workflow, queue string)
+	// Handling hears of each workflow that a worker is given, of its queue if it has one, and of its code's version.
+	Handling func(workflow, queue string, version uint32)
 	// BeforeAwait is called before a client waits for a run's end. Its error ends the wait.
 	BeforeAwait func(ctx context.Context, runID, uid string) error
 	// BeforeAnswer is the same for the outcome of an update. over tells whether that has come.
