@@ -39,6 +39,12 @@ func TestARepeatIsAnsweredOnANearlyFullDisk(t *testing.T) {
 		"update": func(key string) *api.Command {
 			return only(&api.Effect{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: "r", Name: "s", UpdateId: key}}})
 		},
+		"schedule": func(key string) *api.Command {
+			return only(&api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: key, Cron: "@daily", Workflow: "w"}}})
+		},
+		"schedule's input": func(key string) *api.Command {
+			return only(&api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: "s", Cron: "@daily", Workflow: "w", Input: []byte(key)}}})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t)

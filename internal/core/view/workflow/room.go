@@ -1,12 +1,14 @@
 package workflow
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
-// IsRepeat tells whether an effect is a start, a signal or an update that is known already, and so would add nothing.
+// IsRepeat tells whether an effect is a start, a signal, an update or a schedule that is known already, and so would add nothing.
 func IsRepeat(tx *state.Tx, effect *api.Effect) bool {
 	switch start, signal := effect.GetStart(), effect.GetSignal(); {
 	case start != nil:
@@ -16,6 +18,9 @@ func IsRepeat(tx *state.Tx, effect *api.Effect) bool {
 		r, signal := readerOf(tx, signal)
 		duplicate, mismatch := r.judgeRepeat(signal)
 		return duplicate || mismatch != nil
+	case effect.GetSchedule() != nil:
+		set, old := effect.GetSchedule(), new(pb.Schedule)
+		return tx.Load(scheduleKey(tx, set.Name), old) && proto.Equal(old.Schedule, set)
 	}
 	return false
 }
