@@ -72,7 +72,7 @@ func TestABurstThatPassesThePoolKeepsItsConnection(t *testing.T) {
 				callers.Go(func() {
 					if _, err := keys.Put(t.Context(), &api.Put{Key: "k", Value: value}); err == nil {
 						stored.Add(1)
-					} else if connectrpc.CodeOf(err) != connectrpc.CodeResourceExhausted {
+					} else if !strings.Contains(err.Error(), "(overloaded") { // Its code in gRPC depends on its outcome.
 						t.Error(err)
 					}
 				})
