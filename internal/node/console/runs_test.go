@@ -49,7 +49,7 @@ func TestARefundWhoseMessageWasDiscardedIsNotAskedForAgain(t *testing.T) {
 	s.open("runs")
 	s.press("1 run may owe a compensation")
 	s.await(`() => {
-		const [second, first] = [...document.querySelectorAll("tbody tr")].map((row) => row.innerText);
+		const [first, second] = [...document.querySelectorAll("tbody tr")].map((row) => row.innerText).sort();
 		return /^bk-1.*dealt with it already/s.test(first) && !first.includes("Owed") && /^bk-2.*Owed:.*card closed/s.test(second);
 	}`)
 }
@@ -85,7 +85,7 @@ func TestAStepsLinkToAKeyTellsOfALaterVersion(t *testing.T) {
 	s.see("Value 3", "The key has changed since that step")
 }
 
-// The page is told what a node says until it has noticed a worker's death.
+// The browser is told that the workflow is served, as it is until a node has noticed a worker's death.
 func TestARetryThatNoWorkerHasTakenIsNotSaidToBeUnderWay(t *testing.T) {
 	s := newScene(t, nodetest.Options{})
 	flow := keelson.NewWorkflow[int, int]("flow")
