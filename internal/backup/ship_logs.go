@@ -24,7 +24,7 @@ import (
 const (
 	// packsAtOnce bounds the packs that are on their way to or from the store.
 	packsAtOnce = 4
-	// logPatience is how long a partition's nodes are asked for its next entries, while no other's come either.
+	// logPatience is how long a partition's nodes are asked for its next entries, while no read makes progress.
 	logPatience = 6 * time.Second
 	// suspectTime is how long a node that has not answered is asked last.
 	suspectTime = time.Minute
@@ -72,8 +72,8 @@ type shipment struct {
 	to      *marks.Mark
 	uploads *errgroup.Group
 	pace    *pace
-	// reads counts those that have succeeded. On a full link, they may have starved another.
-	reads atomic.Int64
+	// progress rises whenever a read comes further than it has before. On a full link, that may starve another.
+	progress atomic.Int64
 
 	packing sync.Mutex
 	pack    marks.Pack
@@ -219,11 +219,11 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 	}
 	var pause driver.Backoff
 	var gone, failure error
-	for began, reads := time.Now(), sh.reads.Load(); len(addrs) > 0 && time.Since(began) < logPatience; {
+	var furthest atomic.Int64
+	for began, progress := time.Now(), sh.progress.Load(); len(addrs) > 0 && time.Since(began) < logPatience; {
 		for _, addr := range sh.sources.order(wanted.Partition, addrs) {
-			read, err := transfer(ctx, j, addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
+			read, err := transfer(ctx, j.telling(sh.noteBeyond(&furthest)), addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
 			if err == nil && len(read.Entries) > 0 {
-				sh.reads.Add(1)
 				return read, nil
 			}
 			switch refusal := driver.Refusal(err); {
@@ -236,8 +236,8 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 			}
 			failure = err
 		}
-		if now := sh.reads.Load(); now != reads {
-			began, reads = time.Now(), now
+		if now := sh.progress.Load(); now != progress && errors.Is(failure, errSilent) {
+			began, progress = time.Now(), now
 		}
 		if err := pause.Wait(ctx); err != nil {
 			return nil, err
@@ -247,6 +247,17 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 		return nil, fmt.Errorf("%w: %w", errGap, gone)
 	}
 	return nil, cmp.Or(failure, errors.New("no node has given the entries"))
+}
+
+// noteBeyond counts the bytes of one attempt. So reads that always stall at the same place do not keep each other going.
+func (sh *shipment) noteBeyond(furthest *atomic.Int64) func(bytes int) {
+	var moved atomic.Int64
+	return func(bytes int) {
+		if now := moved.Add(int64(bytes)); now > furthest.Load() {
+			furthest.Store(now)
+			sh.progress.Add(1)
+		}
+	}
 }
 
 // sources remembers which nodes have been silent, so that a frozen one delays one read and not each.

@@ -22,10 +22,7 @@ func transfer[Request, Response any](ctx context.Context, j Job, addr string, si
 	defer giveUp(nil)
 	alarm := time.AfterFunc(silence, func() { giveUp(errSilent) })
 	defer alarm.Stop()
-	client := *j.Client
-	client.Transport = moving{client.Transport, func(int) { alarm.Reset(silence) }}
-	j.Client = &client
-	response, err := send(ctx, j, addr, m, request)
+	response, err := send(ctx, j.telling(func(int) { alarm.Reset(silence) }), addr, m, request)
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		err = &nodeError{addr, fmt.Errorf("%w for %v", errSilent, silence)}
 	}
@@ -48,7 +45,13 @@ func limitUnsent(got httptrace.GotConnInfo) {
 	}
 }
 
-// moving tells of the bytes of requests and answers as they pass.
+// telling is a Job whose calls tell of their bytes as they pass, from any goroutine.
+func (j Job) telling(moved func(bytes int)) Job {
+	j.Client = new(*j.Client)
+	j.Client.Transport = moving{j.Client.Transport, moved}
+	return j
+}
+
 type moving struct {
 	next  http.RoundTripper
 	moved func(bytes int)

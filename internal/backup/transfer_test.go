@@ -13,6 +13,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/backup/marks"
 )
 
 // ErrSilent is for the tests outside the package.
@@ -67,6 +68,56 @@ func TestATransferFailsOnlyOnceNoByteMoves(t *testing.T) {
 			chunk, err := transfer(t.Context(), j, "node:1", chunkSilence, apiconnect.BackupsClient.ReadCopy, &api.Chunk{Data: make([]byte, size)})
 			if freezes && (!errors.Is(err, errSilent) || !isRetryable(err) || link.left > 0) || !freezes && len(chunk.GetData()) != size {
 				t.Errorf("seed %d: with %d bytes left on the link, the transfer gives %v", seed, link.left, err)
+			}
+		})
+	}
+}
+
+// unfairLink gives partition 1 its entry slowly, and none to partition 2 until then. With stallsAt, it gives only so many bytes.
+type unfairLink struct {
+	freeAt   time.Time
+	stallsAt int
+}
+
+func (l unfairLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	asked, _ := io.ReadAll(r.Body)
+	wanted := new(api.LogRange)
+	answer, err := (&api.LogEntries{Entries: []*api.LogEntry{{Data: make([]byte, 60)}}}).MarshalVT()
+	if err := errors.Join(err, wanted.UnmarshalVT(asked)); err != nil {
+		return nil, err
+	}
+	body, link := io.Pipe()
+	context.AfterFunc(r.Context(), func() { link.CloseWithError(context.Canceled) })
+	go func() {
+		for i := range answer {
+			if sleep(r.Context(), time.Second) != nil || i+1 == l.stallsAt || wanted.Partition == 2 && time.Now().Before(l.freeAt) {
+				return
+			}
+			_, _ = link.Write(answer[i : i+1])
+		}
+		_ = link.Close()
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": r.Header["Content-Type"]}, Body: body}, nil
+}
+
+func TestAStarvedReadOfALogWaitsOnlyWhileAnotherMakesProgress(t *testing.T) {
+	for link, want := range map[unfairLink]error{{}: nil, {stallsAt: 10}: errSilent} {
+		synctest.Test(t, func(t *testing.T) {
+			if want == nil {
+				link.freeAt = time.Now().Add(time.Minute)
+			}
+			layout := &api.Layout{
+				Nodes: []*api.Node{{Id: 1, Addr: "node:1"}}, Partitions: []*api.Partition{{Id: 1, Nodes: []uint32{1}}, {Id: 2, Nodes: []uint32{1}}},
+			}
+			sh := &shipment{Shipper: Job{Client: &http.Client{Transport: link}}.Shipper(Shipping{}), to: &marks.Mark{Manifest: &api.Manifest{Layout: layout}}}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			err := each(ctx, []uint32{1, 2}, func(ctx context.Context, partition uint32) error {
+				_, err := sh.readLog(ctx, &api.LogRange{Partition: partition})
+				return err
+			})
+			if !errors.Is(err, want) {
+				t.Errorf("the reads give %v, and not %v", err, want)
 			}
 		})
 	}

@@ -6,8 +6,10 @@ Found by an independent test of backups, at `f3fb8e5f` too.
 
 **Cause.** Each read of a log had 3 s in all. Eight shared the link, so all timed out together, again and again. The same mistake was in a backup's and a restore's chunks (30 s), a copy's list of files (3 s), a bucket's objects (10 minutes), and the node's time for a request's body (1 minute).
 
-**Fix.** A call that carries data fails only after a silence of that length. Its own bytes count, and not the node's, or a call that hangs would live on the answers to others. An upload's socket keeps few bytes unsent, so that writes follow the link. A read that others have starved is repeated while those succeed.
+**Fix.** A call that carries data fails only after a silence of that length. Its own bytes count, and not the node's, or a call that hangs would live on the answers to others. An upload's socket keeps few bytes unsent, so that writes follow the link. A read that others have starved is repeated while any comes further than before.
+
+**A wrong guess.** At first it was repeated only while others *succeeded*. Behind the kernel's `tbf` at 1 Mbit/s, some of eight connections got nothing for 6 s, long before any read had ended, and two marks were lost. On that link a restore of 23 MiB now succeeds, where `f3fb8e5f` fails after 30 s.
 
 **Cost.** A peer that only trickles is no longer left. A backup then holds the nodes' copies for as long as it takes, and the alerts on age tell of it.
 
-**Tests.** `TestATransferFailsOnlyOnceNoByteMoves`, `TestNoCallThatCarriesDataHasADeadline`, `TestOnlyARestoresChunkMayOutlastTheTimeOfARequest`.
+**Tests.** `TestATransferFailsOnlyOnceNoByteMoves`, `TestAStarvedReadOfALogWaitsOnlyWhileAnotherMakesProgress`, `TestNoCallThatCarriesDataHasADeadline`, `TestOnlyARestoresChunkMayOutlastTheTimeOfARequest`.
