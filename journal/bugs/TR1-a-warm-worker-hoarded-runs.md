@@ -10,5 +10,5 @@ A worker also kept the 14 more claims that warmth had given it, each of which go
 **Fix.** The appetite follows the code that finishes. Once any kind of the user's code takes twice as long as it did in a cold worker, the worker is cold for a time that doubles, and its added claims end.
 A warm worker that is late takes turns. [The design](../design/warm-workers.md#code-that-waits-in-a-line) has the numbers, and what is left.
 
-**Tests.** `TestWarmthBuildsNoLongLineBehindABottleneck`, which is seeded, `TestAnOutageTeachesAWorkerNoPatience`, `TestAWorkerGoesColdWhereverItsCodeWaits`,
+**Tests.** `TestWarmthBuildsNoLongLineBehindABottleneck`, which is seeded, `TestAnOutageTeachesAWorkerNoPatience`, `TestAWorkerGoesColdWhereverItsCodeWaitsOrGoesWrong`,
 `TestAColdWorkerEndsTheClaimsThatWarmthHasAdded` and `TestAWarmWorkerThatIsLateTakesTurns`. The last replaces a test which demanded that such a worker go last.
