@@ -16,4 +16,6 @@ The expected failure wanted twelve signals of 1 MiB to be read, which is past th
 To keep signals apart as well was considered, by reading, and not built. A lost race gives read signals back, a cancel lists them, and a fork adopts them,
 each within one entry. With up to 256 MiB apart, each of those would first have to be spread over many entries. Other steps have effects or keys that cannot be kept apart.
 
+`TestVisitsAtTheSameTimeLeaveRoomForCompensations` canceled its blocked run, and now expects the failure. It still demands the compensation.
+
 **Tests.** `TestAFanOutGoesOnIfSomeChildrenEndBeforeOthersBegin`, `TestAStepOfABranchFailsInAFullHistory`, `TestParallelWaitsForSignalsThatOverrunTheHistoryFail`.

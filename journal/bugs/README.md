@@ -910,3 +910,20 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TC6](TC6-a-delegating-context-manager-blocked-a-run.md) | A context manager that caught an exception through `yield from` blocked a sound Python run. |
 | [TW1](TW1-a-python-call-outlived-its-hold.md) | A Python call on a busy link charged after its refund. |
 | [WU6](WU6-a-job-woke-dozens-of-python-consumers.md) | A job woke dozens of idle Python consumers. |
+| [CS1, CS2, CS6, KO24](CS1-erasure-looked-like-retention.md) | The console did not know of erasures. |
+| [CS3](CS3-the-console-asked-for-a-refund-twice.md) | The console asked for a refund that had been dealt with. |
+| [CS4, CS5, CS7, CS8, CS9](CS4-the-console-said-more-than-it-knew.md) | The console said more than it knew. |
+| [TU1](TU1-a-release-resumed-one-run-in-each-commit.md) | A release resumed one run in each commit. |
+| [TV1](TV1-after-a-freeze-a-failover-counted-as-an-unmeasured-outage.md) | After a short freeze, a failover counted as an unmeasured outage. |
+| [TV2](TV2-a-warm-worker-whose-calls-failed-drew-all-runs.md) | A warm worker whose calls failed drew all runs, and their retries. |
+| [TV3](TV3-a-stand-in-with-many-signals-from-outboxes-could-not-end.md) | A stand-in with many signals from outboxes could not end. |
+| [TW2](TW2-a-shipper-outlived-an-adoption.md) | A shipper whose cluster was gone outlived an adoption. |
+| [TW3](TW3-two-archives-shared-a-hold.md) | Two archives of one address shared their hold. |
+| [TW4](TW4-a-burst-stopped-a-shipper.md) | One burst stopped a shipper on a thin link for good. |
+| [TW6](TW6-a-consumer-on-a-thin-link-never-got-a-job.md) | A consumer on a thin link never got a job. |
+| [a-partial-vouch-said-not-applied](a-partial-vouch-said-not-applied.md) | A partial `cluster vouch --all` said both "has made a change" and "not applied". |
+| [a-store-beneath-a-mount-point](a-store-beneath-a-mount-point.md) | A command founded a new store beneath a mount point. |
+| [a-trial-was-restored-unasked](a-trial-was-restored-unasked.md) | A trial that had had the store was restored unasked. |
+| [full-disks-refused-an-unchanged-schedule](full-disks-refused-an-unchanged-schedule.md) | Full disks refused an unchanged schedule. |
+| [keelsontest-could-not-roll-back](keelsontest-could-not-roll-back.md) | `keelsontest` could not test a rollback. |
+| [old-damage-blocked-a-newer-backup](old-damage-blocked-a-newer-backup.md) | Damage in an abandoned archive blocked a newer backup. |

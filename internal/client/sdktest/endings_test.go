@@ -23,7 +23,7 @@ func (c hookedCodec) Decode(encoded []byte) ([]byte, error) { return encoded, c(
 func (hookedCodec) Digest(plain []byte) []byte              { return plain }
 
 func (f fixture) hooked(codec hookedCodec) fixture {
-	client, err := keelson.Connect(f.ctx, keelson.Options{Addr: strings.Join(f.cluster.Addrs, ","), Codec: codec})
+	client, err := keelson.Connect(f.ctx, keelson.Options{Addr: strings.Join(f.cluster.Addrs, ","), Codec: codec, AcceptPlain: true})
 	f.ok(err)
 	f.Cleanup(func() { client.Close() })
 	f.client = client

@@ -69,13 +69,8 @@ func TestVisitsAtTheSameTimeLeaveRoomForCompensations(t *testing.T) {
 	})
 	id := s.name("run", 0)
 	s.start(id, "")
-	s.Await("the full history to block the run", func() bool {
-		info, _ := s.client.DescribeRun(t.Context(), id)
-		return errors.Is(info.Err, keelson.ErrTooLarge)
-	})
-	want(t, "the cancel's error", s.client.CancelRun(t.Context(), id, ""), nil)
 	_, err := flow.Await(t.Context(), s.client, id)
-	want(t, "the run was canceled", errors.Is(err, keelson.ErrCanceled), true)
+	want(t, "the run failed in its full history", errors.Is(err, keelson.ErrTooLarge), true)
 	want(t, "compensations", s.count(undone), 1)
 }
 
