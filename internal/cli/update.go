@@ -21,7 +21,8 @@ func (g *globals) workflowUpdate() *cobra.Command {
   keelson workflow update cart-7 add lamp --start cart --input '{}' --timeout 5s`,
 		func(s *session, args []string) error {
 			update.UpdateId = cmp.Or(update.UpdateId, rand.Text())
-			if _, err := update.send(s, args); err != nil && !s.cmd.Flags().Changed("id") {
+			sent, err := update.send(s, args)
+			if err != nil && !s.cmd.Flags().Changed("id") {
 				return driver.WithoutCopies(err)
 			} else if err != nil {
 				return err
@@ -30,6 +31,7 @@ func (g *globals) workflowUpdate() *cobra.Command {
 			defer cancel()
 			outcome, err := s.AwaitUpdate(ctx, s.namespace, &update.Signal)
 			if err != nil {
+				s.wrote = sent.GetStarted() || driver.Refusal(err) == nil // A refusal says whether the update itself may have applied.
 				return err
 			}
 			if outcome.Failure != nil {
