@@ -11,7 +11,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - KN32: A node of 512 MiB with 256 partitions [once took 578](KN32-many-partitions.md) under long, heavy writes
-- RW3, SE1, SE3 and US28 answer wrongly, as the known issues say. TE3\*, SD17, WU1, WU2, TC4 and TC5 are there too
+- TE3\*, TN2, TJ6 and SD17 are in the known issues. So is TW5: Python runs that wait for their worker's narrow link are blocked as if they hung
 - TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
 
@@ -23,15 +23,9 @@ sentence of its line.
 - EV1\*: Once a disk has only its reserve, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
 - Three remainders in stores: a full one cannot be adopted, marks outlast failing bases, and format 13's outages are not shown
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
-- KN27\*: Two quick kills quarantine a sound replica for five seconds. A quarantined directory, or four kills in one entry, need an operator
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
-- KN36\*: A leader with lossy links keeps the lead while its machine is starved
-- KN45: A stolen operator's certificate is an admin for two years. A fix would be a new kind of revocation
-- KN46: Tokens that a stolen admin token has made survive its revocation. A fix would be a new kind of revocation
-- KN47: A payload codec accepts values that were never encoded. A strict mode would be a feature
-- KN55\*: A node that freezes late in a long transfer holds up a backup for 30 s
 - KN55\*: A branch's wait can lose its span
 - PR3\*: Under a full limit, a parent's time-out on its child does not strike beside a call that a lost worker has left open
 - TH4\*: Deletes of small scattered keys free nothing while their compaction does not fit, and then slow to a trickle
