@@ -128,7 +128,7 @@ func (l Lease) excuse(ctx context.Context, c *Client, length time.Duration) erro
 func (c *Client) openJobsOf(ctx context.Context, results []*api.Result) (opened []int) {
 	for i, result := range results {
 		for _, job := range result.GetPop().GetJobs() {
-			if plain, err := c.sealer.open(job.Payload); err == nil {
+			if plain, err := c.sealer.openJob(job); err == nil {
 				job.Payload, opened = plain, append(opened, i)
 			} else {
 				_ = Lease(job.Lease).excuse(ctx, c, time.Millisecond) // If this fails, the lease is still the caller's, and counts.

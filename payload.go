@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"keelson.dev/keelson/api"
@@ -122,6 +123,12 @@ func (s sealer) open(stored []byte) ([]byte, error) {
 		return nil, codecError(err)
 	}
 	return plain, nil
+}
+
+// openJob opens a job's payload. A letter for a failed write holds an effect that the cluster has encoded.
+func (s sealer) openJob(job *api.Job) ([]byte, error) {
+	holdsEffect := job.Undelivered != nil && !slices.Contains([]string{"signal", "start", "compensation"}, job.Undelivered.Kind)
+	return s.orPlain(holdsEffect).open(job.Payload)
 }
 
 // show is open for data that is only displayed. What cannot be opened is shown as it is stored.

@@ -165,7 +165,7 @@ func (r *Run) answersOf(effects []*api.EffectRecord) (results []*api.Result) {
 		if record.Kind == "pop" {
 			record = proto.CloneOf(record)
 			for _, job := range record.Jobs {
-				job.Payload, job.LastError = r.open(job.Payload), r.openText(job.LastError)
+				job.Payload, job.LastError = r.opened(r.worker.sealer.openJob(job)), r.openText(job.LastError)
 			}
 		}
 		results = append(results, recordedResult(record))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/codec"
 )
 
 // ErrNoJob is the error of a [Queue.PopFrom] or a [Queue.PopTx] that found no job ready.
@@ -39,10 +40,14 @@ type Job[T any] struct {
 	Undelivered *UndeliveredInfo
 }
 
-func (j *Job[T]) fill(s sealer, raw *api.Job) (err error) {
+func (j *Job[T]) fill(s sealer, raw *api.Job) error {
 	*j = Job[T]{Lease: Lease(raw.Lease), ID: raw.Id, FencingToken: raw.FencingToken, Attempt: int(raw.Attempt),
 		PushedAt: timeOf(raw.PushedAtMs).UTC(), LastError: s.showText(raw.LastError), Undelivered: undeliveredInfoOf(raw.Undelivered)}
-	if j.Payload, err = decode[T](s, raw.Payload); err != nil {
+	data, err := s.openJob(raw)
+	if err == nil {
+		j.Payload, err = codec.Decode[T](data)
+	}
+	if err != nil {
 		return fmt.Errorf("queue %q, job %s: %w", raw.Queue, raw.Id, err)
 	}
 	return nil

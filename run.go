@@ -73,7 +73,7 @@ func (r *Run) Rand() *rand.Rand {
 // The call can be removed again once no live run is on the old path, and no older worker will come back.
 func (r *Run) VersionAtLeast(version uint32) bool { return r.branch.VersionAtLeast(version) }
 
-// The next five apply the codec for a workflow. If that fails, they block the run. An error would be the
+// The next six apply the codec for a workflow. If that fails, they block the run. An error would be the
 // outcome of a step, and would decide the run's path by whether a key happened to be at hand.
 
 func (r *Run) seal(plain []byte) []byte {
@@ -92,8 +92,9 @@ func (r *Run) sealFailure(cause error) *api.Failure {
 	return failure
 }
 
-func (r *Run) open(stored []byte) []byte {
-	plain, err := r.worker.sealer.open(stored)
+func (r *Run) open(stored []byte) []byte { return r.opened(r.worker.sealer.open(stored)) }
+
+func (r *Run) opened(plain []byte, err error) []byte {
 	if err != nil {
 		r.branch.Mismatch(err.Error())
 	}

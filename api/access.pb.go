@@ -151,8 +151,8 @@ type Token struct {
 	Hash []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
 	// It comes from a backup or a recovered directory, and may have been revoked since. It is refused until it has been reinstated.
 	Suspended bool `protobuf:"varint,9,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	// Who made it, as "token NAME", "operator NAME" or "node", after those who made that one: the first of all, and the last three.
-	// It is set from format 14 on.
+	// Who made it, as "token NAME", "operator NAME" or "node", after those who made that one, each name once.
+	// If those are not known, or are over five, "unknown" stands for them. It is set from format 14 on.
 	Makers        []string `protobuf:"bytes,10,rep,name=makers,proto3" json:"makers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -11,3 +11,5 @@ Known from a flood that grew a node by 1.3 GiB. Repeated with puts of 1 MB over 
 **What is left.** `--memory` is no hard bound, and no container's limit was tried. In `make open-checks`, a node of 512 MiB took 824 with 512 partitions, and 299 with eight. A token can still overload a partition, or fill the disks until all writes are refused. That needs quotas.
 
 **Tests.** `TestIdlePartitionsKeepNothingOfTheirLastLargeWrite` and `TestUndoneAppendsAreNotKept`.
+
+An independent test then had four splits that came together pass the bound, so that the cluster's own backup was refused (TMM1). A split now counts from when it gets ready: `TestSplitsThatComeTogetherKeepToANodesMemory`.

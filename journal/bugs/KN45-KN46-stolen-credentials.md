@@ -10,9 +10,9 @@
 
 - *By name, and not by key.* After a theft the owner may no longer have the certificate, and a renewal has another key. The price is that a mistyped name is not noticed, which the command says.
 - *Makers go by name, and not by id.* A revoked token's entry is dropped when its name is used again, and that would break the chain. We first meant to hand its tokens to its own maker.
-  But a thief could then rotate the stolen token away, and its revocation would list nothing. A token keeps its first maker and its last three, and a revocation follows the entries from there.
-  So only a thief who uses up the entries of four generations in a row hides a token from all but the first maker. `keelson token ls` still shows it.
-- *A token without makers* counts as made by whoever could have made it.
+  But a thief could then rotate the stolen token away, and its revocation would list nothing.
+- *A lineage is whole, or says that it is not.* It then counts as made by whoever could have made it. At first it kept the first maker and the last three, and a revocation followed the entries from there.
+  An independent test hid a token by four rotations between two names (TMM3), and by one rotation of a token from before the raise (TMM2).
 
 **Tests.** `TestAnOperatorsCertificateCanBeRevoked`, `TestTheTokensThatAStolenTokenHasMadeEndWithIt`, the seeded `TestARevocationEndsAllDescendants`, and the script of `TestTokens`.
 The first two now give the operator's flag and the choice. The helper by which other tests revoke gives the choice too.

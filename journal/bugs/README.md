@@ -927,3 +927,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [full-disks-refused-an-unchanged-schedule](full-disks-refused-an-unchanged-schedule.md) | Full disks refused an unchanged schedule. |
 | [keelsontest-could-not-roll-back](keelsontest-could-not-roll-back.md) | `keelsontest` could not test a rollback. |
 | [old-damage-blocked-a-newer-backup](old-damage-blocked-a-newer-backup.md) | Damage in an abandoned archive blocked a newer backup. |
+| [TY11 to TY16](TY11-TY16-holes-in-the-repairs-of-runs.md) | Holes in the repairs of runs. |

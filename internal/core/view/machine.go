@@ -320,7 +320,9 @@ func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinis
 			return nil
 		}
 		if err != nil {
-			workflow.NoteRefusal(tx, cmd, err)
+			if workflow.NoteRefusal(tx, cmd, err); cmd.Step == nil && !m.refusing {
+				workflow.KeyedOf(tx, cmd).NoteRefused(tx, cmd.Effects)
+			}
 			return err.Encoded()
 		}
 		unfinished = tx.GaveUp() && foundNoWork(reply)

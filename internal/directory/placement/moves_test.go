@@ -100,6 +100,19 @@ func TestARepairFillsNoDiskAndGoesOnOnceThereIsRoom(t *testing.T) {
 	w.requireDone()
 }
 
+func TestSplitsThatComeTogetherKeepToANodesMemory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12, 3, "", "", "")
+	w.most = map[uint32]uint32{3: 14}
+	for id := range uint32(4) {
+		p := w.layout.Partition(id + 1)
+		p.SplitAt = p.Slot + 1
+	}
+	if w.run(3 * patient); len(w.layout.Partitions) != 14 {
+		t.Errorf("there are %d groups, and memory for 14", len(w.layout.Partitions))
+	}
+}
+
 func TestNoNodeGetsMoreReplicasThanItsMemoryHolds(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

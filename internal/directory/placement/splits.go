@@ -43,9 +43,16 @@ func (r *round) advanceSplits() {
 		case g.SplitAt != 0 && g.splitObstacle() == "" && readying < splitsPerCluster:
 			g.Splitting, g.Readied = true, r.layout.Version
 			r.reserveID(g)
+			g.expectHalves()
 			readying++
 			r.change("%v gets ready to split at slot %d", g, g.SplitAt)
 		}
+	}
+}
+
+func (g *group) expectHalves() {
+	for _, n := range g.members {
+		n.halves++
 	}
 }
 
@@ -59,7 +66,7 @@ func (g *group) roomToSplit() string {
 		if n.answers() && n.status.DiskSpareBytes != nil && *n.status.DiskSpareBytes < int64(g.report.GetBytes()/2) {
 			return fmt.Sprintf("room on node %d: delete data, or grow its disk", n.Id)
 		}
-		if n.answers() && !n.hasMemoryForMore() {
+		if n.answers() && !g.Splitting && !n.hasMemoryForMore() {
 			return fmt.Sprintf("memory on node %d, which holds %d replicas at most: raise its --memory, or add nodes", n.Id, n.status.MostReplicas)
 		}
 	}

@@ -38,6 +38,8 @@ type node struct {
 	// load is the weight of the replicas that it should have, and led that of its leads.
 	load, led       float64
 	replicas, leads int
+	// halves counts the replicas that splits are about to add.
+	halves int
 	// dataLeads leaves out the directory.
 	dataLeads int
 	// moves counts those in which it sends or receives a replica, and moveCosts adds up what they cost.
@@ -106,6 +108,9 @@ func (s *survey) newGroup(p *api.Partition) *group {
 	}
 	for _, id := range p.Nodes {
 		g.add(s.nodes[id])
+	}
+	if g.Splitting {
+		g.expectHalves()
 	}
 	if g.leader != nil {
 		s.countLead(g, g.leader, 1)
@@ -194,7 +199,7 @@ func (n *node) hasSpaceFor(g *group) bool {
 }
 
 func (n *node) hasMemoryForMore() bool {
-	return n.status.MostReplicas == 0 || n.replicas < int(n.status.MostReplicas)
+	return n.status.MostReplicas == 0 || n.replicas+n.halves < int(n.status.MostReplicas)
 }
 
 // mayHaveSpaceFor leaves out the replicas that are on their way, since nothing says how much of them is on the disk already.

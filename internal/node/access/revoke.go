@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	maxMakers           = 4
+	maxMakers           = 6
 	maxRevokedOperators = 1024
 	// maxNamesInError bounds the tokens that a refusal lists.
 	maxNamesInError = 20
@@ -28,12 +28,16 @@ func (c Caller) lineage() []string {
 	case c.Token == nil:
 		return []string{"node"}
 	}
-	makers := slices.Clone(c.Token.Makers)
-	if len(makers) >= maxMakers {
-		makers = slices.Delete(makers, 1, 2)
+	own := tokenMaker(c.Token.Name)
+	makers := slices.DeleteFunc(slices.Clone(c.Token.Makers), func(maker string) bool { return maker == own })
+	if len(makers) == 0 || len(makers) >= maxMakers {
+		makers = []string{unknownMakers}
 	}
-	return append(makers, tokenMaker(c.Token.Name))
+	return append(makers, own)
 }
+
+// unknownMakers begins a lineage that is not whole.
+const unknownMakers = "unknown"
 
 // Revoke ends a token or an operator in a layout that is about to become the next version. It changes nothing if that has been done.
 func Revoke(layout *api.Layout, wish *api.RevokeToken, now time.Time) (*api.Revocation, *api.Error) {
@@ -80,21 +84,20 @@ func Revoke(layout *api.Layout, wish *api.RevokeToken, now time.Time) (*api.Revo
 }
 
 // madeBy lists the other tokens that may descend from a token, or from the named operator if that is nil.
-// One without Makers may descend from anyone who could make tokens before it.
+// One whose lineage is not whole may descend from anyone who could make tokens before it.
 func madeBy(layout *api.Layout, token *api.Token, name string) (made []*api.Token) {
-	makers := map[string]bool{operatorMaker(name): true}
+	maker := operatorMaker(name)
 	if token != nil {
-		makers = map[string]bool{tokenMaker(name): true}
+		maker = tokenMaker(name)
 	}
 	couldHaveMade := func(t *api.Token) bool {
 		return token == nil || token.Id < t.Id && token.Right == api.Right_RIGHT_ADMIN && token.Namespace == api.AllNamespaces
 	}
-	for _, t := range layout.Tokens { // oldest first, so a maker comes before what it has made
-		descends := slices.ContainsFunc(t.Makers, func(maker string) bool { return makers[maker] }) || len(t.Makers) == 0 && couldHaveMade(t)
-		if t == token || !descends {
-			continue
+	for _, t := range layout.Tokens {
+		isWhole := len(t.Makers) > 0 && t.Makers[0] != unknownMakers
+		if t != token && (slices.Contains(t.Makers, maker) || !isWhole && couldHaveMade(t)) {
+			made = append(made, t)
 		}
-		makers[tokenMaker(t.Name)], made = true, append(made, t)
 	}
 	return made
 }

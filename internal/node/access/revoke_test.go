@@ -11,14 +11,15 @@ import (
 )
 
 // Tokens make tokens, before and after the raise, and some are rotated away. A theft's revocation then ends all that
-// descend from it. If all makers are known, it ends no other.
+// descend from it, also if their names have been used again. If all lineages are whole, it ends no other.
 func TestARevocationEndsAllDescendants(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(2000) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), time.Now()
 		layout, raisedAt := &api.Layout{Format: 13}, random.IntN(2)*random.IntN(30)
 		callers := []Caller{{Operator: "a"}, {Operator: "b"}}
 		// ancestors has, for each caller, itself and those that it descends from.
 		ancestors := [][]int{{0}, {1}}
+		reusesNames, spareName := seed%2 == 0, ""
 		for i := range 30 {
 			if i == raisedAt {
 				layout.Format = 14
@@ -28,6 +29,9 @@ func TestARevocationEndsAllDescendants(t *testing.T) {
 				continue
 			}
 			wish := &api.CreateToken{Name: fmt.Sprint(i), Right: api.Right_RIGHT_ADMIN, Namespace: api.AllNamespaces}
+			if reusesNames && spareName != "" {
+				wish.Name, spareName = spareName, ""
+			}
 			made, _ := Create(layout, wish, callers[maker], now)
 			layout.Version++
 			callers, ancestors = append(callers, Caller{Token: made.Token}), append(ancestors, append(slices.Clone(ancestors[maker]), len(callers)))
@@ -35,10 +39,15 @@ func TestARevocationEndsAllDescendants(t *testing.T) {
 				if _, refusal := Revoke(layout, &api.RevokeToken{Name: old.Name, MadeTokens: api.MadeTokens_MADE_TOKENS_KEEP}, now); refusal != nil {
 					t.Fatal(refusal)
 				}
+				spareName = old.Name
 			}
 		}
 		layout.Format = 14
 		stolen := random.IntN(len(callers))
+		if token := callers[stolen].Token; token != nil && layout.Tokens[named(layout, token.Name)].Id != token.Id {
+			continue // Its name is another's now.
+		}
+		isExact := raisedAt == 0 && !reusesNames && !slices.ContainsFunc(ancestors, func(line []int) bool { return len(line) > maxMakers+1 })
 		isGood := func(c Caller) bool { return c.EndedIn(layout, now) == nil }
 		var want []bool
 		for i, c := range callers {
@@ -50,7 +59,7 @@ func TestARevocationEndsAllDescendants(t *testing.T) {
 			t.Fatal(refusal)
 		}
 		for i, c := range callers {
-			if got := isGood(c); got && !want[i] || !got && want[i] && raisedAt == 0 {
+			if got := isGood(c); got && !want[i] || !got && want[i] && isExact {
 				t.Fatalf("seed %d: after %v, it is %v that %v is good", seed, wish, got, c)
 			}
 		}

@@ -65,7 +65,7 @@ export function rawJobOf(
   const job = {
     id,
     idempotencyKey: jobKey(sealer.namespace, id, pushedAtMs),
-    payload: sealer.openOrMark(payload),
+    payload: sealer.forJob(undelivered).openOrMark(payload),
     lease,
     fencingToken: Number(fencingToken),
     attempt,

@@ -70,6 +70,11 @@ export class Sealer {
     return expected && this.refusesPlain ? new Sealer(this.codec, this.cluster, this.namespace) : this;
   }
 
+  /** A letter for a failed write holds an effect that the cluster has encoded. */
+  forJob(letter: { kind: string } | undefined): Sealer {
+    return this.orPlain(letter && !["signal", "start", "compensation"].includes(letter.kind));
+  }
+
   seal(plain: Uint8Array): Uint8Array {
     if (isSealed(plain)) throw invalid("a value cannot begin with the bytes that mark the output of a payload codec");
     return this.codec ? Buffer.concat([SEALED_PREFIX, this.#use("encode", plain)]) : plain;

@@ -168,6 +168,10 @@ func explain(words, message string) string {
 
 // listCompensation makes the dead letter, and marks the run. It uses only reasons that every SDK has a name for.
 func (r *run) listCompensation(owed api.OwedCompensation, step, text string) {
+	r.listWithInput(owed, step, text, r.readTape(r.Input))
+}
+
+func (r *run) listWithInput(owed api.OwedCompensation, step, text string, input []byte) {
 	what := &api.Undelivered{
 		Reason: api.Undelivered_REASON_COMPENSATION_FAILED, Kind: "compensation", Target: r.id, Uid: r.uid(), Workflow: r.Workflow, Step: step,
 	}
@@ -177,5 +181,5 @@ func (r *run) listCompensation(owed api.OwedCompensation, step, text string) {
 	if r.tx.HasFormat(13) {
 		r.OwedCompensation = max(r.OwedCompensation, owed)
 	}
-	queue.PushUndelivered(r.tx, api.Route(r.id), what, r.readTape(r.Input), text)
+	queue.PushUndelivered(r.tx, api.Route(r.id), what, input, text)
 }

@@ -42,7 +42,8 @@ func (r *run) wouldUseUpReserve(step *api.Step) bool {
 // failsInBranch leaves out the steps whose code cannot take an error, and the places that are kept for a cancel.
 func (r *run) failsInBranch(step *api.Step) bool {
 	takesError := hasCode(step.Kind) || step.Kind == api.StepKind_STEP_KIND_WAIT || step.Kind == api.StepKind_STEP_KIND_CHILD
-	return r.tx.HasFormat(14) && step.Place.Branch != "" && takesError && r.hasHalfOfReserve()
+	return r.tx.HasFormat(14) && step.Place.Branch != "" && takesError && r.hasHalfOfReserve() &&
+		tapeSize(r.History) < api.MaxHistoryBytes+api.ReserveHistoryBytes/4
 }
 
 func (r *run) hasHalfOfReserve() bool {

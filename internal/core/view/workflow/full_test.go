@@ -277,3 +277,30 @@ func TestAStepOfABranchFailsInAFullHistory(t *testing.T) {
 		want(t, "bytes of the signal that had no room", len(w.take().step("0", signalOr("s", minute)).Event.Result), len(largest))
 	}
 }
+
+func TestABranchsFailuresLeaveTheBytesOfTheReserve(t *testing.T) {
+	t.Parallel()
+	_, _, h := anotherStory(t)
+	commit := func(result string) *api.Command {
+		return &api.Command{Step: &api.Step{Kind: api.StepKind_STEP_KIND_COMMIT, Name: "save", Result: []byte(result)}}
+	}
+	for i := range fitting {
+		if i == fitting-1 {
+			h.step(fmt.Sprint("0.0/", i), commit(largest[:len(largest)/2]))
+		} else {
+			h.step(fmt.Sprint("0.0/", i), commit(largest))
+		}
+	}
+	const failureBytes = 3000
+	for i := fitting; ; i++ {
+		place, cmd := fmt.Sprint("0.0/", i), commit("")
+		cmd.Step.Failure = h.try(place, commit(largest)).Error.AsFailure()
+		cmd.Step.Failure.Message = strings.Repeat("x", failureBytes) + `"` + cmd.Step.Failure.Message
+		if h.step(place, cmd).Yielded {
+			return
+		}
+		if i*failureBytes > api.ReserveHistoryBytes/2 {
+			t.Fatalf("the run is not blocked after %d failures", i)
+		}
+	}
+}

@@ -201,6 +201,29 @@ func TestALimitKeepsItsRoomUntilEveryPartitionHasReported(t *testing.T) {
 	want(t, "jobs after it", len(pop(third)), 1)
 }
 
+func TestALimitCountsAJobThatBecomesARunDuringTheWalk(t *testing.T) {
+	c := newCluster(t)
+	c.do(&api.Limit{Scope: &api.LimitScope{Queue: jobs}, Concurrency: 1})
+	c.settle()
+	for range 40 * state.StepRows {
+		c.do(&api.Push{Queue: "backlog", Route: routes[site]})
+	}
+	first := in(site, "first")
+	c.do(&api.Push{Queue: jobs, RunId: first})
+	c.settle()
+	c.survivor(third)()
+	for range 5 {
+		c.pass(second)
+	}
+	c.takeAt(first).step("0", yielding(sleep(60*minute)))
+	c.do(&api.Push{Queue: jobs, Route: routes[third]})
+	for range 100 {
+		c.pass(second)
+		c.settle()
+		want(t, "jobs beside the run", len(c.do(&api.Pop{Queue: jobs, Route: routes[third]}).GetPop().Jobs), 0)
+	}
+}
+
 // lendRoom has a busy parent make room for its child, and want it back.
 func lendRoom(t *testing.T) (c *cluster, parent, kid *held) {
 	c = newCluster(t)

@@ -76,3 +76,16 @@ func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
 		noteRepeatedStart(tx, id)
 	}
 }
+
+// NoteRefused counts a repeat among the rivals for its run ids even so, since it may have come first in the lost history.
+func (k Keyed) NoteRefused(tx *state.Tx, effects []*api.Effect) {
+	if k.repetition == nil {
+		return
+	}
+	origin := tx.Origin
+	for i := range effects {
+		tx.Origin = OriginOf(origin, tx.StartedBefore, effects, i)
+		k.Enter(tx, effects, i)
+	}
+	tx.Origin = origin
+}

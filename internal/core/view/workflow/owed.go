@@ -28,13 +28,21 @@ func (r *run) listOwedAtTerminate(events []*api.Event) {
 	case r.AwaitsChildren && r.Undoing:
 		r.listCompensation(owedFailed, "", fmt.Sprintf("run %q was terminated while its compensations waited for its children", r.id))
 	case !r.hasUnreportedFailure(events) && r.mayHaveMoreToUndo(events): // With a failed step, its end lists it.
-		when := "after a failure, a bug, a cancel or a lost race"
-		if r.tx.HasFormat(14) {
-			when = "between steps, where its code may have failed, or after a cancel or a lost race"
+		r.listCompensation(owedInDoubt, "", r.mayNotHaveUndone("after a failure, a bug, a cancel or a lost race"))
+	case r.tx.HasFormat(14) && !r.hasUnreportedFailure(events) && len(r.Open) == 0 && slices.ContainsFunc(events, couldBeUndone):
+		var input []byte
+		if tapeSize(r.Input) <= smallInputBytes { // A full disk leaves every run that wakes here, and must be able to end them.
+			input = r.readTape(r.Input)
 		}
-		r.listCompensation(owedInDoubt, "", fmt.Sprintf("run %q was terminated %s, and may not have done all of its compensations", r.id, when))
+		r.listWithInput(owedInDoubt, "", r.mayNotHaveUndone("between steps, where its code may have failed"), input)
 	}
 	r.recordOpenCompensations()
+}
+
+const smallInputBytes = 1 << 10
+
+func (r *run) mayNotHaveUndone(when string) string {
+	return fmt.Sprintf("run %q was terminated %s, and may not have done all of its compensations", r.id, when)
 }
 
 func (r *run) hasUnreportedFailure(events []*api.Event) bool {
@@ -82,14 +90,11 @@ func (r *run) mayHaveMoreToUndo(events []*api.Event) bool {
 	})
 }
 
-// mayHaveFailed tells whether nothing shows that the code has gone on from its last step. Home hears of a failure only with the first
-// compensation. Format 13 expects one only after a step that has failed, or a bug. A wait's time-out is how a sleep ends.
+// mayHaveFailed tells whether the run stands just after a step that has failed, or a bug. Home hears of the code's own failure only with the
+// first compensation. A wait's time-out is how a sleep ends.
 func (r *run) mayHaveFailed(events []*api.Event) bool {
 	if len(events) == 0 || len(r.Open) > 0 {
 		return false
-	}
-	if r.tx.HasFormat(14) {
-		return true
 	}
 	last := events[len(events)-1]
 	isAwake := last.Kind == api.StepKind_STEP_KIND_WAIT && last.Failure.GetKind() == api.Failure_KIND_TIMEOUT

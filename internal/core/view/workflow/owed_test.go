@@ -351,3 +351,14 @@ func TestATerminateJustAfterAFailureListsTheRefund(t *testing.T) {
 	c.refused(h.try("1", refund()), api.Code_CODE_LEASE_LOST)
 	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:")
 }
+
+func TestATerminateBetweenStepsCopiesNoLargeInput(t *testing.T) {
+	for bytes, copied := range map[int]int{100: 100, 100_000: 0} {
+		c, id := newCluster(t), in(home, "run")
+		c.do(&api.Start{RunId: id, Workflow: flow, Input: make([]byte, bytes)})
+		c.takeAt(id).step("0", call("charge", ""))
+		c.control(id, terminate)
+		c.wantOwed(id, c.describe(id).Uid, "in_doubt", "in_doubt:")
+		want(t, "the bytes in its letter", len(c.lettersAtHome()[0].Payload), copied)
+	}
+}

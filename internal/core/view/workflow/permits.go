@@ -24,6 +24,9 @@ import (
 
 // settlePermits asks for those that the run needs, and returns those that it has no use for.
 func (r *run) settlePermits() {
+	if r.tx.HasFormat(14) { // It may have taken them over behind the walk that follows a loss.
+		limit.Recount(r.tx, r.Permits)
+	}
 	if r.endStayForRoom(); r.OwesRoom && r.Lease == 0 {
 		r.giveWay()
 	}

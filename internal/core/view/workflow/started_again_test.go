@@ -409,3 +409,19 @@ func TestARunThatAnotherKeyStartsAfterALossIsPaused(t *testing.T) {
 		}
 	}
 }
+
+func TestARunIsPausedThoughItsRivalIsRefused(t *testing.T) {
+	c, id := newCluster(t), in(site, "booking")
+	c.retain(day)
+	send := func(key string) *api.Reply {
+		return c.try(&api.Command{IdempotencyKey: key, Effects: effects(&api.Start{RunId: id, Workflow: flow, Input: []byte(key)})})
+	}
+	recoverSite := c.survivor(site)
+	c.ok(send("a"))
+	recoverSite()
+	c.ok(send("b"))
+	c.refused(send("a"), api.Code_CODE_ALREADY_EXISTS)
+	c.releaseRuns("")
+	c.takeAt(id).step("0", opening("charge"))
+	c.wantNewKey(id, true)
+}

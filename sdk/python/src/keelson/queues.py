@@ -129,7 +129,9 @@ class Queue(Generic[T]):
         return {"queue": self.name, "lease_ms": millis("lease", lease or 0), "route": named_if_given("route", route)}
 
     def _decode(self, client: Client, job: Message) -> Job[T]:
-        return _job(client, job, self._values.decode(client._sealer.open(job.payload)))
+        # A letter for a failed write holds an effect that the cluster has encoded.
+        holds_effect = job.HasField("undelivered") and job.undelivered.kind not in ("signal", "start", "compensation")
+        return _job(client, job, self._values.decode(client._sealer.open(job.payload, or_plain=holds_effect)))
 
     async def _hand_out(self, client: Client, job: Message, lease_ms: int, since: float) -> Job[T] | None:
         """Keeps the job's lease for as long as the payload codec takes. It gives None if that was lost all the same."""

@@ -76,8 +76,8 @@ export type Token = Message<"keelson.v1.Token"> & {
   suspended: boolean;
 
   /**
-   * Who made it, as "token NAME", "operator NAME" or "node", after those who made that one: the first of all, and the last three.
-   * It is set from format 14 on.
+   * Who made it, as "token NAME", "operator NAME" or "node", after those who made that one, each name once.
+   * If those are not known, or are over five, "unknown" stands for them. It is set from format 14 on.
    *
    * @generated from field: repeated string makers = 10;
    */
