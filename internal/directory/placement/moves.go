@@ -96,7 +96,7 @@ func (g *group) broken(replicas uint32) *node {
 		return nil
 	}
 	for _, n := range g.members {
-		if !n.wanted() && (n.failure() != "" || n.answers() && !g.well(n) && !g.mayAloneBeRight(n)) {
+		if !n.wanted() && (n.failure() != "" || n.answers() && !g.well(n)) && !g.mayAloneBeRight(n) {
 			return n
 		}
 	}
@@ -110,10 +110,10 @@ func (g *group) broken(replicas uint32) *node {
 	return nil
 }
 
-// mayAloneBeRight is true of a side of a tie of digests. A replica that is outvoted or damaged stops, and is then no such side.
+// mayAloneBeRight is true of each side of a tie of digests that is not lost or damaged. One that has restarted has forgotten the tie.
 func (g *group) mayAloneBeRight(n *node) bool {
-	r := n.replica(g.Id)
-	return r.GetDisagrees() && r.TakesPart() && r.Damage == ""
+	return !n.Lost && n.replica(g.Id).GetDamage() == "" &&
+		slices.ContainsFunc(g.members, func(m *node) bool { return m.replica(g.Id).GetDisagrees() })
 }
 
 func (r *round) replace(g *group, from *node) {

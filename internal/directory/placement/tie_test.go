@@ -14,6 +14,10 @@ func TestADrainGivesUpNoReplicaWhileTheyDisagree(t *testing.T) {
 	w.tied = map[uint32]bool{1: true}
 	had := slices.Clone(w.layout.Partition(1).Nodes)
 	w.must(w.setDuty(had[2], api.Duty_DUTY_DRAIN))
+	w.run(2)
+	w.down[had[2]] = true
+	w.run(3)
+	w.down[had[2]] = false
 	if w.settle(patient); !slices.Equal(w.layout.Partition(1).Nodes, had) {
 		t.Fatalf("a replica has gone in a tie: %q", w.notes)
 	}
