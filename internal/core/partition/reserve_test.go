@@ -181,7 +181,7 @@ func TestDeletesOfKeysKeepToThePaceOfATotalShortage(t *testing.T) {
 		d.send(only(putSmall(fmt.Sprint(i))))
 	}
 	d.pass(time.Second)
-	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: replica.FullDisk, ReserveRate: 1 << 20, DeleteRate: pace})
+	d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: replica.Shortage(api.TotalShortage), ReserveRate: 1 << 20, DeleteRate: pace})
 	written, deleted := d.countWritten(), 0
 	for end := d.now + seconds*time.Second; d.now < end; d.pass(100 * time.Millisecond) {
 		var tags []uint64

@@ -6,16 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
 )
 
 func (p *proc) limitDisk() {
 	if p.g.room != nil {
 		limits := replica.DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, Snapshot: p.g.room(p.id)}
-		if slices.Contains(p.g.full, p.id) {
-			limits.Shortage = replica.FullDisk
-		} else if slices.Contains(p.g.nearlyFull, p.id) {
-			limits.Shortage, limits.ReserveRate = replica.FullDisk-1, 64<<10
+		if p.id == p.g.full {
+			limits.Shortage = replica.Shortage(api.TotalShortage)
 		}
 		p.r.LimitDisk(limits)
 	}

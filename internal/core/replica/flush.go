@@ -70,7 +70,7 @@ func (r *Replica) startFlush() {
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick && !r.putsOffFlush() || r.store.Dirty() > min(f.dueBytes, r.limits.FlushAt)
 	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due}
-	if (!due || r.lacksRoomToFlush()) && wanted.isEmpty() && r.raised.from == 0 {
+	if !due && wanted.isEmpty() && r.raised.from == 0 {
 		return
 	}
 	r.copies.due = nil

@@ -42,7 +42,7 @@ type forks struct {
 	expectedTick int64
 	// newAbove is set on leaving doubt, to an index above which this member has applied nothing in any earlier life.
 	newAbove uint64
-	// born is where the group began, while this member is blank, or the snapshot that it has emptied itself for. No log that ends before it may lead.
+	// born is where the group began, while this member is blank. No log that ends before it may lead.
 	born position
 	// newborn is true while the state is the one that a parent made.
 	newborn bool

@@ -53,11 +53,9 @@ type group struct {
 
 	// room, unless it is nil, gives how much of a snapshot a node may fetch.
 	room func(node uint32) int64
-	// full are the nodes whose disks are, as far as room tells.
-	full []uint32
-	// nearlyFull are those that are a step short of that.
-	nearlyFull []uint32
-	executors  map[uint64][]uint32 // by index
+	// full is a node whose disk is then in the worst shortage, or 0.
+	full      uint32
+	executors map[uint64][]uint32 // by index
 
 	readmitsNobody bool
 	overtaken      bool // what heirs are told

@@ -14,11 +14,9 @@ import (
 // there is none. Proposals are refused until it has, or for about 600 ms.
 func (r *Replica) HandOver() bool { return r.handOverAmong(func(*peer) bool { return true }) }
 
-// HandOverTo is HandOver to the voter on one node. It is false unless that voter is level with the leader, and its disk is not far fuller.
+// HandOverTo is HandOver to the voter on one node. It is false unless that voter is level with the leader.
 func (r *Replica) HandOverTo(node NodeID) bool {
-	return r.handOverAmong(func(p *peer) bool {
-		return nodeOf(p.id) == node && slices.Contains(r.leader.level, p.id) && !isFarFuller(p.shortage, r.disk.Shortage)
-	})
+	return r.handOverAmong(func(p *peer) bool { return nodeOf(p.id) == node && slices.Contains(r.leader.level, p.id) })
 }
 
 // AskForLead asks a node for a HandOverTo this replica, if that node leads it. The request may be lost or ignored.
@@ -72,7 +70,7 @@ func (r *Replica) bestSuccessor(among []progress) uint64 {
 // maySucceed leaves out a voter that has yet to apply the table, since Raft would not let it campaign.
 func (r *Replica) maySucceed(p *peer) bool {
 	m := findMember(r.members, p.id)
-	return !m.Learner && !m.Outgoing && !p.isSpared() && p.applied >= r.members.At.GetIndex()
+	return !m.Learner && !m.Outgoing && p.applied >= r.members.At.GetIndex()
 }
 
 // yieldIfBehind is for a replica that was elected, for its longer log say, while it was still catching up.

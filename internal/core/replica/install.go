@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/storage/durable"
 	"keelson.dev/keelson/internal/storage/store"
 )
@@ -15,7 +14,7 @@ func (r *Replica) startInstall() {
 		return
 	}
 	if r.raft != nil {
-		if !r.wantsOffer(in.offer) || in.empties && !r.mayEmptyFor(in.offer) { // things have moved on during the transfer
+		if !r.wantsOffer(in.offer) { // things have moved on during the transfer
 			r.dropIncoming()
 			return
 		}
@@ -29,21 +28,9 @@ func (r *Replica) startInstall() {
 		h = home{in.offer.To, r.rand.Uint64()}
 	}
 	in.busy = true
+	blanks := r.skippedForks(in.offer)
 	f, at := r.folder(), positionOf(in.offer.State.Applied)
-	var blanks []*Offspring
-	var emptied *replicapb.State
-	if in.empties {
-		emptied = r.state()
-		emptied.Born, emptied.Forks, at.index = in.offer.State.Applied, nil, r.emptiedIndex()
-	} else {
-		blanks = r.skippedForks(in.offer)
-	}
 	r.background(func() (err error) {
-		if emptied != nil {
-			if err := f.makeEmpty(emptied, r.cfg.Store.FileCache); err != nil {
-				return err
-			}
-		}
 		for _, blank := range blanks {
 			if err := blank.deliver(&r.cfg); err != nil {
 				return err
@@ -93,13 +80,9 @@ func (r *Replica) finishInstall(h home, stateDir string) {
 		return
 	}
 	r.start()
-	if r.incoming, r.refusedOffer.stateBytes = nil, 0; in.empties {
-		r.logger.Warn("deleted the state to make room for a snapshot, and kept the log and the vote", "index", r.applied.index)
-	} else {
-		r.acceptance.counted = true // Its whole state is now the leader's.
-		r.counts.Snapshots++
-		r.logger.Info("installed a snapshot", "index", r.applied.index, "member", h.member)
-	}
+	r.incoming, r.acceptance.counted = nil, true // Its whole state is now the leader's.
+	r.counts.Snapshots++
+	r.logger.Info("installed a snapshot", "index", r.applied.index, "member", h.member)
 	r.background(func() error {
 		_ = in.opened.close() // nothing in them is needed any more
 		if oldDir == "" {

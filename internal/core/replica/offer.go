@@ -129,18 +129,16 @@ func describeFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
 	return &replicapb.File{Name: name, Size: size, Sum: sum.Sum64()}, errors.Join(err, f.Close())
 }
 
-// offerSnapshots sees to it that each follower which is behind the start of the log, or is spared and behind, is offered one.
+// offerSnapshots sees to it that each follower which is behind the start of the log is offered one.
 func (r *Replica) offerSnapshots(progress []progress) {
 	for _, p := range progress {
-		needed := p.next < r.firstIndex() || p.isSpared() && p.match < r.applied.index
-		if needed && r.ticks-p.heardAt < electionTicks {
+		if p.next < r.firstIndex() && r.ticks-p.heardAt < electionTicks {
 			r.wantSnapshot(p.peer)
 		}
 		switch s := p.snapshot; {
 		case s == nil || s.state == nil: // none is ready
 		case p.match >= s.state.Applied.Index || s.state.Applied.Index+1 < r.firstIndex():
 			r.withdrawSnapshot(p.peer)
-		case !needed && p.optional && p.shortage != 0: // It is no longer spared, and the log reaches it.
 		case r.ticks >= s.nextOffer:
 			s.putOffOffer(r.ticks)
 			r.sendOffer(p.peer, 0)

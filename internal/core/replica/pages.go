@@ -23,7 +23,7 @@ type listing struct {
 func (r *Replica) sendOffer(p *peer, first uint32) {
 	s := p.snapshot
 	offer := &replicapb.Offer{Id: s.id, From: r.home.member, To: p.id, Term: r.term, State: s.state, Files: s.files}
-	offer.Roster, offer.Refusals, offer.Optional = r.roster.known, r.cfg.Refusals.count(), p.optional && p.isSpared()
+	offer.Roster, offer.Refusals = r.roster.known, r.cfg.Refusals.count()
 	if most := cmp.Or(r.cfg.OfferFiles, defaultOfferFiles); len(s.files) > most {
 		rest := s.files[first:]
 		offer.Files = nil
@@ -52,7 +52,6 @@ func (r *Replica) gatherPages(offer *replicapb.Offer) *replicapb.Offer {
 	}
 	whole := &replicapb.Offer{
 		Id: offer.Id, From: offer.From, To: offer.To, Term: offer.Term, State: offer.State, Roster: offer.Roster, Refusals: offer.Refusals, Files: l.files,
-		Optional: offer.Optional,
 	}
 	*l = listing{}
 	return whole

@@ -25,10 +25,6 @@ var noDiskLimits = DiskLimits{KeepLog: math.MaxInt64, ExtraLog: math.MaxInt64, S
 
 // LimitDisk holds at once, and returns the size of the log.
 func (r *Replica) LimitDisk(limits DiskLimits) (logBytes int64) {
-	if limits.Shortage != r.disk.Shortage {
-		// By then its followers have told of their own disks, which may have filled at the same moment.
-		r.leader.yieldAt = max(r.leader.yieldAt, r.ticks+2*heartbeatTicks)
-	}
 	if r.disk = limits; r.raft == nil || r.err != nil {
 		return 0
 	}

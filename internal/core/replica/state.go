@@ -16,12 +16,8 @@ var stateKey = []byte("\x00state\xff\xff")
 
 func (r *Replica) state() *replicapb.State {
 	last := r.clock.last
-	var born *replicapb.Position
-	if r.forks.born.index > 0 {
-		born = r.forks.born.proto()
-	}
 	return &replicapb.State{
-		Born: born, Format: r.format, RaisedAt: r.raised.index, Applied: r.applied.proto(), Members: r.members,
+		Format: r.format, RaisedAt: r.raised.index, Applied: r.applied.proto(), Members: r.members,
 		Time: last.time, Steady: last.steady, Ceiling: last.ceiling, Forks: r.forks.made,
 		RefusedIndex: r.refused.index, RefusedSerial: r.refused.serial, Lineage: r.eras,
 		Givers: append(r.digests.listGivers(), r.cfg.Node), // On any other node, as in a snapshot, this state is a copy of this one's.

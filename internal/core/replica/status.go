@@ -169,13 +169,11 @@ func (r *Replica) waiting() string {
 		return "stopped: " + r.err.Error()
 	case r.stallTicks() >= handOverTicks:
 		return "waiting for the disk, which has stalled"
-	case r.incoming != nil && !r.incoming.empties:
+	case r.incoming != nil:
 		in := r.incoming
 		return fmt.Sprintf("waiting for a snapshot from node %d: %d of %d files to go", nodeOf(in.offer.From), in.left(), len(in.offer.Files))
 	case r.lacksRoom() != "":
 		return r.lacksRoom()
-	case r.isEmptied() && r.doubt == nil:
-		return "waiting for a snapshot, for which it has deleted its state"
 	case r.isLeftBehind():
 		return "the group has moved to other nodes"
 	case r.isHeir():

@@ -34,16 +34,13 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 			return
 		}
 		r.election.leaderSeen = r.ticks
-		if r.optionalAt = r.ticks; !w.Optional {
-			r.optionalAt -= second
-		}
 		if w.Term >= r.term {
 			r.hearHeartbeat(from, w)
 		}
 	}
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
-		p.heardAt, p.applied, p.knows, p.shortage, p.emptied = r.ticks, w.Applied, w.Knows, 0, w.Emptied
+		p.heardAt, p.applied, p.knows, p.shortage = r.ticks, w.Applied, w.Knows, 0
 		if w.ShortOfRoom {
 			p.shortage = max(Shortage(w.Shortage), 1)
 		}
@@ -73,7 +70,7 @@ func (r *Replica) ignores(w *replicapb.Raft) bool {
 	case raftpb.MsgTimeoutNow:
 		return !r.mayCampaign()
 	case raftpb.MsgApp:
-		return len(w.Entries) > 0 && (r.backlogged() || r.isEmptied() || w.Optional && r.lacksRoomFor(w.Entries))
+		return len(w.Entries) > 0 && r.backlogged()
 	case raftpb.MsgAppResp:
 		return isImpatient(w) && !r.heedsImpatient(w)
 	}
@@ -94,7 +91,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	w := toWire(m)
 	w.Applied, w.Knows = r.applied.index, r.cfg.Knows
-	w.ShortOfRoom, w.Shortage, w.Emptied = r.disk.Shortage != 0, uint32(r.disk.Shortage), r.isEmptied()
+	w.ShortOfRoom, w.Shortage = r.disk.Shortage != 0, uint32(r.disk.Shortage)
 	w.FromIncarnation, w.ToIncarnation, w.Refusals = r.incarnationOf(w.From), r.incarnationOf(w.To), r.cfg.Refusals.count()
 	if r.soft.RaftState == raft.StateFollower && r.asksForRows() {
 		w.WantsRows = r.cfg.Rows.Build
@@ -114,14 +111,10 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 			w.Commit = 0
 		}
 		w.Rest = r.rest.until != 0
-		if p := r.peer(w.To); p != nil {
-			w.Optional = p.optional
-		}
 	case raftpb.MsgAppResp:
 		w.SyncingUs, w.StalledUs = uint32(r.timing.held.Syncing.Microseconds()), uint32(r.timing.held.Stalled.Microseconds())
 	case raftpb.MsgApp:
-		if p := r.peer(w.To); p != nil && !p.isSpared() && !p.probe.repeatsTooSoon(w, r.ticks) {
-			w.Optional = p.optional
+		if p := r.peer(w.To); p != nil && !p.probe.repeatsTooSoon(w, r.ticks) {
 			p.appends = append(slices.DeleteFunc(p.appends, isEmpty), w)
 			r.sendAppends(p, false)
 		}

@@ -21,8 +21,6 @@ type writer struct {
 	kept    uint64            // nothing staged replaces an entry up to this index
 	// The sizes of the entries in the running write, and of those that wait for the next.
 	currentBytes, nextBytes int
-	// unstagedBytes counts the entries that lacksRoomFor has seen since the last Advance.
-	unstagedBytes int64
 	// stagedAt is when the first of next was staged.
 	stagedAt time.Duration
 }

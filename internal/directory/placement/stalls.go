@@ -2,11 +2,9 @@ package placement
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/core/replica"
 )
 
 // An operation waits for all of a group's replicas to be well, but not for ever. A replica whose node answers, and that
@@ -69,7 +67,7 @@ func (g *group) hasOutrun(r *api.ReplicaStatus) bool {
 // state differs from another's, which may be the sound one.
 func (g *group) needsRebuilding(n *node) bool {
 	r := n.replica(g.Id)
-	return !r.TakesPart() || r.Damage != "" || g.hasOutrun(r) || strings.HasPrefix(r.Problem, replica.TooFull)
+	return !r.TakesPart() || r.Damage != "" || g.hasOutrun(r)
 }
 
 // recallShunned marks the nodes that are still shunned.

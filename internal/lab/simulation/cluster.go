@@ -67,8 +67,6 @@ type cluster struct {
 	deaf          map[uint32]bool
 	// cramped is a server whose disk has no room for a snapshot beside an old state.
 	cramped uint32
-	// crampedRoom, unless it is nil, gives the room for a snapshot there, and the shortage.
-	crampedRoom func(*hosted) (int64, replica.Shortage)
 	// laggard is a server that logs and does not apply, or 0.
 	laggard uint32
 	// down servers are dead or removed, and are not started again.

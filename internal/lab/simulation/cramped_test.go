@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"keelson.dev/keelson/internal/core/replica"
 )
 
 // A follower falls off its leaders' logs, and has no room for their snapshots. Then another node dies, and the disk grows.
@@ -64,55 +62,5 @@ func TestARebuildWithoutRoomForTwoCopiesBreaksNoPromise(t *testing.T) {
 			n.RunUntil(longestFault, p.Dead)
 		}
 		n.runWhile(n.unwell)
-	})
-}
-
-// A follower's disk is full, so it is spared. Then it deletes its state for a snapshot, whose room something else takes.
-// It may restart meanwhile, and another node dies before the disk grows.
-func TestAFollowerThatIsSparedAndEmptiedBreaksNoPromise(t *testing.T) {
-	playStory(t, 3, func(n *nemesis) {
-		id := n.frail[0]
-		n.Run(3 * time.Second)
-		n.cramped, n.crampedRoom = id, func(*hosted) (int64, replica.Shortage) { return 0, replica.FullDisk }
-		n.runWhile(func() string {
-			if h := n.replica(id, 1); h == nil || !strings.Contains(h.partition.Status().Waiting, replica.TooFull) {
-				return "the follower to be spared"
-			}
-			return ""
-		})
-		if n.keepLogBytes == 1 {
-			last := n.replica(id, 1).partition.Status().LastIndex
-			n.keepDown(id)
-			n.runWhile(func() string {
-				if leader := n.leader(1); leader == nil || leader.partition.Status().FirstIndex <= last+2 {
-					return "the log to be dropped"
-				}
-				return ""
-			})
-			began, isEmptied := n.Now(), func(h *hosted) bool { return h != nil && h.partition.Holding().LastIndex == 0 }
-			n.crampedRoom = func(h *hosted) (int64, replica.Shortage) { // It grows until a snapshot fits in the place of the state.
-				if isEmptied(h) {
-					return 0, 0
-				}
-				return int64((n.Now() - began).Seconds() * (200 << 10)), 0
-			}
-			n.revive(id)
-			n.runWhile(func() string {
-				if !isEmptied(n.replica(id, 1)) {
-					return "the state to be deleted"
-				}
-				return ""
-			})
-		}
-		if n.Run(n.upTo(time.Second)); n.Chance(0.5) {
-			n.keepDown(id)
-			n.revive(id)
-		}
-		other := pick(n.cluster, without(n.serverIDs(), id))
-		n.keepDown(other)
-		n.Run(n.upTo(2 * time.Second))
-		n.cramped = 0
-		n.awaitCommits(1, 2)
-		n.revive(other)
 	})
 }

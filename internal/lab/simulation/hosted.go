@@ -104,9 +104,6 @@ func (h *hosted) limitDisk() {
 		if leader := c.leader(h.Group); leader != nil && leader.partition != nil {
 			limits.Snapshot = int64(leader.partition.Load().Bytes / 2)
 		}
-		if c.crampedRoom != nil {
-			limits.Snapshot, limits.Shortage = c.crampedRoom(h)
-		}
 	}
 	h.partition.LimitDisk(limits)
 }

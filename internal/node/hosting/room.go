@@ -50,7 +50,7 @@ func diskLimits(space folder.Space, replicas, all, own int64) replica.DiskLimits
 	return replica.DiskLimits{
 		KeepLog:  max(budget/replicas, (budget-all+own)/2),
 		ExtraLog: max((spare+own)/2, headroom/2/replicas),
-		Snapshot: space.Free + space.Ballast - min(space.Free/2, headroom/8), // The ballast makes way for it, and the other replicas go on.
+		Snapshot: space.Free + headroom/2, // The ballast makes way for it.
 		Shortage: replica.Shortage(space.Shortage()),
 		// All replicas together then take six seconds to use up all but a quarter of the headroom. Below that, the pace falls with the room.
 		ReserveRate: min(max(space.Free, headroom/32), headroom/4) / 2 / replicas,

@@ -7,9 +7,9 @@ import (
 )
 
 func TestOnlyASnapshotThatCannotFitIsDeclined(t *testing.T) {
-	// The ballast makes way, and an eighth of the headroom stays free.
-	most := diskLimits(folder.Space{Total: 600 << 20, Free: 338 << 20, Ballast: 64 << 20}, 2, 88<<20, 88<<20).Snapshot
-	if most != (338+64-16)<<20 {
+	// The ballast may hold 64 MiB besides.
+	most := diskLimits(folder.Space{Total: 600 << 20, Free: 338 << 20}, 2, 88<<20, 88<<20).Snapshot
+	if most != (338+64)<<20 {
 		t.Errorf("a snapshot may have %d MiB", most>>20)
 	}
 }

@@ -84,14 +84,3 @@ func (s *Store) DropFreedFiles() {
 		s.closeIterators()
 	}
 }
-
-// UnsharedBytes is the room that removing a store's folder would give back. It leaves out what cannot be read.
-func UnsharedBytes(fs vfs.FS, dir string) (bytes int64) {
-	names, _ := fs.List(dir)
-	for _, name := range names {
-		if info, err := fs.Stat(fs.PathJoin(dir, name)); err == nil && !hasOtherLinks(info) {
-			bytes += info.Size()
-		}
-	}
-	return bytes
-}

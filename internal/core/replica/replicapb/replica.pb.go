@@ -370,10 +370,6 @@ type Raft struct {
 	ShortOfRoom bool `protobuf:"varint,40,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	// With that: its api.Shortage. 0 stands for the mildest.
 	Shortage uint32 `protobuf:"varint,41,opt,name=shortage,proto3" json:"shortage,omitempty"`
-	// In an append or a heartbeat: the group commits without the receiver, which takes no entries if its disk is full.
-	Optional bool `protobuf:"varint,42,opt,name=optional,proto3" json:"optional,omitempty"`
-	// The sender has deleted its rows to make room, and needs a snapshot even if the leader's log reaches it.
-	Emptied bool `protobuf:"varint,43,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	// Unless 0, the sender asks for stretches, and this names its build.
 	WantsRows uint64 `protobuf:"fixed64,50,opt,name=wants_rows,json=wantsRows,proto3" json:"wants_rows,omitempty"`
 	// In an acknowledgment: for how long the entries waited for the sender's disk, and for its loop. These only explain slow entries.
@@ -551,20 +547,6 @@ func (x *Raft) GetShortage() uint32 {
 		return x.Shortage
 	}
 	return 0
-}
-
-func (x *Raft) GetOptional() bool {
-	if x != nil {
-		return x.Optional
-	}
-	return false
-}
-
-func (x *Raft) GetEmptied() bool {
-	if x != nil {
-		return x.Emptied
-	}
-	return false
 }
 
 func (x *Raft) GetWantsRows() uint64 {
@@ -1243,9 +1225,7 @@ type Offer struct {
 	// How many refusals the leader has been told of.
 	Refusals uint32 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	// Takes the place of files if those are too many for one message.
-	Page *Page `protobuf:"bytes,40,opt,name=page,proto3" json:"page,omitempty"`
-	// The group commits without the member, whose disk is full. That takes the snapshot only if that gives it room.
-	Optional      bool `protobuf:"varint,41,opt,name=optional,proto3" json:"optional,omitempty"`
+	Page          *Page `protobuf:"bytes,40,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,13 +1321,6 @@ func (x *Offer) GetPage() *Page {
 		return x.Page
 	}
 	return nil
-}
-
-func (x *Offer) GetOptional() bool {
-	if x != nil {
-		return x.Optional
-	}
-	return false
 }
 
 // Page is a part of an offer's list of files.
@@ -1768,7 +1741,6 @@ type State struct {
 	// Those that the group has logged, oldest first.
 	Forks []*Fork `protobuf:"bytes,10,rep,name=forks,proto3" json:"forks,omitempty"`
 	// Set in a blank member's state, which holds nothing: the entry at which its group began.
-	// From format 14 on also in that of an emptied member, which has kept its log: the entry of the snapshot that it has made room for.
 	Born *Position `protobuf:"bytes,11,opt,name=born,proto3" json:"born,omitempty"`
 	// The last refusal that was in force when its entry was applied: that entry, and its serial number.
 	RefusedIndex  uint64 `protobuf:"varint,20,opt,name=refused_index,json=refusedIndex,proto3" json:"refused_index,omitempty"`
@@ -2266,7 +2238,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aLineage\x121\n" +
 	"\x06starts\x18\x01 \x03(\v2\x19.keelson.replica.PositionR\x06starts\x12 \n" +
 	"\vuncommitted\x18\x02 \x01(\rR\vuncommitted\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\x04R\x06before\"\xd0\x05\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\x9a\x05\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -2289,9 +2261,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\brefusals\x18\x12 \x01(\rR\brefusals\x12)\n" +
 	"\x04past\x18\x13 \x01(\v2\x15.keelson.replica.PastR\x04past\x12\"\n" +
 	"\rshort_of_room\x18( \x01(\bR\vshortOfRoom\x12\x1a\n" +
-	"\bshortage\x18) \x01(\rR\bshortage\x12\x1a\n" +
-	"\boptional\x18* \x01(\bR\boptional\x12\x18\n" +
-	"\aemptied\x18+ \x01(\bR\aemptied\x12\x1d\n" +
+	"\bshortage\x18) \x01(\rR\bshortage\x12\x1d\n" +
 	"\n" +
 	"wants_rows\x182 \x01(\x06R\twantsRows\x12\x1d\n" +
 	"\n" +
@@ -2346,7 +2316,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05leads\x18\x10 \x01(\bR\x05leads\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc0\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa4\x02\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -2356,8 +2326,7 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05files\x18\x06 \x03(\v2\x15.keelson.replica.FileR\x05files\x121\n" +
 	"\x06roster\x18\a \x03(\v2\x19.keelson.replica.StandingR\x06roster\x12\x1a\n" +
 	"\brefusals\x18\b \x01(\rR\brefusals\x12)\n" +
-	"\x04page\x18( \x01(\v2\x15.keelson.replica.PageR\x04page\x12\x1a\n" +
-	"\boptional\x18) \x01(\bR\boptional\"_\n" +
+	"\x04page\x18( \x01(\v2\x15.keelson.replica.PageR\x04page\"_\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\rR\x05total\x12+\n" +

@@ -387,7 +387,7 @@ var bugs = []bug{
 		{"internal/core/replica/replay.go", "k == kindMembers || k == kindDigest", "k == kindMembers || k == kindDigest || k == kindCopy"},
 	}},
 	{"full-follower-gives-up-its-vote", []edit{
-		{"internal/core/replica/fetch_room.go", "case r.log != nil:", "case r.log != nil: r.Fail(errDamaged)"},
+		{"internal/core/replica/fetch_room.go", "if r.log == nil && len(r.leftover) > 0 &&", "if r.log != nil { r.Fail(errDamaged) } else if"},
 	}},
 	{"damaged-folder-makes-no-way", []edit{
 		{"internal/core/replica/fetch_room.go", "if lacking > 0 {", "if true {"},
