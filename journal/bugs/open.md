@@ -8,6 +8,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 
 `make open-checks` shows each of these on real processes. It needs root, and CI does not run it.
 
+- DK3: Plain appends fill the smallest of three disks, and deleting the data does not bring that node back, though a drain works. [Two fixes were taken back](DK3-a-full-disk-never-followed-the-deletions.md)
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - KN32: A node of 512 MiB with 256 partitions [once took 578](KN32-many-partitions.md) under long, heavy writes
