@@ -19,6 +19,7 @@ build: ## Write the programs to bin/
 release: ## Write the packages of the checked-out commit to release/: programs for Linux and macOS, the SDKs, and checksums
 	tools/python >/dev/null
 	rm -rf release
+	@echo 'This compiles for four platforms, which can take many minutes.'
 	go run ./tools/release release
 
 demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit every answer

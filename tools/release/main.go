@@ -83,7 +83,6 @@ func (r *release) checkOut(repository string) error {
 }
 
 func (r *release) packProgram(scratch, platform string) error {
-	fmt.Fprintln(os.Stderr, "building for", platform)
 	name := "keelson-" + r.version + "-" + platform
 	system, architecture, _ := strings.Cut(platform, "-")
 	dir := filepath.Join(scratch, name)
