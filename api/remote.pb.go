@@ -1089,7 +1089,7 @@ type ToWorker_Stopped struct {
 }
 
 type ToWorker_HeardUs struct {
-	// The clock_us of the last ping that the node has read. It waits its turn behind all other frames, and so shows how old those can be.
+	// A time that the pings' clock had reached when the node sent this. It waits its turn behind all other frames, and so shows how old those can be.
 	HeardUs int64 `protobuf:"varint,13,opt,name=heard_us,json=heardUs,proto3,oneof"`
 }
 
