@@ -37,7 +37,7 @@ func (d *Decoder) Decode(caller Caller, call *api.Call) *Request {
 }
 
 func decode(d *flat.Decoder, caller Caller, call *api.Call) *Request {
-	r := &Request{caller: caller, tag: call.Tag, client: call.Client}
+	r := &Request{caller: caller, tag: call.Tag, client: call.Client, surplus: call.Surplus}
 	switch {
 	case len(call.Command) > 0:
 		r.refusal = r.takeCommand(d, call)

@@ -216,13 +216,17 @@ func (p *Partition) mayAnswer(r *Request, answeredBefore int) bool {
 }
 
 func (p *Partition) answerOrPark(r *Request, o *outcome, now time.Duration) {
-	if r.topic = o.topic; r.topic == 0 && o.reply.Error == nil {
+	if r.topic = o.topic; r.topic == 0 && o.reply.Error == nil && !r.surplus {
 		r.topic = p.reads.lineAhead(r)
 	}
 	if r.query.GetChanges() != nil {
 		r.deadline = r.nextLook(now, p.reads.untold)
 	}
 	if r.topic != 0 && now < r.deadline {
+		if r.surplus {
+			p.refuse(r, errTooManyWaiting)
+			return
+		}
 		r.told, r.busy = false, false
 		p.parkWithinLimit(p.reads.parked, r)
 		p.reads.joinOffer(r, o.topic == 0)

@@ -32,6 +32,8 @@ type Request struct {
 
 	// hidesLeases is for the query of one who may only read.
 	hidesLeases bool
+	// surplus is the field of api.Call.
+	surplus bool
 	// busy is for a read that takes no turn yet, and only asks whether it would need one; and for a count behind which others wait.
 	busy bool
 	// told is set for a count whose turn has come.

@@ -66,10 +66,10 @@ type pending struct {
 	kind  bodyKind
 	// abandonOnClose is the call's field of that name.
 	abandonOnClose bool
-	// counted is set while it is among its client's waits.
-	counted bool
-	slot    uint32
-	weight  uint32
+	// counted is set while it is among its client's waits, and surplus if it has found no room there.
+	counted, surplus bool
+	slot             uint32
+	weight           uint32
 	// sends counts the links that it has gone out on.
 	sends uint32
 	from  Sender
@@ -114,7 +114,7 @@ func weigh(call *api.Call) uint32 {
 }
 
 func (p *pending) call(tag uint64) *api.Call {
-	call := &api.Call{Tag: tag, Slot: p.slot, Grant: p.grant}
+	call := &api.Call{Tag: tag, Slot: p.slot, Grant: p.grant, Surplus: p.surplus}
 	if client, ok := p.from.(*served); ok {
 		call.Client = client.number
 	}
@@ -162,7 +162,6 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 		weights = append(weights, weigh(call))
 	}
 
-	var surplus []pending
 	waiter := countingWaits(from)
 
 	r.mu.Lock()
@@ -181,10 +180,8 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 			refused = append(refused, p)
 			continue
 		}
-		if !waiter.admitWait(&p) {
-			surplus = append(surplus, p)
-			continue
-		}
+		p.surplus = !waiter.admitWait(&p)
+		call.Surplus = p.surplus
 		if link == nil {
 			p.waitingSince = time.Now()
 		} else {
@@ -197,9 +194,6 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	r.mu.Unlock()
 
 	send(link, accepted)
-	if len(surplus) > 0 {
-		waiter.refuseWaits(surplus)
-	}
 	if len(refused) > 0 {
 		refuse(refused, api.Errorf(api.Code_CODE_OVERLOADED, "too many requests are waiting for partition %d: try again", r.to.Partition))
 	}
@@ -283,6 +277,7 @@ func (r *route) isEmpty() bool {
 // deliver passes on answers that came from a node. It may run on the loop of a replica, and so must not block.
 func (r *route) deliver(answers []*api.Answer, node uint32, bySender *grouped[Sender, *api.Answer]) {
 	var behind []pending
+	var surplus grouped[Sender, pending]
 	var leader uint32
 	if !r.to.Follower {
 		leader = node
@@ -302,6 +297,10 @@ func (r *route) deliver(answers []*api.Answer, node uint32, bySender *grouped[Se
 			behind = append(behind, p)
 			continue
 		}
+		if p.surplus && p.sends <= 1 && isBareRefusal(answer) {
+			surplus.add(p.from, p)
+			continue
+		}
 		p.settle()
 		answer.Tag, answer.Resent, answer.Leader = p.tag, answer.Resent || p.sends > 1, leader
 		bySender.add(p.from, answer)
@@ -317,6 +316,7 @@ func (r *route) deliver(answers []*api.Answer, node uint32, bySender *grouped[Se
 			to.Answer(answers)
 		}
 	})
+	surplus.drain(func(to Sender, waits []pending) { to.(*served).refuseWaits(waits) })
 	r.passOn(behind)
 }
 

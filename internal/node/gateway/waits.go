@@ -33,6 +33,7 @@ func (p *pending) mayWait() bool {
 }
 
 // admitWait reports false for a call that waits, if its client has no room for another. s may be nil.
+// Such a call is passed on as surplus, since it may not have to wait.
 func (s *served) admitWait(p *pending) bool {
 	if s == nil || !p.mayWait() {
 		return true
@@ -47,6 +48,15 @@ func (p *pending) endWait() {
 		p.counted = false
 		p.from.(*served).Memory.EndWait(costOf(p.weight))
 	}
+}
+
+// isBareRefusal is true of an answer that says no more than tooManyWaits does.
+func isBareRefusal(answer *api.Answer) bool {
+	if !isOverloaded(answer) || answer.Resent || answer.Withheld != 0 {
+		return false
+	}
+	var reply api.Reply
+	return reply.UnmarshalVTUnsafe(answer.Reply) == nil && !reply.Error.GetOutcomeUnknown() && !reply.Error.GetDiskFull()
 }
 
 // refuseWaits delays like delayRefusals. It keeps only the tags, or the refusals would take the room that their calls were denied.
