@@ -46,11 +46,26 @@ type pulse struct {
 type ping struct {
 	*api.RemotePing
 	readAt time.Time
+	// leastUs is a time that the process's clock had reached by readAt. An earlier ping may tell a later one, if this was held up.
+	leastUs int64
+}
+
+// leastClockUs is a time that the process's clock has reached, unless that is over a hundredth slower than this node's.
+func (p *ping) leastClockUs(now time.Time) int64 {
+	return p.leastUs + now.Sub(p.readAt).Microseconds()*99/100
+}
+
+// next gives the ping that follows p, which may be nil.
+func (p *ping) next(message *api.RemotePing, now time.Time) *ping {
+	if p == nil {
+		return &ping{message, now, message.ClockUs}
+	}
+	return &ping{message, now, max(message.ClockUs, p.leastClockUs(now))}
 }
 
 func (p *pulse) notePing(message *api.RemotePing) {
 	now := time.Now()
-	before := p.last.Swap(&ping{message, now})
+	before := p.last.Swap(p.last.Load().next(message, now))
 	if before != nil {
 		if lag := now.Sub(before.readAt).Microseconds() - (message.ClockUs - before.ClockUs); lag > leastLag.Microseconds() {
 			p.lagUs.Add(lag)
@@ -153,10 +168,11 @@ func (w *Worker) watchSilence(ctx context.Context) {
 }
 
 // echoPings shows the process how old its news is. An abort may wait behind many large frames, and its calls must not go on meanwhile.
+// Frames that wait in the other direction hold up no abort, so the pings' own delay is left out.
 func (w *Worker) echoPings(ctx context.Context) {
 	for pause := lookEvery; ; {
 		if last := w.last.Load(); last != nil {
-			w.link.Send(0, &api.ToWorker{Kind: &api.ToWorker_HeardUs{HeardUs: last.ClockUs}})
+			w.link.Send(0, &api.ToWorker{Kind: &api.ToWorker_HeardUs{HeardUs: last.leastClockUs(time.Now())}})
 			pause = quietTime
 		}
 		select {

@@ -257,5 +257,5 @@ func TestTheNodeEchoesItsLatestPing(t *testing.T) {
 	p := startProcess(t, 1<<30)
 	p.say(0, &api.FromWorker{Kind: &api.FromWorker_Ping{Ping: &api.RemotePing{ClockUs: 7}}})
 	var heard int64
-	p.serveUntil(func() bool { return heard == 7 }, func(_ uint64, message *api.ToWorker) { heard = message.GetHeardUs() })
+	p.serveUntil(func() bool { return heard >= 7 }, func(_ uint64, message *api.ToWorker) { heard = message.GetHeardUs() })
 }

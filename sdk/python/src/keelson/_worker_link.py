@@ -84,7 +84,7 @@ class WorkerLink:
         self._given_up: dict[int, int] = {}
         """Has the branches whose evictions or aborts wait for the loop, and for how many more pings each may keep that."""
         self._heard_at = math.inf
-        """The node had read the ping of this time when it sent its last echo. Nodes of format 13 send none."""
+        """The node sent its last echo no earlier than this. Nodes of format 13 send none."""
         link.to_worker = self._receive
         link.bound_silence(_LEAST_SILENCE_TICKS, _MOST_SILENCE_TICKS)
 
