@@ -156,6 +156,43 @@ func TestAPopWaitsForAJobThatIsArriving(t *testing.T) {
 	})
 }
 
+// The partition that is asked first is down from then on. Answers to other requests keep arriving slowly, and must not keep the pop there.
+func TestAPopLeavesADeadPartitionWhileOtherAnswersArrive(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		const jobs, mostDownloads = 40, 30
+		var dead atomic.Pointer[uint32]
+		var served atomic.Bool
+		f := startFronts(t, c, frontRules{narrowBack: true, onAnswer: func(call *api.Call, answer *api.Answer) verdict {
+			var cmd api.Command
+			if cmd.UnmarshalVT(call.GetCommand()) != nil || len(cmd.Effects) != 1 || cmd.Effects[0].GetPop() == nil {
+				return passOn
+			}
+			if dead.CompareAndSwap(nil, &cmd.Slot); *dead.Load() == cmd.Slot {
+				answer.Reply, answer.Index = api.Errorf(api.Code_CODE_UNAVAILABLE, "no leader").Encoded(), 0
+			} else {
+				served.Store(true)
+			}
+			return passOn
+		}})
+		writer := client{startSubject(t, sdk), t, newPlace(c)}
+		writer.begin(`put {"key": "large", "value": %q}`, strings.Repeat("x", 3*narrowBackBytesPerSecond/2)).value()
+		for i := range jobs {
+			writer.begin(`push {"value": "%d"}`, i).value()
+		}
+		user := client{writer.subject, t, with(writer.options, "addr", f.first)}
+		pop := user.begin(`pop {"ms": 120000}`)
+		for downloads := 0; !served.Load(); downloads++ {
+			if downloads == mostDownloads {
+				t.Fatal("the other partition was never asked")
+			}
+			user.begin(`get {"key": "large"}`).value()
+		}
+		pop.value()
+	})
+}
+
 const burstBytes = 100_000
 
 type burstyListener struct{ net.Listener }

@@ -160,7 +160,7 @@ func (f *jobFinder) popFrom(ctx context.Context, d *Driver, p *queuePart, pop *a
 	patience := min(max(2*p.took, partPatience), maxPartPatience)
 	f.mu.Unlock()
 	asked := time.Now()
-	trying, cancel := d.withPatience(ctx, patience)
+	trying, cancel := d.withPatience(ctx, d.lane(p.span.slot), patience)
 	defer cancel()
 	jobs, err := d.popLive(trying, f.namespace, p.span.slot, pop, 0)
 	if isLate(err) || trying.Err() != nil && ctx.Err() == nil {

@@ -48,6 +48,7 @@ type lane struct {
 	leader         leaderHint
 	stranded       atomic.Bool   // a link has been retired since the last success
 	queued         atomic.Uint64 // the last call.place
+	unavailable    atomic.Uint64 // counts the times that a node has found no leader
 
 	mu       sync.Mutex
 	sweeps   int64 // the lane's clock

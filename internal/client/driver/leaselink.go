@@ -102,8 +102,10 @@ type slowAnswer struct {
 }
 
 // withPatience ends once so long has passed without any such bytes. To give up on an answer would not take it off its link.
-func (d *Driver) withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+// The bytes no longer count once the lane's partition has been called unavailable, since they are then taken for another's.
+func (d *Driver) withPatience(ctx context.Context, lane *lane, patience time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
+	unavailable := lane.unavailable.Load()
 	go func() {
 		defer cancel()
 		for {
@@ -113,7 +115,7 @@ func (d *Driver) withPatience(ctx context.Context, patience time.Duration) (cont
 				return
 			case <-time.After(patience):
 			}
-			if d.slowAnswer.noted.Load() == noted {
+			if d.slowAnswer.noted.Load() == noted || lane.unavailable.Load() != unavailable {
 				return
 			}
 		}

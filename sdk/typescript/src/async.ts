@@ -175,17 +175,18 @@ export function sleep(ms: number, signal?: Abort): Promise<void> {
   });
 }
 
-/** Runs `work` with a signal that aborts after `ms`, or with its parent. The time begins anew whenever `progress` rings. */
+/** Runs `work` with a signal that aborts after `ms`, or with its parent. The time begins anew whenever `progress` rings and `counts`. */
 export async function within<T>(
   ms: number,
   parent: AbortSignal | undefined,
   work: (signal: AbortSignal) => Promise<T>,
-  progress?: Bell,
+  progress?: { bell: Bell; counts: () => boolean },
 ): Promise<T> {
   const limit = childOf(parent);
   const timer = setTimeout(() => limit.abort(new Error("no answer came in time")), Math.min(Math.max(ms, 0), MAX_TIMER_MS));
-  const heed = (bell: Bell): void => void bell.next(limit.signal).then(() => limit.signal.aborted || (timer.refresh(), heed(bell)));
-  if (progress) heed(progress);
+  const heed = (): void =>
+    void progress?.bell.next(limit.signal).then(() => !limit.signal.aborted && progress.counts() && (timer.refresh(), heed()));
+  heed();
   try {
     return await work(limit.signal);
   } finally {

@@ -46,6 +46,7 @@ class Backoff:
 
 
 _random = random.SystemRandom()  # A program may have seeded the module's own.
+_unavailable: ContextVar[asyncio.Event | None] = ContextVar("unavailable", default=None)
 _tags = itertools.count(1)
 
 stopwatch: ContextVar[Callable[[bool], None] | None] = ContextVar("keelson_stopwatch", default=None)
@@ -135,6 +136,8 @@ class Connection:
                     request.in_doubt |= write and refusal.outcome_unknown
                     if code == "unavailable" and not refusal.clocks_disagree and len(self.layout.nodes) > 1:
                         self._leave_if_cut_off(link, request.timeout_ms, link.successes > successes)
+                    if code == "unavailable" and (refused := _unavailable.get()):
+                        refused.set()
                     if code == "overloaded" and request.wait_ms and not write:
                         await _poll_instead(request)
                     request.timeout_ms = min(2 * request.timeout_ms, _MAX_TIMEOUT_MS)
@@ -320,8 +323,11 @@ class Connection:
 
     @asynccontextmanager
     async def patience(self, seconds: float) -> AsyncIterator[None]:
-        """Times out once so long has passed with no slow response arriving. To give up on one would not take it off its link."""
-        loop = asyncio.get_running_loop()
+        """Times out once so long has passed with no slow response arriving. To give up on one would not take it off its link.
+
+        Responses no longer count once a request within has been refused as unavailable, since they are then taken for another's.
+        """
+        loop, refused = asyncio.get_running_loop(), asyncio.Event()
 
         def progress() -> int:
             return self._link.slow_ticks if self._link else 0
@@ -330,16 +336,18 @@ class Connection:
 
         def look(before: int) -> None:
             nonlocal timer
-            if progress() > before:
+            if progress() > before and not refused.is_set():
                 timer = loop.call_later(seconds, look, progress())
             else:
                 timeout.reschedule(loop.time())
 
         async with asyncio.timeout(None) as timeout:
             timer = loop.call_later(seconds, look, progress())
+            token = _unavailable.set(refused)
             try:
                 yield
             finally:
+                _unavailable.reset(token)
                 timer.cancel()
 
     def clean_up(self, work: Coroutine[Any, Any, object]) -> None:

@@ -297,6 +297,13 @@ export class Driver {
     }
   }
 
+  /** Gives a test of whether a slot's partition has been spared the answer "unavailable" since now. */
+  staysAvailable(slot: number): () => boolean {
+    const lane = this.#lane(slot);
+    const before = lane.unavailable;
+    return () => lane.unavailable === before;
+  }
+
   #lane(slot: number): Lane {
     return this.#laneOf(this.owner(slot).id);
   }

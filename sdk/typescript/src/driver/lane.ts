@@ -38,6 +38,8 @@ export class Session {
 
 /** What a driver keeps for one partition, so that a busy or a dead one holds up no other. */
 export class Lane {
+  /** Counts the times that a node has found no leader. */
+  unavailable = 0;
   readonly room = new Room(LANE_BYTES);
   /** For what keeps or ends the lease of a job or of a group's member, which could run out in line behind the holder's own writes. */
   readonly holdersRoom = new Room(LANE_BYTES);

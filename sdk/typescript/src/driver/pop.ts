@@ -129,8 +129,9 @@ export class Popper {
         return undefined;
       });
     try {
-      // To give up on an answer that is arriving would not take it off its link.
-      popped = await within(patienceMs, signal, pop, this.#driver.connection.slowAnswer);
+      // To give up on an answer that is arriving would not take it off its link. But a partition that is down sends none.
+      const progress = { bell: this.#driver.connection.slowAnswer, counts: this.#driver.staysAvailable(part.span.slot) };
+      popped = await within(patienceMs, signal, pop, progress);
     } finally {
       if (!signal?.aborted) part.tookMs = performance.now() - asked;
       finder.popped(part, !!popped?.jobs.length, !!signal?.aborted);

@@ -62,7 +62,7 @@ export class Request implements Sendable {
   /** A worker bounds its own requests, so those take no room. In line behind callers who await its runs, it would never get to them. */
   constructor(
     private readonly driver: Driver,
-    lane: Lane,
+    private readonly lane: Lane,
     readonly kind: Call["kind"],
     message: { slot: number; waitMs: number; kind?: { case?: string } } & Partial<Writes>,
     readonly body: Uint8Array,
@@ -126,6 +126,7 @@ export class Request implements Sendable {
     const refusal = (this.#refusal = reply.error);
     this.driver.learn(answer, reply);
     if (!refusal) return reply;
+    if (refusal.code === Code.UNAVAILABLE && !this.direct) this.lane.unavailable++;
     if (refusal.diskFull && this.byWorker) for (const hear of this.driver.onFullDisk) hear(refusal.message);
     // A refusal that does not come from the log knows nothing of earlier copies. But a token's right never changes.
     refusal.outcomeUnknown ||= this.doubt && answer.index === 0n && refusal.code !== Code.DENIED;
