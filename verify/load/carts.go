@@ -70,6 +70,9 @@ func (n *notebook[T]) all() []T {
 // sharedID is the same for all actors during a second, so that their requests race.
 func sharedID(prefix string) string { return fmt.Sprint(prefix, "-", int64(record.Now()/time.Second)) }
 
+// harmedCart begins the ids whose runs are canceled, terminated and replaced.
+const harmedCart = record.Cart + "-harmed"
+
 func (l *Load) startCarts(context.Context) error {
 	// These ids have one run each, which takes plain signals.
 	l.repeat(l.writers, 2, 60*time.Millisecond, func(a *actor) {
@@ -80,7 +83,7 @@ func (l *Load) startCarts(context.Context) error {
 	// These have one run after another, which nobody stops.
 	l.repeat(l.writers, 4, 80*time.Millisecond, func(a *actor) { l.addAnItem(a, sharedID(record.Cart+"-open"), a.IntN(4) > 0) })
 	l.repeat(l.writers, 4, 80*time.Millisecond, func(a *actor) {
-		switch id := sharedID(record.Cart + "-harmed"); a.IntN(12) {
+		switch id := sharedID(harmedCart); a.IntN(12) {
 		case 0:
 			a.control(id, a.pick([]string{"cancel", "terminate"}))
 		case 1:
@@ -219,12 +222,17 @@ func (l *Load) repeatSignals() error {
 	return senders.Wait()
 }
 
+// isDoubtOfAHarmedCart tells of the letter that a terminate between two steps leaves. A cart has no compensations, so any other is wrong.
+func isDoubtOfAHarmedCart(about *keelson.UndeliveredInfo) bool {
+	return about.Kind == "compensation" && about.Reason == "in_doubt" && about.Step == "" && strings.HasPrefix(about.Target, harmedCart)
+}
+
 func (a *actor) undelivered(ctx context.Context, op *record.Op) error {
 	for job, err := range keelson.Undelivered.DeadLetters(ctx, a.sdk) {
 		if err != nil {
 			return err
 		}
-		if about := job.Undelivered; about.Signal == record.Added || about.Workflow == record.Cart && about.Kind != "compensation" {
+		if about := job.Undelivered; about.Signal == record.Added || about.Workflow == record.Cart && !isDoubtOfAHarmedCart(about) {
 			op.Items = append(op.Items, record.Item{Name: about.Target, Value: string(job.Payload), Error: string(about.Reason)})
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -77,6 +79,51 @@ func TestAFullHistoryBlocksItsRunUntilACancelOrNewCode(t *testing.T) {
 			stop()
 			serve(1)
 			f.gives("delivered")(shipment.Await(f.ctx, f.client, "mended"))
+			f.gives(int32(1))(refunds.Load(), nil)
+		})
+	}
+}
+
+func TestARunThatIsBlockedInABranchCompensatesAtACancel(t *testing.T) {
+	t.Parallel()
+	for name, isHeld := range map[string]bool{"alone": false, "beside a call": true} {
+		t.Run(name, func(t *testing.T) {
+			f, survey := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewWorkflow[int, int]("survey")
+			var refunds atomic.Int32
+			called := make(chan struct{})
+			noteCall := sync.OnceFunc(func() { close(called) })
+			remind := func(run *keelson.Run) error {
+				if !isHeld {
+					noteCall()
+					return nil
+				}
+				return run.Call("remind", func(ctx context.Context, _ string) error { noteCall(); <-ctx.Done(); return ctx.Err() })
+			}
+			pollPastFailures := func(run *keelson.Run) error { // Their long names soon fill what a branch may use of the reserve.
+				for size := 1_000_000; ; {
+					_, err := keelson.Commit(run, strings.Repeat("poll ", 50), func(*keelson.Tx) ([]byte, error) { <-called; return make([]byte, size), nil })
+					if errors.Is(err, keelson.ErrTooLarge) {
+						size /= 2
+					} else if err != nil {
+						return err
+					}
+				}
+			}
+			worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+			survey.Handle(worker, func(run *keelson.Run, _ int) (int, error) {
+				run.Compensate(func(run *keelson.Run) error {
+					return run.Call("refund", func(context.Context, string) error { refunds.Add(1); return nil })
+				})
+				return 0, keelson.Parallel(run, "all", remind, pollPastFailures)
+			})
+			f.background(worker.Run)
+			f.ok(errorOf(survey.Start(f.ctx, f.client, "r", 0)))
+			info := f.endedOrBlocked("r")
+			f.fails(info.Err, keelson.ErrTooLarge)
+			f.gives(true)(info.EndedAt.IsZero(), nil)
+			f.gives(int32(0))(refunds.Load(), nil)
+			f.ok(f.client.CancelRun(f.ctx, "r", ""))
+			f.fails(errorOf(survey.Await(f.ctx, f.client, "r")), keelson.ErrCanceled)
 			f.gives(int32(1))(refunds.Load(), nil)
 		})
 	}

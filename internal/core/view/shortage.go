@@ -45,9 +45,13 @@ func MessageBears(message *viewpb.RelayMessage) api.Shortage {
 func goesOnWithoutRoom(table state.Table) bool { return table == kv.Values || table == workflow.Bulks }
 
 // goesOnInTurn has those whose deadlines must come before data can be deleted. A job is popped only after its delay or its last lease,
-// and once its limits have let it go.
+// and once its limits have let it go. After a loss, that takes each partition's recheck and a roll call.
 func goesOnInTurn(table state.Table) bool {
-	return table == queue.Jobs || table == limit.Gates || table == limit.Reviews || table == limit.Reminders || table == limit.Retries
+	switch table {
+	case queue.Jobs, limit.Gates, limit.Reviews, limit.Reminders, limit.Retries, limit.RollCalls, workflow.Rechecks:
+		return true
+	}
+	return false
 }
 
 // NextHeldDeadline tells whether NextDue leaves out deadlines for want of room, and when those would need an entry in some shortage.

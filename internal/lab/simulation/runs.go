@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -49,6 +50,8 @@ type run struct {
 	epoch uint64
 	// These are set once that may have reached the run.
 	canceled, terminated bool
+	// terminatedAt is a time before which no terminate can have reached it.
+	terminatedAt time.Duration
 	// livedUntil is a time before which it cannot have ended.
 	livedUntil time.Duration
 	// signaled holds when each copy of its one signal was known to be accepted.
@@ -87,6 +90,8 @@ type step struct {
 
 	// began is when it was first sent.
 	began time.Duration
+	// wasOpen is for a wait or a call that home has shown as open. It stays so until it has its event.
+	wasOpen bool
 	// attempts are the times that its code has run.
 	attempts []*execution
 	// event is the first that any answer has shown, and seenAt is when.
@@ -223,7 +228,7 @@ func (t *task) cancel(r *run) {
 
 func (t *task) terminate(r *run) {
 	for _, reached := range r.tree() {
-		reached.terminated = true
+		reached.terminated, reached.terminatedAt = true, cmp.Or(reached.terminatedAt, t.c.Now())
 		t.c.noteEnding(reached)
 	}
 	t.control(r, api.Control_ACTION_TERMINATE)

@@ -58,7 +58,7 @@ func (t *task) auditRuns() {
 			c.require(last.Kind == api.StepKind_STEP_KIND_SET_ASIDE, signalsOnce, "%s set aside its signal, and then recorded %v", r.id, last)
 		}
 		c.require(kept == len(history.Events), durability, "%s has recorded %d steps, and its history has %d", r.id, kept, len(history.Events))
-		c.auditSignal(r, c.auditOwed(r, history.Run, undelivered[r.id]))
+		c.auditSignal(r, c.auditOwed(r, history, undelivered[r.id]))
 		delete(undelivered, r.id)
 		c.auditEnd(r, history.Run, recorded)
 	}
@@ -111,18 +111,40 @@ func (t *task) undeliveredIn(p *api.Partition) (letters []*api.Job) {
 func isOfCompensation(letter *api.Job) bool { return letter.Undelivered.Kind == "compensation" }
 
 // auditOwed gives the run's other letters. No planned compensation fails, so only a terminate after a cancel leaves one owed.
-// Any other terminate can only leave a doubt, and only after a step.
-func (c *cluster) auditOwed(r *run, info *api.RunInfo, letters []*api.Job) (others []*api.Job) {
+// Any other leaves a doubt if the run has done something and stands between two steps, and else nothing.
+func (c *cluster) auditOwed(r *run, history *api.HistoryResult, letters []*api.Job) (others []*api.Job) {
 	others = slices.DeleteFunc(slices.Clone(letters), isOfCompensation)
-	listed, inDoubt := len(letters)-len(others), info.OwedCompensation == api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT && info.Steps > 0
-	mayOwe := info.Status == api.RunStatus_RUN_STATUS_TERMINATED && (info.CancelRequested && r.canceled || inDoubt)
-	c.require(listed == int(min(info.OwedCompensation, 1)) && (mayOwe || listed == 0), stepsOnce, "%v is listed as %v", info, letters)
+	info, listed := history.Run, len(letters)-len(others)
+	c.require(listed == int(min(info.OwedCompensation, 1)), stepsOnce, "%v is listed as %v", info, letters)
+	switch terminated := info.Status == api.RunStatus_RUN_STATUS_TERMINATED; {
+	case terminated && info.CancelRequested && r.canceled:
+	case !terminated || !slices.ContainsFunc(history.Events, hasDoneSomething):
+		c.require(listed == 0, stepsOnce, "%v is listed as %v", info, letters)
+	case slices.ContainsFunc(r.everyStep(), func(s *step) bool { return s.wasOpen && s.event == nil }):
+		c.require(listed == 0, stepsOnce, "%v was terminated in a wait or a call, and is listed as %v", info, letters)
+		c.counts["terminates at an open step"]++
+	case listed > 0:
+		letter := letters[slices.IndexFunc(letters, isOfCompensation)].Undelivered
+		c.require(info.OwedCompensation == api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT && letter.Reason == api.Undelivered_REASON_IN_DOUBT && letter.Step == "",
+			stepsOnce, "%v is listed as %v", info, letters)
+		c.counts["terminates between steps"]++
+	default:
+		c.require(c.olderFormat != 0 || slices.ContainsFunc(r.everyStep(), r.mayHaveMetTheTerminate), durability, "%v was terminated between steps, and is not listed", info)
+	}
 	c.require(r.undo.event.GetFailure().GetKind() != api.Failure_KIND_TERMINATED || listed == 1, durability, "%s owes its compensation unlisted", r.id)
 	for _, letter := range letters {
 		c.require(!isOfCompensation(letter) || letter.Undelivered.Uid == info.Uid, stepsOnce, "%v is listed as %v", info, letter)
 	}
 	c.counts["compensations that a terminate left owed"] += listed
 	return others
+}
+
+func hasDoneSomething(e *api.Event) bool {
+	return len(e.Effects) > 0 || e.Kind == api.StepKind_STEP_KIND_CALL || e.Kind == api.StepKind_STEP_KIND_CHILD
+}
+
+func (r *run) mayHaveMetTheTerminate(s *step) bool {
+	return s.began != 0 && (s.event == nil || s.seenAt >= r.terminatedAt)
 }
 
 func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -48,6 +49,7 @@ func (s *liveStep) MayHaveCalled() bool { return s.kind == call }
 func (s *liveStep) complete(open *api.OpenStep) *api.Event {
 	m := &s.machine
 	action := m.Begin(s, s.Activation, s.place, open)
+	s.wasOpen = s.wasOpen || open != nil && (s.kind == call || s.wait() != nil)
 	if s.carried != nil {
 		action, s.carried = m.Carried(s.carried), nil
 	}
@@ -226,10 +228,16 @@ func (s *liveStep) send(cmd *api.Command) (*api.StepOutcome, *api.Error) {
 	s.sawOutcome(outcome)
 	s.left = s.left || outcome.GetYielded()
 	if outcome.GetWaitBegan() {
-		s.carried = outcome
+		s.carried, s.following.wasOpen = outcome, true
+	}
+	mayBeSentAway := outcome.GetYielded() && slices.ContainsFunc(s.run.steps, isChildStart) // as one that lends its room is
+	if outcome != nil && !outcome.TooEarly && !mayBeSentAway && (step.Wait != nil || s.kind == call && step.Retry != nil) {
+		s.wasOpen = true
 	}
 	return outcome, reply.Error
 }
+
+func isChildStart(s *step) bool { return s.kind == startChild }
 
 func (s *liveStep) sawOutcome(outcome *api.StepOutcome) {
 	for _, event := range []*api.Event{outcome.GetEvent(), outcome.GetWaitEvent()} {

@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -14,11 +15,11 @@ func TestATerminatedForkSetsACopiedSignalAsideOnlyIfItsSourceDoesNotAnswerForIt(
 	for name, source := range map[string]struct {
 		actsOnIt bool
 		stop     api.Control_Action
-		letters  int
+		letters  string
 	}{
-		"the source has acted on it":        {true, pause, 0},
-		"the source has set it aside":       {false, terminate, 1},
-		"the fork has taken it over unused": {false, pause, 1},
+		"the source has acted on it":        {true, pause, "in_doubt:compensation=order in_doubt:compensation=order"},
+		"the source has set it aside":       {false, terminate, "in_doubt:signal=go in_doubt:compensation=order in_doubt:compensation=order"},
+		"the fork has taken it over unused": {false, pause, "unread:signal=go in_doubt:compensation=order"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _, h := story(t)
@@ -36,7 +37,7 @@ func TestATerminatedForkSetsACopiedSignalAsideOnlyIfItsSourceDoesNotAnswerForIt(
 			}
 			c.control(in(home, "fork"), terminate)
 			c.settle()
-			want(t, "dead letters", len(c.undeliveredMessages()), source.letters)
+			c.wantUndelivered(source.letters)
 		})
 	}
 }
@@ -298,7 +299,7 @@ func TestWhatWaitsUnderAStandInsIDTakesNoneOfTheChildsSignals(t *testing.T) {
 			}
 			want(t, "the child's next run reads", read[id], "lamp, desk")
 			want(t, "the fork's next run reads", read[fork.id()], "7")
-			c.wantUndeliveredMessages("")
+			c.wantUndelivered(strings.TrimSpace(doubtIf(name == "its replacement", "")))
 		})
 	}
 }

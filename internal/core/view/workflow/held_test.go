@@ -7,6 +7,7 @@ import (
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
 func (c *cluster) limitKey(key string, concurrency uint32) {
@@ -222,6 +223,34 @@ func TestALimitCountsAJobThatBecomesARunDuringTheWalk(t *testing.T) {
 		c.settle()
 		want(t, "jobs beside the run", len(c.do(&api.Pop{Queue: jobs, Route: routes[third]}).GetPop().Jobs), 0)
 	}
+}
+
+// The recovery loses the return of a permit, and the queue's jobs must be popped to free the disks.
+func TestALimitOpensAfterARecoveryOnTheFullestDisks(t *testing.T) {
+	c, queue := newCluster(t), routes[home]
+	c.do(&api.Limit{Scope: &api.LimitScope{Queue: queue}, Concurrency: 1})
+	pop := func() []*api.Job {
+		c.settle()
+		return c.do(&api.Pop{Queue: queue, Route: routes[site], LeaseMs: 30 * minute}).GetPop().Jobs
+	}
+	c.settle()
+	c.do(&api.Push{Queue: queue, Route: routes[site]})
+	first, recoverHome := pop()[0], c.survivor(home)
+	c.do(&api.Ack{Lease: first.Lease})
+	c.settle()
+	c.shortage = api.TotalShortage
+	recoverHome()
+	c.do(&api.Push{Queue: queue, Route: routes[site]})
+	for range 120 {
+		c.advance(second)
+		for p := range c.partitions {
+			c.apply(p, new(viewpb.Entry))
+		}
+		if len(pop()) > 0 {
+			return
+		}
+	}
+	t.Error("the limit is still shut after two minutes")
 }
 
 // lendRoom has a busy parent make room for its child, and want it back.

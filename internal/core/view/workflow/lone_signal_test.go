@@ -36,7 +36,7 @@ func TestALoneSignalThatIsNeverReadBecomesADeadLetter(t *testing.T) {
 			h.step("0", call("begin", ""))
 			c.send(keyed(h.id(), "lone"))
 			end(h)
-			c.wantUndeliveredMessages("unread:signal=lone")
+			c.wantUndelivered(doubtIf(name == "terminated", "order") + "unread:signal=lone")
 			want(t, "rows", c.signalRows(), 0)
 		})
 	}

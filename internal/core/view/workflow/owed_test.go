@@ -156,6 +156,16 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 			c.control(h.id(), api.Control_ACTION_RESUME)
 			c.worker(home, longLease).take().step("1", opening("ship"))
 		}, "", "", "0:charge"},
+		"between steps after a bug was mended": {shipAfterABug, "in_doubt", "in_doubt:", "0:charge 1:ship"},
+		"between steps after a bug was mended, in format 13": {func(c *cluster, h *held) {
+			c.at.Format = 13
+			shipAfterABug(c, h)
+		}, "", "", "0:charge 1:ship"},
+		"blocked by code that does not match, in format 13": {func(c *cluster, h *held) {
+			c.at.Format = 13
+			h.step("0", call("charge", ""))
+			h.blockBy(api.Failure_KIND_MISMATCH)
+		}, "", "", "0:charge"},
 		"blocked by a bug with nothing to undo": {func(_ *cluster, h *held) { h.blockBy(api.Failure_KIND_PANIC) }, "", "", ""},
 		"blocked by code that does not match": {func(_ *cluster, h *held) {
 			h.step("0", call("charge", ""))
@@ -203,6 +213,20 @@ func TestATerminateListsWhatTheRunWasUndoing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func shipAfterABug(c *cluster, h *held) {
+	h.step("0", call("charge", ""))
+	h.blockBy(api.Failure_KIND_PANIC)
+	c.control(h.id(), api.Control_ACTION_RESUME)
+	c.worker(home, longLease).take().step("1", call("ship", ""))
+}
+
+func TestATerminateSaysNothingOfABugThatWasMended(t *testing.T) {
+	c, _, h := story(t)
+	shipAfterABug(c, h)
+	c.control(h.id(), terminate)
+	want(t, "the letter speaks of a bug", strings.Contains(c.undelivered()[0].LastError, "a bug"), false)
 }
 
 func TestACompensatingCallThatRanOutOfTimeIsInDoubt(t *testing.T) {

@@ -123,10 +123,11 @@ func (r *run) hasTimeoutBeside(branch string) bool {
 	})
 }
 
-// sparesHold is true for spareTimeoutMs from when it is first asked of a hold. The note lasts longer, to tell that the time is over.
+// sparesHold is true for spareTimeoutMs from when it is first asked of a hold with its present news, so each time-out has that long.
+// The note lasts longer, to tell that the time is over.
 func (r *run) sparesHold() bool {
 	const noteMs = 60_000
-	row, note := r.tx.Key(SparedHolds).Name(r.id).Uint(r.Epoch).In(r.slot), new(pb.Grace)
+	row, note := r.tx.Key(SparedHolds).Name(r.id).Uint(r.Epoch).Uint(r.News).In(r.slot), new(pb.Grace)
 	if !r.tx.Load(row, note) {
 		keepNote(r.tx, row, r.tx.Now+noteMs)
 		return true
@@ -139,9 +140,10 @@ func (r *run) needsRoomFor(cmd *api.Command) bool {
 	if r.cancelOf(step.Place.Branch, step.Compensating) != nil && (cancelStops(step) || step.Failure != nil) {
 		return false
 	}
-	// A new race, a timer beside other branches, or a deadline from the present time would count the wait for room against the work.
+	// A new race, or a deadline from the present time, would count the wait for room against work that cannot have begun.
+	// In a race that has begun, time passes with or without room. Before format 14, a branch's timer needs room too.
 	if step.Place.Branch != "" && (step.Place.Number == 0 && step.Kind != api.StepKind_STEP_KIND_JOIN ||
-		step.Wait != nil && (step.Wait.ForMs != nil || step.Wait.UntilMs != nil)) {
+		!r.tx.HasFormat(14) && step.Wait != nil && (step.Wait.ForMs != nil || step.Wait.UntilMs != nil)) {
 		return true
 	}
 	switch step.Kind {

@@ -96,11 +96,30 @@ func TestCompensationsKeepTheRoomOnceTheRivalHasEnded(t *testing.T) {
 	c.wantStatus(other, waiting)
 }
 
-func TestAParentWithoutRoomBeginsNoRaceAndNoTimerBesideItsWork(t *testing.T) {
-	for at, cmd := range map[string]*api.Command{"0.1/1": sleep(second), "0.1/1.0/0": wait("go", &api.Wait{Signal: "go"})} {
+func TestAParentWithoutRoomBeginsNoRace(t *testing.T) {
+	for _, cmd := range []*api.Command{sleep(second), wait("go", &api.Wait{Signal: "go"})} {
 		_, parent, _ := timedOutOnChild(t)
-		want(t, "the parent is taken away at "+at, parent.step(at, cmd).Yielded, true)
+		want(t, "the parent is taken away at "+cmd.Step.Name, parent.step("0.1/1.0/0", cmd).Yielded, true)
 	}
+}
+
+func TestFormat13BeginsNoTimerInABranchWithoutRoom(t *testing.T) {
+	c, parent, _ := timedOutOnChild(t)
+	c.at.Format = 13
+	want(t, "the parent is taken away", parent.step("0.1/1", sleep(second)).Yielded, true)
+	c.pass(minute)
+	c.letHeldRunsTell()
+	c.wantStatus(parent.id(), waiting)
+}
+
+func TestADeadlineOfTwoSleepsStrikesWithoutRoom(t *testing.T) {
+	c, parent, kid := timedOutOnChild(t)
+	parent.step("0.1/1", yielding(sleep(minute)))
+	c.pass(minute)
+	c.letHeldRunsTell()
+	c.wantStatus(parent.id(), ready)
+	c.takeAt(parent.id()).step("0.1/2", win())
+	c.wantFate(kid, "cancel")
 }
 
 func TestAParentWithoutRoomOutlastsItsWorker(t *testing.T) {
@@ -213,9 +232,22 @@ func TestALosersCompensationThatTheBarrierLetsGoStillWaitsForRoom(t *testing.T) 
 }
 
 func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
-	value := &api.Command{Step: &api.Step{Name: "now", Kind: api.StepKind_STEP_KIND_VALUE}}
+	for _, cmd := range []*api.Command{sleep(30 * second), signalOr("s", second)} {
+		c, parent, kid := timedOutBeside(t, sleep(30*second))
+		got := parent.step("0.2/1", cmd)
+		want(t, "the timer has not begun: "+cmd.Step.Name, got.TooEarly || got.Yielded, false)
+		parent.step("0.1/1", win())
+		c.wantFate(kid, "cancel")
+	}
+}
+
+func readingTheTime() *api.Command {
+	return &api.Command{Step: &api.Step{Name: "now", Kind: api.StepKind_STEP_KIND_VALUE}}
+}
+
+func TestATimeOutStrikesBesideAStepThatCannotBePutOff(t *testing.T) {
 	for at, cmds := range map[string][]*api.Command{
-		"0.2/1":     {sleep(30 * second), signalOr("s", second), value, child(in(site, "second"))},
+		"0.2/1":     {readingTheTime(), child(in(site, "second"))},
 		"0.2/1.0/0": {opening("work")},
 	} {
 		for _, cmd := range cmds {
@@ -229,11 +261,32 @@ func TestATimeOutStrikesBesideABranchThatSleepsAgain(t *testing.T) {
 
 func TestABranchThatEndsWithItsTimeOutKeepsAParentInItsWorkerOnlyForAWhile(t *testing.T) {
 	c, parent, _ := timedOutBeside(t, sleep(30*second))
-	want(t, "too early", parent.step("0.2/1", sleep(second)).TooEarly, true)
+	want(t, "too early", parent.step("0.2/1", readingTheTime()).TooEarly, true)
 	c.letHeldRunsTell()
-	want(t, "the parent is taken away", parent.step("0.2/1", sleep(second)).Yielded, true)
+	want(t, "the parent is taken away", parent.step("0.2/1", readingTheTime()).Yielded, true)
 	c.letHeldRunsTell()
 	c.wantStatus(parent.id(), waiting)
+}
+
+func TestATimeOutThatFiresLateInAHoldWithoutRoomStrikes(t *testing.T) {
+	c, kid := newCluster(t), in(site, "kid")
+	c.limitKey("a", 1)
+	parent := c.beginWithKey(in(home, "parent"), "a")
+	parent.startAndAwait(0, childWithKey(kid, "a"))
+	parent.step("0.1/0", sleep(2*minute))
+	parent.step("0.2/0", sleep(minute))
+	parent.step("0.3/0", yielding(sleep(minute)))
+	c.letHeldRunsTell()
+	c.takeAt(kid).step("0", yielding(wait("stop", &api.Wait{Signal: "stop"})))
+	c.pass(minute)
+	c.letHeldRunsTell()
+	parent = c.takeAt(parent.id())
+	c.pass(30 * second)
+	want(t, "too early beside a nap", parent.step("0.2/1", readingTheTime()).TooEarly, true)
+	c.pass(30 * second)
+	want(t, "too early beside the deadline", parent.step("0.2/1", readingTheTime()).TooEarly, true)
+	parent.step("0.1/1", win())
+	c.wantFate(kid, "cancel")
 }
 
 func (c *cluster) wantKeeper(id, keeper string) {

@@ -41,7 +41,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	KeyCopies:       {Name: "key-copies", Parts: "nnuu", Value: new(pb.KeyCopies)},
 	RepeatedStarts:  {Name: "repeated-starts", Parts: "nu"},
 	RoomKeepers:     {Name: "room-keepers", Parts: "nnn", Value: new(pb.Grace)},
-	SparedHolds:     {Name: "spared-holds", Parts: "nnu", Value: new(pb.Grace)},
+	SparedHolds:     {Name: "spared-holds", Parts: "nnuu", Value: new(pb.Grace)},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	Updates:         {Name: "updates", Parts: "nnnn", Value: new(pb.Update)},

@@ -2,7 +2,6 @@ package workflow_test
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -29,27 +28,19 @@ func (c *cluster) undelivered() (letters []*api.Job) {
 // wantUndelivered takes dead letters as in "unread:signal=payload id_taken:start=input".
 func (c *cluster) wantUndelivered(letters string) {
 	c.t.Helper()
-	want(c.t, "undelivered", showLetters(c.undelivered()), letters)
-}
-
-// wantUndeliveredMessages leaves out the doubt over compensations that a terminate between two steps lists.
-func (c *cluster) wantUndeliveredMessages(letters string) {
-	c.t.Helper()
-	want(c.t, "undelivered", showLetters(c.undeliveredMessages()), letters)
-}
-
-func (c *cluster) undeliveredMessages() []*api.Job {
-	return slices.DeleteFunc(c.undelivered(), func(letter *api.Job) bool {
-		return letter.Undelivered.Kind == "compensation" && letter.Undelivered.Reason == api.Undelivered_REASON_IN_DOUBT && letter.Undelivered.Step == ""
-	})
-}
-
-func showLetters(letters []*api.Job) string {
 	var words []string
-	for _, letter := range letters {
+	for _, letter := range c.undelivered() {
 		words = append(words, fmt.Sprintf("%s:%s=%s", letter.Undelivered.Reason.Name(), letter.Undelivered.Kind, letter.Payload))
 	}
-	return strings.Join(words, " ")
+	want(c.t, "undelivered", strings.Join(words, " "), letters)
+}
+
+// doubtIf is the letter that a terminate between two steps lists for a run with some input, and a space.
+func doubtIf(betweenSteps bool, input string) string {
+	if !betweenSteps {
+		return ""
+	}
+	return "in_doubt:compensation=" + input + " "
 }
 
 // keyed is a signal whose key is also its payload.
@@ -117,11 +108,13 @@ func TestAnUnreadSignalBecomesADeadLetterAndItsRepeatIsTooLate(t *testing.T) {
 			want(t, "signal", h.read("0"), "read")
 			actBeforeATerminate(h, name)
 			end(h)
-			c.wantUndeliveredMessages("unread:signal=unread")
-			letter := c.undeliveredMessages()[0].Undelivered
+			c.wantUndelivered(doubtIf(name == "terminated", "order") + "unread:signal=unread")
+			letters := c.undelivered()
+			last := letters[len(letters)-1]
+			letter := last.Undelivered
 			want(t, "what the letter says", letter.Target+" "+letter.Signal+" "+letter.SignalKey, h.id()+" s unread")
 			status := strings.ToLower(strings.TrimPrefix(c.describe(h.id()).Status.String(), "RUN_STATUS_"))
-			want(t, "it says "+status, strings.Contains(c.undeliveredMessages()[0].LastError, "ended as "+status), true)
+			want(t, "it says "+status, strings.Contains(last.LastError, "ended as "+status), true)
 			want(t, "the run's count", c.describe(h.id()).UndeliveredSignals, 1)
 			want(t, "a repeat of the one that was read", c.send(keyed(h.id(), "read")), "duplicate")
 			want(t, "a repeat of the other", c.send(keyed(h.id(), "unread")), "run_ended")
@@ -266,10 +259,10 @@ func TestASignalWithAStartReachesARunHoweverThatEnds(t *testing.T) {
 			end(first)
 			if name == "terminated" || name == "taken over by a fork" {
 				c.wantStatus(id, terminated)
-				c.wantUndeliveredMessages("unread:signal=alone unread:signal=b unread:signal=c")
+				c.wantUndelivered(doubtIf(name == "terminated", "for a") + "unread:signal=alone unread:signal=b unread:signal=c")
 				want(t, "sent again", c.send(withStart(id, "b"))+" "+c.send(withStart(id, "c")), "started accepted")
 			} else {
-				c.wantUndeliveredMessages("unread:signal=alone")
+				c.wantUndelivered("unread:signal=alone")
 			}
 			for _, key := range []string{"b", "c"} {
 				var next *held
@@ -352,7 +345,7 @@ func TestASignalThatEndedAWaitOfAStoppedRunIsNotLostWithIt(t *testing.T) {
 				c.control(h.id(), pause)
 				want(t, "sent", c.send(keyed(h.id(), "paid")), "accepted")
 				end(h)
-				c.wantUndeliveredMessages("unread:signal=paid")
+				c.wantUndelivered(strings.TrimSpace("unread:signal=paid " + doubtIf(name != "forked from the wait", "order")))
 				want(t, "its repeat", c.send(keyed(h.id(), "paid")), "run_ended")
 			})
 		}
@@ -398,7 +391,7 @@ func TestASignalThatMayHaveBeenActedOnStaysRead(t *testing.T) {
 			h.read("1")
 			goOn(w, h)
 			c.control(h.id(), terminate)
-			c.wantUndeliveredMessages("")
+			c.wantUndelivered(strings.TrimSpace(doubtIf(name == "a step follows" || name == "a branch has begun", "order")))
 			want(t, "its repeat", c.send(keyed(h.id(), "paid")), "duplicate")
 		})
 	}
@@ -412,6 +405,6 @@ func TestAChildsResultIsNotTakenForAnUnusedSignal(t *testing.T) {
 		cw.take().finish("done")
 		c.settle()
 		c.control(parent.id(), terminate)
-		c.wantUndeliveredMessages("")
+		c.wantUndelivered("in_doubt:compensation=order")
 	})
 }

@@ -90,7 +90,7 @@ const (
 // Those of runs under a full limit.
 const (
 	RoomKeepers = state.RoomTables + iota // run id, its relative's
-	SparedHolds                           // run id, epoch
+	SparedHolds                           // run id, epoch, news
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
