@@ -104,15 +104,9 @@ func (j Job) checkLoss(ctx context.Context, found instant, manifest *api.Manifes
 		return err
 	}
 	// The operator has not named this instant, so it must not be that of a cluster from which the store was taken back.
-	if cluster := manifest.Layout.ClusterId; cluster != head.Cluster && j.Number == 0 {
-		for b, err := range catalog.Backups(ctx, j.Store) {
-			if err != nil && !errors.Is(err, archive.ErrDamaged) {
-				return err
-			} else if err == nil && b.Number < backup && b.Manifest.Layout.ClusterId == head.Cluster {
-				return fmt.Errorf("%s has been given back to cluster %s, and this would restore %s of cluster %s: %w",
-					j.Store, head.Cluster, marks.Stamp(restored), cluster, ErrGivenBack)
-			}
-		}
+	if cluster := manifest.Layout.ClusterId; j.Number == 0 && head.WasTakenBackFrom(cluster) {
+		return fmt.Errorf("%s has been given back, is now of cluster %s, and this would restore %s of cluster %s: %w",
+			j.Store, head.Cluster, marks.Stamp(restored), cluster, ErrGivenBack)
 	}
 	return j.giveUp(loss)
 }

@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/backup/catalog"
 	"keelson.dev/keelson/internal/backup/objects"
 )
 
@@ -73,4 +74,50 @@ func TestDamageInAnAbandonedArchiveSparesANewerBackup(t *testing.T) {
 	replayed(t, store, time.Time{}).requireChain(length)
 	lose(survey.Bases[0].Mark.Number)
 	replayed(t, store, time.Time{}).requireChain(length)
+}
+
+func TestAGivenBackStoreKeepsItsOwnersBackupsAndRemembersItsTrial(t *testing.T) {
+	t.Parallel()
+	s, store := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+	chain := s.newChain()
+	length := chain.grow(3)
+	own := s.takeTo(store).Number
+	trial := replayed(t, store, time.Time{})
+	trial.adopt(store)
+	trial.takeTo(store)
+	trial.takeTo(store)
+	s.adopt(store)
+	done, err := catalog.Pruning{Keep: catalog.MinKeep, Warn: func(err error) { t.Error(err) }}.Run(t.Context(), store)
+	if err != nil || done.Deleted != 0 {
+		t.Fatalf("a prune beside the owner's only backup gives %+v and %v", done, err)
+	}
+	heir, empty := startInMemory(t, emptyNode), startInMemory(t, emptyNode)
+	named := heir.replayJob(store, time.Time{})
+	named.Number = own
+	s.check(errorOf(named.Restore(t.Context(), heir.Addrs, 0)))
+	heir.adopt(store)
+	if _, err := empty.replayJob(store, time.Time{}).Restore(t.Context(), empty.Addrs, 0); !errors.Is(err, backup.ErrGivenBack) {
+		t.Fatalf("before the heir's first backup, a plain restore gives %v", err)
+	}
+	s.adopt(store)
+	s.takeTo(store)
+	replayed(t, store, time.Time{}).requireChain(length)
+}
+
+func TestATrialsBasesDoNotPushTheOwnersOutOfAnArchive(t *testing.T) {
+	t.Parallel()
+	s, store := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+	length, sh := s.newChain().grow(3), s.ship(store)
+	ownAt := sh.catchUp()
+	s.check(sh.stop())
+	for range 2 {
+		trial := replayed(t, store, time.Time{})
+		trial.adopt(store)
+		sh := trial.ship(store)
+		sh.catchUp()
+		s.check(sh.stop())
+	}
+	s.adopt(store)
+	s.check(s.look(store).Prune(t.Context(), time.Now().Add(time.Hour), func(err error) { t.Error(err) }))
+	replayed(t, store, ownAt).requireChain(length)
 }

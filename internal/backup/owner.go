@@ -116,6 +116,14 @@ func (j Job) Adopt(ctx context.Context) (from, to string, err error) {
 	} else if layout == nil {
 		return "", "", errors.Join(errors.New("no address answers for a cluster"), silence)
 	}
-	from, err = catalog.Adopt(ctx, j.Store, layout)
-	return from, layout.ClusterId, err
+	if from, err = catalog.Adopt(ctx, j.Store, layout); err != nil {
+		return "", "", err
+	}
+	if note := catalog.Remembered(j.Store); note != nil { // The backup that it was restored from may be older than the note of this store.
+		j.source = source{layout.ClusterId, layout.Format}
+		if _, err := callAny(ctx, j, questionTime, apiconnect.BackupsClient.Record, &api.Manifest{Layout: note}); err != nil {
+			return "", "", fmt.Errorf("the store has passed to cluster %s, which has not noted that, so adopt it again: %w", layout.ClusterId, err)
+		}
+	}
+	return from, layout.ClusterId, nil
 }

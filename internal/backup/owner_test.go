@@ -157,6 +157,18 @@ func TestAShipperWaitsForAFolderThatIsAway(t *testing.T) {
 	replayed(t, store, time.Time{}).requireChain(length)
 }
 
+func TestAnAdoptedStoreIsNotFoundedAgainWhileItsVolumeIsAway(t *testing.T) {
+	t.Parallel()
+	s, dir := startInMemory(t, oneSmallNode), filepath.Join(t.TempDir(), "archive")
+	s.takeTo(objects.Folder(dir))
+	heir := replayed(t, objects.Folder(dir), time.Time{})
+	heir.adopt(objects.Folder(dir))
+	s.check(os.Rename(dir, dir+".away"))
+	if _, err := heir.storeJob(objects.Folder(dir), nil).Take(t.Context(), unpaced); !errors.Is(err, catalog.ErrAway) {
+		t.Fatalf("the heir's first backup gives %v", err)
+	}
+}
+
 func TestNoStoreIsFoundedWhileItsVolumeIsAway(t *testing.T) {
 	t.Parallel()
 	s, dir := startInMemory(t, oneSmallNode), filepath.Join(t.TempDir(), "archive")

@@ -26,9 +26,13 @@ const (
 	packsAtOnce = 4
 	// logPatience is how long a partition's nodes are asked for its next entries, while no read makes progress.
 	logPatience = 6 * time.Second
-	// suspectTime is how long a node that has not answered is asked last.
+	// logTurn is how long a node may take over a read while another, which is not suspect, has yet to be asked.
+	logTurn = logPatience / 2
+	// suspectTime is how long a node that has not answered, or only slowly, is asked last.
 	suspectTime = time.Minute
 )
+
+var errSlow = errors.New("its turn is over")
 
 // errGap is in each reason for which the logs do not lead from one mark to the next.
 var errGap = errors.New("the log is broken")
@@ -220,12 +224,16 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 	var pause driver.Backoff
 	var gone, failure error
 	var furthest atomic.Int64
-	for began, progress := time.Now(), sh.progress.Load(); len(addrs) > 0 && time.Since(began) < logPatience; {
-		for _, addr := range sh.sources.order(wanted.Partition, addrs) {
-			read, err := transfer(ctx, j.telling(sh.noteBeyond(&furthest)), addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
+	isFirstRound := true // Later ones wait for a slow node, which may be the only one with the entries.
+	for began, progress := time.Now(), sh.progress.Load(); len(addrs) > 0 && time.Since(began) < logPatience; isFirstRound = false {
+		ordered, trusted := sh.sources.order(wanted.Partition, addrs)
+		wasSlow := false
+		for i, addr := range ordered {
+			read, err := readInTurn(ctx, j.telling(sh.noteBeyond(&furthest)), addr, wanted, isFirstRound && i+1 < trusted)
 			if err == nil && len(read.Entries) > 0 {
 				return read, nil
 			}
+			wasSlow = wasSlow || errors.Is(err, errSlow)
 			switch refusal := driver.Refusal(err); {
 			case ctx.Err() != nil:
 				return nil, ctx.Err()
@@ -236,7 +244,7 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 			}
 			failure = err
 		}
-		if now := sh.progress.Load(); now != progress && errors.Is(failure, errSilent) {
+		if now := sh.progress.Load(); now != progress && (wasSlow || errors.Is(failure, errSilent)) {
 			began, progress = time.Now(), now
 		}
 		if err := pause.Wait(ctx); err != nil {
@@ -247,6 +255,20 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 		return nil, fmt.Errorf("%w: %w", errGap, gone)
 	}
 	return nil, cmp.Or(failure, errors.New("no node has given the entries"))
+}
+
+// readInTurn gives a node all the time that it needs, unless another is next.
+func readInTurn(ctx context.Context, j Job, addr string, wanted *api.LogRange, hasNext bool) (*api.LogEntries, error) {
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	if hasNext {
+		defer time.AfterFunc(logTurn, func() { leave(errSlow) }).Stop()
+	}
+	read, err := transfer(ctx, j, addr, logPatience/2, apiconnect.BackupsClient.ReadLog, wanted)
+	if err != nil && errors.Is(context.Cause(ctx), errSlow) {
+		err = &nodeError{addr, errSlow}
+	}
+	return read, err
 }
 
 // noteBeyond counts the bytes of one attempt. So reads that always stall at the same place do not keep each other going.
@@ -260,7 +282,7 @@ func (sh *shipment) noteBeyond(furthest *atomic.Int64) func(bytes int) {
 	}
 }
 
-// sources remembers which nodes have been silent, so that a frozen one delays one read and not each.
+// sources remembers which nodes have been silent or slow, so that a frozen one delays one read and not each.
 type sources struct {
 	mu       sync.Mutex
 	silentAt map[string]time.Time
@@ -275,8 +297,8 @@ func (s *sources) suspect(addr string) {
 	s.silentAt[addr] = time.Now()
 }
 
-// order spreads the partitions over their nodes.
-func (s *sources) order(partition uint32, addrs []string) []string {
+// order spreads the partitions over their nodes, and tells how many come before the suspects.
+func (s *sources) order(partition uint32, addrs []string) ([]string, int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var trusted, suspects []string
@@ -287,5 +309,5 @@ func (s *sources) order(partition uint32, addrs []string) []string {
 			trusted = append(trusted, addr)
 		}
 	}
-	return append(trusted, suspects...)
+	return append(trusted, suspects...), len(trusted)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -118,6 +119,47 @@ func TestAStarvedReadOfALogWaitsOnlyWhileAnotherMakesProgress(t *testing.T) {
 			})
 			if !errors.Is(err, want) {
 				t.Errorf("the reads give %v, and not %v", err, want)
+			}
+		})
+	}
+}
+
+// nodeLinks has a way to each node by its address.
+type nodeLinks map[string]http.RoundTripper
+
+func (l nodeLinks) RoundTrip(r *http.Request) (*http.Response, error) {
+	return l[r.URL.Host].RoundTrip(r)
+}
+
+// quickLink gives an entry at once, or is down.
+type quickLink struct{ isDown bool }
+
+func (l quickLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	if l.isDown {
+		return nil, io.ErrUnexpectedEOF
+	}
+	answer, err := (&api.LogEntries{Entries: []*api.LogEntry{{Index: 1}}}).MarshalVT()
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": r.Header["Content-Type"]}, Body: io.NopCloser(bytes.NewReader(answer))}, err
+}
+
+func TestASlowNodeIsWaitedForOnlyIfNoOtherGivesTheLog(t *testing.T) {
+	kinds := []http.RoundTripper{quickLink{}, unfairLink{}, quickLink{isDown: true}}
+	for mix := range 3*3*3 - 1 { // In the last, all are down.
+		synctest.Test(t, func(t *testing.T) {
+			links, layout, hasQuick := nodeLinks{}, &api.Layout{Partitions: []*api.Partition{{Id: 1, Nodes: []uint32{1, 2, 3}}}}, false
+			for i, kind := range []int{mix % 3, mix / 3 % 3, mix / 9} {
+				node := &api.Node{Id: uint32(i + 1), Addr: fmt.Sprintf("node:%d", i+1)}
+				links[node.Addr], layout.Nodes, hasQuick = kinds[kind], append(layout.Nodes, node), hasQuick || kind == 0
+			}
+			sh := &shipment{Shipper: Job{Client: &http.Client{Transport: links}}.Shipper(Shipping{}), to: &marks.Mark{Manifest: &api.Manifest{Layout: layout}}}
+			began := time.Now()
+			for range 5 {
+				if _, err := sh.readLog(t.Context(), &api.LogRange{Partition: 1}); err != nil {
+					t.Fatalf("with %v, a read gives %v", links, err)
+				}
+			}
+			if took := time.Since(began); hasQuick && took > 2*logTurn {
+				t.Errorf("with %v, five reads take %v", links, took)
 			}
 		})
 	}

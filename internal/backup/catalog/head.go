@@ -43,6 +43,8 @@ type Head struct {
 	// Number is 0 in a store that has no head.
 	Number  int    `json:"number"`
 	Cluster string `json:"cluster"`
+	// Former are the clusters that have had the store before, in order. One that has had it twice is there twice.
+	Former []string `json:"former,omitempty"`
 	// Store is random, and the same in all of a store's heads. Two servers may each have a store of one address.
 	Store string `json:"store,omitempty"`
 	// Backups are the numbers that were in use, the highest first. Higher ones follow without a hole, since none of them is whole yet.
@@ -116,6 +118,33 @@ func (h Head) HasOwnedSince(ctx context.Context, store objects.Store, cluster st
 		}
 	}
 	return false, nil
+}
+
+// WasTakenBackFrom tells whether the store has returned, since a cluster last had it, to one that had it before. That cluster was a trial.
+func (h Head) WasTakenBackFrom(cluster string) bool {
+	owners := append(slices.Clone(h.Former), h.Cluster)
+	for last, owner := range slices.Backward(owners) {
+		if owner == cluster {
+			return slices.ContainsFunc(owners[last+1:], func(later string) bool { return slices.Contains(owners[:last], later) })
+		}
+	}
+	return false
+}
+
+// owners gives all clusters that have had the store, in order. Without a sound head, only the backups tell.
+func (c contents) owners(ctx context.Context, store objects.Store) (owners []string, _ error) {
+	if c.head.Cluster != "" {
+		return append(slices.Clone(c.head.Former), c.head.Cluster), nil
+	}
+	for b, err := range backupsOf(ctx, store, c.entries) {
+		if err == nil {
+			owners = append(owners, b.Manifest.Layout.ClusterId)
+		} else if !errors.Is(err, archive.ErrDamaged) {
+			return nil, err
+		}
+	}
+	slices.Reverse(owners)
+	return slices.Compact(owners), nil
 }
 
 // IsNewest fails if the head itself has gone.
@@ -257,6 +286,12 @@ func writeHead(ctx context.Context, store objects.Store, cluster string, isWante
 			return c.head, err
 		}
 		next := Head{Version: version, Number: c.head.Number + 1, Cluster: cluster, Store: cmp.Or(c.head.Store, rand.Text()), Mark: c.head.Mark}
+		owners, err := c.owners(ctx, store)
+		if err != nil {
+			return Head{}, err
+		}
+		owners = slices.Compact(append(owners, cluster))
+		next.Former = owners[:len(owners)-1]
 		for _, pin := range own {
 			next.Mark = max(next.Mark, pin.Mark)
 		}

@@ -24,7 +24,8 @@ const (
 
 // Pruning says what to keep.
 type Pruning struct {
-	// Keep is the number of the newest backups that stay. Those whose objects are missing or changed do not count.
+	// Keep is the number of the newest backups that stay. Those whose objects are missing or changed do not count,
+	// nor do those of a cluster from which the store was taken back.
 	// More stay if it takes more to have one of each side.
 	Keep int
 	// AbandonAfter is how long an unfinished backup may have written nothing.
@@ -106,7 +107,7 @@ func (p Pruning) dropOld(ctx context.Context, store objects.Store, c contents, l
 		return p.KeepFrom != 0 && number >= p.KeepFrom || slices.ContainsFunc(pins, func(pin Pin) bool { return pin.Backup == number })
 	}
 	var old []int
-	sides, kept := map[int]bool{}, map[string]bool{}
+	counted, sides, kept := 0, map[int]bool{}, map[string]bool{}
 	for _, e := range c.entries {
 		b, err := e.read(ctx, store)
 		switch isDamaged := errors.Is(err, archive.ErrDamaged); {
@@ -114,7 +115,7 @@ func (p Pruning) dropOld(ctx context.Context, store objects.Store, c contents, l
 			continue
 		case err != nil && !isDamaged:
 			return nil, err
-		case done.Kept >= p.Keep && len(sides) == 2 && !isHeld(e.number):
+		case counted >= p.Keep && len(sides) == 2 && !isHeld(e.number):
 			old = append(old, e.number)
 			continue
 		case !isDamaged:
@@ -129,7 +130,9 @@ func (p Pruning) dropOld(ctx context.Context, store objects.Store, c contents, l
 		} else if err != nil {
 			return nil, err
 		}
-		done.Kept, sides[b.Side] = done.Kept+1, true
+		if done.Kept++; !c.head.WasTakenBackFrom(b.Manifest.Layout.ClusterId) {
+			counted, sides[b.Side] = counted+1, true
+		}
 	}
 	for _, number := range slices.Backward(old) {
 		// In this order, what a kill leaves is still a whole backup. One that is only just ending may mark itself meanwhile.
