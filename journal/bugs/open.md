@@ -29,6 +29,7 @@ sentence of its line.
 - KN30: A crowd of swapping steps on one key takes minutes
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
 - KN55\*: A branch's wait can lose its span
+- OP14\*: Without a spare node, a follower with no room for a snapshot beside its state only votes
 - PR3\*: Under a full limit, a parent's time-out on its child does not strike beside a call that a lost worker has left open
 - TH4\*: Deletes of small scattered keys free nothing while their compaction does not fit, and then slow to a trickle
 - TY3\*: Under a limit, a parent that must work before it stops or signals its child hangs with that child. The signal is new in format 13, as the price of PR4's fix

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -43,13 +44,34 @@ func TestAFollowerWithAFullDiskStaysAbleToCommit(t *testing.T) {
 	g.write(1)
 }
 
-// Another replica of its node could take the room that the state leaves.
-func TestAFollowerKeepsItsStateThoughASnapshotWouldFitInItsPlace(t *testing.T) {
+// A snapshot would fit in the place of its state, but another replica of its node would take that room.
+func TestAFollowerWithAFullDiskKeepsAStateThatIsLargerThanItsLeaders(t *testing.T) {
 	g := newGroup(t, 1, 3, smallLog)
 	g.write(1000)
 	g.settle()
+	for i := range 1000 {
+		g.procs[g.others(g.awaitLeader(g.ids...))[0]].store.Put(fmt.Append([]byte{0}, "junk", i, "\xff\xff"), payload(uint64(i), 1000))
+	}
+	g.write(1)
 	g.Run(30 * time.Second) // for a flush
-	g.leaveBehind(300)
+	leader, _ := g.fillFollower()
+	g.write(10)
+	g.Run(30 * time.Second)
+	g.kill(g.others(leader)[1])
+	g.write(1)
+}
+
+// crampNode3 leaves it behind, with room for a snapshot only in the place of its state. meanwhile runs before it starts again.
+func (g *group) crampNode3(meanwhile func()) {
+	g.write(1000)
+	g.settle()
+	g.Run(30 * time.Second) // for a flush
+	g.kill(3)
+	g.write(1)
+	meanwhile()
+	g.Run(11 * time.Second)
+	g.write(300)
+	g.Run(30 * time.Second) // for the log to be dropped
 	room := int64(len(g.history) * g.padding * 2 / 3)
 	g.room = func(node uint32) int64 {
 		if node == 3 {
@@ -59,7 +81,21 @@ func TestAFollowerKeepsItsStateThoughASnapshotWouldFitInItsPlace(t *testing.T) {
 	}
 	g.start(3)
 	g.Run(time.Minute)
-	if g.requireWaiting(3, "too full for a snapshot"); g.procs[3].count < 1000 {
-		t.Fatalf("it has only %d rows", g.procs[3].count)
-	}
+}
+
+func TestAVouchForAnOldDiskElectsBesideAFollowerWithoutRoomForASnapshot(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	var old backup
+	var kept int
+	g.crampNode3(func() { old, kept = g.backUp(2), len(g.history) })
+	g.requireWaiting(3, "too full for a snapshot")
+	g.givenUp = map[uint32]uint64{1: g.status(1).Member}
+	g.kill(1, 2)
+	g.Node(2).SwapDisk(old.disk)
+	g.powerCut(2)
+	g.history, g.acked = g.history[:kept], kept
+	g.start(2)
+	g.Run(5 * time.Second)
+	g.vouch(2, 3)
+	g.write(1)
 }
