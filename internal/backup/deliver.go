@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -18,18 +19,19 @@ const slowestCheck = 5 << 20
 // delivery is one copy for its nodes. Each file is read once, and goes to all that lack it.
 type delivery struct {
 	Job
-	from  opened
-	copy  *api.Copy
-	addrs []string
-	sent  *meter
-	turns turns
+	from     opened
+	copy     *api.Copy
+	addrs    []string
+	sent     *meter
+	turns    turns
+	progress *headway
 }
 
 func (j Job) stageAll(ctx context.Context, from opened, plan *api.Layout) error {
 	var deliveries []delivery
-	sent, turns := j.meter("sending", 0), j.newTurns()
+	sent, turns, progress := j.meter("sending", 0), j.newTurns(), new(headway)
 	for _, c := range from.Copies {
-		d := delivery{Job: j, from: from, copy: c, sent: sent, turns: turns}
+		d := delivery{Job: j, from: from, copy: c, sent: sent, turns: turns, progress: progress}
 		for _, node := range plan.Partition(c.Partition).GetNodes() {
 			d.addrs = append(d.addrs, plan.Addr(node))
 			sent.add(0, archive.Size(c))
@@ -92,7 +94,7 @@ func (d delivery) send(ctx context.Context, file *api.CopyFile, addrs []string) 
 		chunk := &api.Chunk{Backup: d.copy.Backup, Partition: d.copy.Partition, Name: file.Name, Offset: offset, Data: data}
 		offset += int64(len(data))
 		return each(ctx, addrs, func(ctx context.Context, addr string) error {
-			if _, err := transfer(ctx, d.Job, addr, chunkSilence, apiconnect.BackupsClient.WriteCopy, chunk); err != nil {
+			if err := d.sendChunk(ctx, addr, chunk); err != nil {
 				return err
 			}
 			d.sent.add(int64(len(data)), 0)
@@ -110,4 +112,16 @@ func (d delivery) send(ctx context.Context, file *api.CopyFile, addrs []string) 
 		}
 		return nil
 	})
+}
+
+// sendChunk repeats one that others may have starved. Either end of its connection may be the first to give up.
+func (d delivery) sendChunk(ctx context.Context, addr string, chunk *api.Chunk) error {
+	var furthest atomic.Int64
+	for {
+		began, progress := time.Now(), d.progress.Load()
+		_, err := transfer(ctx, d.telling(d.progress.noteBeyond(&furthest)), addr, chunkSilence, apiconnect.BackupsClient.WriteCopy, chunk)
+		if !isRetryable(err) || ctx.Err() != nil || time.Since(began) < chunkSilence || d.progress.Load() == progress {
+			return err
+		}
+	}
 }

@@ -34,6 +34,8 @@ type fetch struct {
 	source   string
 	files    []*api.CopyFile
 	received atomic.Int64
+	// overdue is told when a chunk has been on its way for slowChunk.
+	overdue chan struct{}
 }
 
 func (f *fetch) ruleOut(addr string, reason error) {
@@ -106,6 +108,12 @@ func (f *fetch) readChunk(ctx context.Context, file *api.CopyFile, offset int64)
 	if err := f.paces[f.source].WaitN(ctx, int(min(file.Size-offset, api.ChunkBytes))); err != nil {
 		return nil, err
 	}
+	defer time.AfterFunc(slowChunk, func() {
+		select {
+		case f.overdue <- struct{}{}:
+		default:
+		}
+	}).Stop()
 	ask := &api.Chunk{Backup: f.copy.Backup, Partition: f.copy.Partition, Name: file.Name, Offset: offset}
 	chunk, err := transfer(ctx, f.Job, f.source, chunkSilence, apiconnect.BackupsClient.ReadCopy, ask)
 	f.count(int64(len(chunk.GetData())))

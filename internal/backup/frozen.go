@@ -9,10 +9,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 )
 
-// transferUnlessFrozen leaves a source that has fallen silent while another host has its copy.
+// slowChunk is ten times what another host has for one. So on a link that is thin for all, the source and its shared files stay.
+const slowChunk = 10 * questionTime
+
+// transferUnlessFrozen leaves a source that has fallen silent while another host has its copy, or that is far slower than another.
 func (f *fetch) transferUnlessFrozen(ctx context.Context) error {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
@@ -34,11 +38,35 @@ func (f *fetch) transferUnlessFrozen(ctx context.Context) error {
 			}
 		}
 	})
+	watching.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-f.overdue:
+			}
+			if slices.ContainsFunc(f.hosts, func(addr string) bool { return addr != f.source && f.isQuick(ctx, addr) }) {
+				giveUp(&nodeError{f.source, errors.New("it is far slower than another node")})
+			}
+		}
+	})
 	err := f.transfer(ctx)
 	if errors.Is(err, context.Canceled) {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return err
+}
+
+// isQuick tells whether a host gives the first chunk of its largest file in the time of a question.
+func (f *fetch) isQuick(ctx context.Context, addr string) bool {
+	listed, err := call(ctx, f.Job, addr, questionTime, apiconnect.BackupsClient.ListCopy, f.copy)
+	if err != nil || len(listed.Files) == 0 {
+		return false
+	}
+	largest := slices.MaxFunc(listed.Files, func(a, b *api.CopyFile) int { return cmp.Compare(a.Size, b.Size) })
+	ask := &api.Chunk{Backup: f.copy.Backup, Partition: f.copy.Partition, Name: largest.Name}
+	_, err = call(ctx, f.Job, addr, questionTime, apiconnect.BackupsClient.ReadCopy, ask)
+	return err == nil
 }
 
 // hearing counts the bytes of each node's answers as they come.

@@ -73,11 +73,10 @@ func isRefusedAnew(before, after *api.Partition, index uint64) bool {
 // shipment carries the entries between two marks from the nodes to the store.
 type shipment struct {
 	*Shipper
-	to      *marks.Mark
-	uploads *errgroup.Group
-	pace    *pace
-	// progress rises whenever a read comes further than it has before. On a full link, that may starve another.
-	progress atomic.Int64
+	to       *marks.Mark
+	uploads  *errgroup.Group
+	pace     *pace
+	progress headway
 
 	packing sync.Mutex
 	pack    marks.Pack
@@ -229,7 +228,7 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 		ordered, trusted := sh.sources.order(wanted.Partition, addrs)
 		wasSlow := false
 		for i, addr := range ordered {
-			read, err := readInTurn(ctx, j.telling(sh.noteBeyond(&furthest)), addr, wanted, isFirstRound && i+1 < trusted)
+			read, err := readInTurn(ctx, j.telling(sh.progress.noteBeyond(&furthest)), addr, wanted, isFirstRound && i+1 < trusted)
 			if err == nil && len(read.Entries) > 0 {
 				return read, nil
 			}
@@ -269,17 +268,6 @@ func readInTurn(ctx context.Context, j Job, addr string, wanted *api.LogRange, h
 		err = &nodeError{addr, errSlow}
 	}
 	return read, err
-}
-
-// noteBeyond counts the bytes of one attempt. So reads that always stall at the same place do not keep each other going.
-func (sh *shipment) noteBeyond(furthest *atomic.Int64) func(bytes int) {
-	var moved atomic.Int64
-	return func(bytes int) {
-		if now := moved.Add(int64(bytes)); now > furthest.Load() {
-			furthest.Store(now)
-			sh.progress.Add(1)
-		}
-	}
 }
 
 // sources remembers which nodes have been silent or slow, so that a frozen one delays one read and not each.

@@ -132,7 +132,7 @@ func (t *taking) fetchAll(ctx context.Context) error {
 	}
 	var fetches []*fetch
 	for i, c := range t.manifest.Copies {
-		f := &fetch{taking: t, copy: c}
+		f := &fetch{taking: t, copy: c, overdue: make(chan struct{})}
 		for _, node := range t.manifest.Layout.Partitions[i].Hosts() {
 			f.hosts = append(f.hosts, t.manifest.Layout.Addr(node))
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,19 +19,40 @@ var errSilent = errors.New("no byte has moved")
 
 // transfer is call for a request or an answer that may be large. It takes as long as the link needs, and fails only after a silence.
 func transfer[Request, Response any](ctx context.Context, j Job, addr string, silence time.Duration, m method[Request, Response], request Request) (Response, error) {
-	ctx, giveUp := context.WithCancelCause(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: limitUnsent}))
+	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	alarm := time.AfterFunc(silence, func() { giveUp(errSilent) })
 	defer alarm.Stop()
-	response, err := send(ctx, j.telling(func(int) { alarm.Reset(silence) }), addr, m, request)
+	moved := func() { alarm.Reset(silence) }
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if socket := socketOf(got.Conn); socket != nil {
+			_ = unsent.Limit(socket) // If it is closed, the call fails.
+			go unsent.Watch(ctx, socket, silence/10, moved)
+		}
+	}})
+	response, err := send(traced, j.telling(func(int) { moved() }), addr, m, request)
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		err = &nodeError{addr, fmt.Errorf("%w for %v", errSilent, silence)}
 	}
 	return response, err
 }
 
-func limitUnsent(got httptrace.GotConnInfo) {
-	conn := got.Conn
+// headway rises whenever one of some transfers comes further than it has before. On a full link, that may starve another.
+type headway struct{ atomic.Int64 }
+
+// noteBeyond counts the bytes of one attempt. So transfers that always stall at the same place do not keep each other going.
+func (h *headway) noteBeyond(furthest *atomic.Int64) func(bytes int) {
+	var moved atomic.Int64
+	return func(bytes int) {
+		if now := moved.Add(int64(bytes)); now > furthest.Load() {
+			furthest.Store(now)
+			h.Add(1)
+		}
+	}
+}
+
+// socketOf gives nil if there is none.
+func socketOf(conn net.Conn) syscall.RawConn {
 	for {
 		wrapper, ok := conn.(interface{ NetConn() net.Conn })
 		if !ok {
@@ -40,9 +62,10 @@ func limitUnsent(got httptrace.GotConnInfo) {
 	}
 	if system, ok := conn.(syscall.Conn); ok {
 		if socket, err := system.SyscallConn(); err == nil {
-			_ = unsent.Limit(socket) // If it is closed, the call fails.
+			return socket
 		}
 	}
+	return nil
 }
 
 // telling is a Job whose calls tell of their bytes as they pass, from any goroutine.

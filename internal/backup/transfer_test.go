@@ -164,3 +164,29 @@ func TestASlowNodeIsWaitedForOnlyIfNoOtherGivesTheLog(t *testing.T) {
 		})
 	}
 }
+
+// starving takes no request before a time.
+type starving struct{ until time.Time }
+
+func (s starving) RoundTrip(r *http.Request) (*http.Response, error) {
+	if time.Now().Before(s.until) {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return freezing{}.RoundTrip(r)
+}
+
+func TestAStarvedChunkOfARestoreIsRepeatedOnlyWhileAnotherMakesProgress(t *testing.T) {
+	for starved, want := range map[time.Duration]error{2 * time.Minute: nil, 24 * time.Hour: errSilent} {
+		synctest.Test(t, func(t *testing.T) {
+			links := nodeLinks{"busy:1": &thinLink{rand.New(rand.NewPCG(1, 0)), 1 << 20}, "starved:1": starving{time.Now().Add(starved)}}
+			d := delivery{Job: Job{Client: &http.Client{Transport: links}}, progress: new(headway)}
+			err := each(t.Context(), []string{"busy:1", "starved:1"}, func(ctx context.Context, addr string) error {
+				return d.sendChunk(ctx, addr, &api.Chunk{Data: make([]byte, 50_000)})
+			})
+			if !errors.Is(err, want) {
+				t.Errorf("the chunks give %v, and not %v", err, want)
+			}
+		})
+	}
+}

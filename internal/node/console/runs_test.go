@@ -54,6 +54,23 @@ func TestARefundWhoseMessageWasDiscardedIsNotAskedForAgain(t *testing.T) {
 	}`)
 }
 
+func TestARefundWhoseMessageWasRedrivenIsStillOwed(t *testing.T) {
+	s := newScene(t, nodetest.Options{})
+	s.failRefunds("bk-1")
+	if n := must(keelson.NewQueue[int]("keelson.undelivered").RedriveAll(t.Context(), s.client))(t); n != 1 {
+		t.Fatalf("%d messages were redriven", n)
+	}
+	s.open("runs")
+	s.see("1 run may owe a compensation", "Open it to see", "no:dealt with it already")
+}
+
+func TestARunThatEndedBeforeThereWereMessagesIsNotSaidToHaveLostOne(t *testing.T) {
+	s := newScene(t, nodetest.Options{Format: 9})
+	s.failRefunds("bk-1")
+	s.open("runs")
+	s.see("bk-1", "Open it to see", "no:dealt with it already")
+}
+
 func TestASearchForMessagesThatIsCutShortClaimsNothing(t *testing.T) {
 	s := newScene(t, nodetest.Options{})
 	s.failRefunds("bk-1")

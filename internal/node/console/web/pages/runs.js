@@ -6,9 +6,9 @@ import { h, patch } from "../kit/dom.js";
 import { absolute, ago, count, plural } from "../kit/format.js";
 import { live, paged, pageSize } from "../kit/regions.js";
 import { action, badge, card, choices, field, heading, misfit, overcounted, table } from "../kit/widgets.js";
-import { actOnAll, gather } from "./act.js";
+import { actOnAll } from "./act.js";
 import { countRuns, tally } from "./bulks.js";
-import { isDealtWith, mostSearched, owedInBrief, searchMessages } from "./owed.js";
+import { isDealtWith, markedRuns, mostSearched, owedInBrief, searchMessages } from "./owed.js";
 import { undeliveredLink } from "./queues.js";
 import { debt, statusBadge, verdict } from "./verdict.js";
 
@@ -89,10 +89,10 @@ export function runs(page) {
 // owing leaves out the runs that are known to have been dealt with. It says nothing in a cluster whose format is too old to count these.
 async function owing(page) {
   const filter = { owesCompensation: true };
-  const marked = (await hasFormat13(page)) ? await gather(page, filter, mostSearched, () => true) : [];
+  const marked = (await hasFormat13(page)) ? await markedRuns(page) : [];
   if (marked.length === 0) return null;
   const all = marked.length > mostSearched ? await countRuns(page, filter) : marked.length;
-  const sum = all - marked.map(await searchMessages(page)).filter(isDealtWith).length;
+  const sum = all - marked.map(await searchMessages(page, marked)).filter(isDealtWith).length;
   return sum > 0 && h("p.problem", h("a", { href: href("runs", { state: "owing" }) }, `${plural(sum, "run")} may owe a compensation`), ".");
 }
 
