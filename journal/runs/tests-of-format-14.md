@@ -64,3 +64,36 @@ US24 says "not checked", since version 0 is now blocked. The test that replaces 
 - A client with one start waited up to 14 s behind many importers, also at `93e7d99d`.
 - `backup verify` and `archive status` exit with 0 while a damaged head blocks every base. Concurrent splits count the same room.
 - `freeKeyAtSources` may free a key that the child has used. The fuzzer repeats a signal only to a chain's first id.
+
+## After the work on disks, memory, credentials and hangs
+
+Three independent tests ran for an hour on the code before this work, and made ten finds (TU, TV, TW). Six more had about half an hour each on the fixes, and made 35 (TX, TY, TZ, TMM, TNN, TOO).
+Each of those also read the changed tests of its part.
+
+### Changed tests that their second readers found weaker
+
+| test | how |
+|---|---|
+| `TestParallelWaitsTakeLargeSignals`, and the rival starts' expected failure | Their successors demand something else: a failure, and that both starts are sent again. |
+| `TestAClientsWaitsDoNotKeepOutItsWrites` | A put may take 15 s, where it had 3. |
+| The test that replaced TC4's check | It passes if one put is stored. The check wanted all, with retries, and still holds. |
+| KN32's check with 512 partitions | It was deleted, since that shape is now refused. An upgraded node can still have it. |
+| `TestOtherCachesGiveWayOnlyAfterTheGiver` | It lost its repeated shortages. |
+| `test_pings_go_on_while_many_threads_compute` | It no longer bounds the gap between pings. |
+| `TestANamespaceThatFillsTheWindowLeavesOthersTheirShare` | It expects less on full cores. |
+| `TestTwoKillsWithinASoundEntryBeginNoQuarantine` | It says itself that the kills came from outside. About 110 real kills left no quarantine. |
+| `TestWatchesThatComeFromFarBackReadTheirGapOnce` | It dropped watches that come one after another. Those now cost about 70 ms against 5, in one run. |
+| `TestAStarvedNodeSeesThatItsLinksAreLossy` | One of five tries suffices. |
+| `frozen_source_test.go` | Any end but a silence counts as leaving. |
+
+### Leads that were not followed
+
+- A Python call could outlast the 20 s that a refund waits: 6.4 s of old word, 10 s of unanswered questions, and a frozen node's 8.5 s. One that catches its cancel and returns a fallback has that recorded.
+- Hand-backs for a dead partition each hold 32 KiB of a node's memory, which could keep out claims.
+- A client whose clock is 1 to 10 s ahead may have the runs of its keyed signals paused for ten minutes after a release.
+- The guard of `consume --exec` took 1.4 s to scan 4,000 processes before its first signal, so two members could overlap for that long. A daemon that rewrites its environment escapes it.
+- No command lists the revoked operators, and a node that is over its bound on replicas does not say so.
+- After a store has been given back, `backup verify` picks the other cluster's backup.
+- Any leftover partial transfer lets a snapshot's fetch begin without room.
+- One node of 512 MiB rose to 687 under overload beside a frozen worker, before the fixes of memory.
+- No real limit on a container's memory or CPU was tried, since the test machine has no container engine.

@@ -50,8 +50,11 @@ type quarantined struct {
 }
 
 func (q quarantined) Error() string {
-	return fmt.Sprintf("quarantined: entry %d has killed this node twice, in %s; see `keelson cluster refuse %d %d`",
-		q.Item.Index, q.Description, q.partition, q.Item.Index)
+	advice := fmt.Sprintf("see `keelson cluster refuse %d %d`", q.partition, q.Item.Index)
+	if q.partition == directory.ID {
+		advice = "it is tried again by itself"
+	}
+	return fmt.Sprintf("quarantined: entry %d has killed this node twice, in %s; %s", q.Item.Index, q.Description, advice)
 }
 
 // quarantine is nil unless the replica is quarantined.
