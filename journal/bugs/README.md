@@ -921,6 +921,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TW3](TW3-two-archives-shared-a-hold.md) | Two archives of one address shared their hold. |
 | [TW4](TW4-a-burst-stopped-a-shipper.md) | One burst stopped a shipper on a thin link for good. |
 | [TW6](TW6-a-consumer-on-a-thin-link-never-got-a-job.md) | A consumer on a thin link never got a job. |
+| [TX1 to TX5](TX1-TX5-a-spared-follower-did-worse.md) | A follower that was spared for its full disk did worse than before, and could stop its partition. |
 | [a-partial-vouch-said-not-applied](a-partial-vouch-said-not-applied.md) | A partial `cluster vouch --all` said both "has made a change" and "not applied". |
 | [a-store-beneath-a-mount-point](a-store-beneath-a-mount-point.md) | A command founded a new store beneath a mount point. |
 | [a-trial-was-restored-unasked](a-trial-was-restored-unasked.md) | A trial that had had the store was restored unasked. |
