@@ -19,8 +19,10 @@ shows that, and `TestABranchsStepWaitsForRoomWhileOtherBranchesGoOn` has each SD
 
 **Other steps, in format 14.** The whole run still stopped at a branch's sleep, timed wait, value, child or first step, which not every worker can have put off.
 But every worker repeats a step that is too early. So that is the answer while another branch stands just behind a time-out. A branch that has ended with
-its sleep looks the same, so this lasts for five seconds of a hold. `TestATimeOutStrikesBesideABranchThatSleepsAgain` shows it, and
-`TestATimeOutStrikesWithoutRoomBesideABranchThatSleepsAgain` has each SDK do it.
+its sleep looks the same, so this lasts for five seconds of a hold. `TestATimeOutStrikesBesideAStepThatCannotBePutOff` shows it, and
+`TestATimeOutStrikesWithoutRoomBesideABranchThatReadsTheTime` has each SDK do it.
+
+[Timers have since ceased to need room](TY17-TY18-time-outs-without-room-were-lost.md), and the five seconds count from each piece of news.
 
 **Left.** A worker that takes longer than that between two branches' steps. And a run is not claimed without room while a lost worker's call may be open.
 

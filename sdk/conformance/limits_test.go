@@ -61,6 +61,15 @@ func stepBesideAChildWithTheRoom(t *testing.T, c *cluster.Cluster, user client, 
 }
 
 func TestATimeOutStrikesWithoutRoomBesideABranchThatSleepsAgain(t *testing.T) {
+	timeOutBeside(t, `{"op": "sleep", "name": "again", "ms": 3600000}`)
+}
+
+func TestATimeOutStrikesWithoutRoomBesideABranchThatReadsTheTime(t *testing.T) {
+	timeOutBeside(t, `{"op": "now"}`)
+}
+
+// timeOutBeside races a child that has the room against a deadline of two sleeps, and a branch that naps before some step.
+func timeOutBeside(t *testing.T, step string) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
 	eachSDK(t, func(t *testing.T, sdk string) {
@@ -70,9 +79,10 @@ func TestATimeOutStrikesWithoutRoomBesideABranchThatSleepsAgain(t *testing.T) {
 		defer operator.Close()
 		check(t, keelson.NewWorkflow[any, any]("script").SetLimit(t.Context(), operator, keelson.Limit{Concurrency: 1}))
 		defer user.begin("work").stop()
-		user.begin(`start {"run": "r", "steps": [{"op": "race", "name": "all", "branches": [` +
-			`[{"op": "sleep", "name": "nap", "ms": 1000}, {"op": "sleep", "name": "again", "ms": 3600000}], ` +
-			`[{"op": "sleep", "name": "deadline", "ms": 2000}], [{"op": "child", "name": "kid", "run": "kid", "steps": [{"op": "wait"}]}]]}]}`).value()
+		user.begin(`start {"run": "r", "steps": [{"op": "race", "name": "all", "branches": [`+
+			`[{"op": "sleep", "name": "nap", "ms": 1000}, %s], `+
+			`[{"op": "sleep", "name": "deadline", "ms": 2000}, {"op": "sleep", "name": "grace", "ms": 500}], `+
+			`[{"op": "child", "name": "kid", "run": "kid", "steps": [{"op": "wait"}]}]]}]}`, step).value()
 		awaitRun(t, c, user, "the parent's end", func(run *keelson.RunInfo) bool { return run.Status == keelson.RunCompleted })
 	})
 }

@@ -321,7 +321,10 @@ func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinis
 		}
 		if err != nil {
 			if workflow.NoteRefusal(tx, cmd, err); cmd.Step == nil && !m.refusing {
-				workflow.KeyedOf(tx, cmd).NoteRefused(tx, cmd.Effects)
+				_ = guarded(tx, func() *api.Error { // It saves runs, and a bug in that must stop no replica.
+					workflow.KeyedOf(tx, cmd).NoteRefused(tx, cmd.Effects)
+					return nil
+				})
 			}
 			return err.Encoded()
 		}
