@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -110,8 +111,8 @@ func TestBranchesGoOnBesideAHungCallAfterCodeWasAbandoned(t *testing.T) {
 		for run, branches := range cases {
 			user.begin(`start {"run": %q, "steps": [{"op": "race", "name": "first", "branches": [[%s], %s]}]}`, run, hung, branches).value()
 		}
-		for run := range cases {
-			user.begin(`result {"run": %q}`, run).value()
+		for run, want := range map[string]string{"call": "caught: ok", "commit": "caught: ok", "sibling": "ok", "loser": "ok"} {
+			user.begin(`result {"run": %q}`, run).want(strconv.Quote(want))
 		}
 	})
 }

@@ -19,8 +19,9 @@ func callBranchCode(code func()) { code() }
 
 var branchFrame = FrameOf(callBranchCode)
 
-// InBranch tells whether the calling goroutine runs a workflow's main line, or one of its branches.
-func InBranch() bool { return OnStack(branchFrame) }
+// InBranch tells whether the calling goroutine runs a workflow's main line, or one of its branches, or the code of their steps,
+// be that apart. The worker recovers a panic in such a goroutine.
+func InBranch() bool { return OnStack(branchFrame) || OnStack(stepFrame) }
 
 // FrameOf gives, for [OnStack], the address in call to which its argument returns.
 func FrameOf(call func(func())) uintptr {
@@ -35,7 +36,8 @@ func (b *Branch) refuseOutsideBranch(s *step) *api.Event {
 	r := b.run
 	failure := api.Errorf(api.Code_CODE_INVALID, "the step %q was started in a goroutine of the workflow's own, "+
 		"where its order could differ at a replay: use Parallel", s.name).AsFailure()
-	if OnStack(stepFrame) { // That code runs apart.
+	if OnStack(stepFrame) { // That code runs apart, and fares as it would in its branch's goroutine.
+		r.leaveIfStopped()
 		failure = misuse("the step "+strconv.Quote(s.name), b.busyWith())
 	}
 	r.stop(r.panicked(failure.Message))

@@ -233,6 +233,9 @@ func (p *pace) takeRoomBesideLine(most int) int {
 func (s *step) executeInTurn(policy Policy, code func(context.Context) Attempt) Attempt {
 	w := s.run.worker
 	if w.Remote != nil {
+		if s.WaitOutJam() {
+			return Attempt{Late: true}
+		}
 		return s.execute(policy, code)
 	}
 	turn, ok := w.pace.begin(s.run.lease.ctx.Done(), w.stopping)

@@ -182,9 +182,6 @@ func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
 		a.BeginStandingDown()
 		return worker.Attempt{Late: true}, true
 	case result.Late:
-		if a.worker.jammedFor(a.main) >= jamTime {
-			a.BeginStandingDown()
-		}
 		return worker.Attempt{Late: true}, true
 	case result.Failure.GetKind() == api.Failure_KIND_PANIC:
 		panic(worker.RemotePanic(result.Failure.Message))

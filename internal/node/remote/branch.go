@@ -20,6 +20,7 @@ type branch struct {
 // play has the process run a branch's code, and takes the steps that it asks for.
 func (w *Worker) play(own *worker.Branch, parent *branch, begin *api.RemoteBranch) *api.Finish {
 	b := w.newBranch(own, parent)
+	b.WaitOutJam = b.waitOutJam
 	defer func() { b.evict() }() // The port may change.
 	begin.History, begin.Canceled = b.Recorded(), b.Canceled()
 	b.send(&api.ToWorker{Kind: &api.ToWorker_Begin{Begin: begin}})

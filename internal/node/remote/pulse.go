@@ -94,6 +94,28 @@ func (b *branch) waitsForThread() bool {
 	return b.worker.last.Load().BlockedBy != b.tag && b.worker.jammedFor(b.main) > 0
 }
 
+// waitOutJam keeps attempts from a jammed process. They could not begin, but would count as calls under way, and so keep their run
+// there. Beside a call that has begun, it waits for the next ping.
+func (b *branch) waitOutJam() (jammed bool) {
+	w := b.worker
+	next := *w.jam.Load()
+	if w.jammedFor(b.main) < jamTime {
+		return false
+	}
+	if b.BeginStandingDown() {
+		return true
+	}
+	select {
+	case <-next:
+		return true
+	case <-w.hurried.Done():
+	case <-b.Stopped():
+	case <-w.dead:
+	}
+	b.Leave()
+	return true
+}
+
 // clear gives a time on the process's clock that comes no later than length from now. The last ping
 // has left the process before it was read here, so every delay of that makes the time earlier.
 func (p *pulse) clear(length func() time.Duration) (byUs int64) {
