@@ -4,12 +4,16 @@ Found by [a test of wake-ups](wake-ups-under-test.md).
 
 **Cause.** An idle crowd got one visitor in 30 seconds, and that was seldom the one with new code.
 
-**Fix.** While a visitor's workflows have blocked runs, the leader lets it in, but the same id of code only once in five minutes (`partition/visitors.go`).
+**Fix.** While a visitor's workflows have blocked runs, the leader lets in one more each second, but the same id of code only once in five minutes (`partition/visitors.go`).
+So the workers that panic use up their chances, and leave the rest to the mended one.
 
-**A first form** let in one such id a second. An independent test (TY19) showed that a hundred workers, each with an id of its own, compete for that place:
-on 32 partitions, 113 to 159 of 200 runs were done after a minute. Now the mended worker's tour, of one partition a second, is what takes the time.
-
-**Cost.** Each partition that has blocked runs opens one more lease for each worker in five minutes, or about three a second among a thousand.
-That was not measured on a large cluster.
+**Cost.** At most one more lease a second in each partition that has blocked runs, which is what a busy one takes in any case. It was not measured on a large cluster.
 
 **Test.** `TestAVisitorWithNewCodeIsTakenWhileRunsAreBlocked`.
+
+**Open: TY19.** An independent test showed that this is only a part. On 32 partitions, 113 to 159 of 200 runs were done after a minute, against 35 before.
+The hundred workers each have an id of their own, and compete for the one place a second. `make open-checks` shows it.
+
+**A failed attempt** let in every id at once. Then only 5 of 200 were done after a minute, in one run on a crowded machine, and it was taken back.
+By reading, the workers that panic then soon fill the 64 places of a run's `TriedBy`, after which it is offered to nobody until its back-off ends.
+A fix needs an id that workers with the same code share.

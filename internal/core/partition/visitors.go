@@ -21,7 +21,7 @@ const (
 	// A crowd gets a new member every busyVisitorEvery, so that work spreads. If so many hold no run, and none is warm,
 	// it gets one only every idleVisitorEvery.
 	busyVisitorEvery, idleVisitorEvery = time.Second, 30 * time.Second
-	// While runs are blocked, any visitor comes in whose code has not had that chance within newCodeEvery.
+	// While runs are blocked, one more comes in every busyVisitorEvery, if its code has not had that chance within newCodeEvery.
 	newCodeEvery = 5 * time.Minute
 	// maxClaimsSeen bounds the search for a crew. One that is not found is left to the log.
 	maxClaimsSeen = 256
@@ -94,13 +94,13 @@ func (l *leader) letsVisitorIn(crew crewName, idle int) bool {
 // letsNewCodeIn is for a visitor that would be turned away. Each worker has its own id of its code, so those that fail get their chance too.
 func (l *leader) letsNewCodeIn(namespace string, renew *api.Renew) bool {
 	now := l.host.Mono()
-	if at, had := l.newCode[renew.CodeId]; had && now < at+newCodeEvery || !l.views.HasBlocked(namespace, renew.Workflows) {
+	if at, had := l.newCode[renew.CodeId]; had && now < at+newCodeEvery || now < l.nextNewCode || !l.views.HasBlocked(namespace, renew.Workflows) {
 		return false
 	}
 	if l.newCode == nil {
 		l.newCode = map[uint64]time.Duration{}
 	}
 	maps.DeleteFunc(l.newCode, func(_ uint64, at time.Duration) bool { return at+newCodeEvery <= now })
-	l.newCode[renew.CodeId] = now
+	l.newCode[renew.CodeId], l.nextNewCode = now, now+busyVisitorEvery
 	return true
 }

@@ -105,8 +105,7 @@ func TestAVisitorWithNewCodeIsTakenWhileRunsAreBlocked(t *testing.T) {
 		lease, _ := d.knock(&api.Renew{Crew: 1, CodeId: codeID, Visit: true, Workflows: []string{"w"}})
 		return lease == 0
 	}
-	for codeID := range uint64(100) {
-		want(t, "further new code is turned away", turnedAway(3+codeID), false)
-		want(t, "that code's next visit is turned away", turnedAway(3+codeID), true)
+	if !turnedAway(3) {
+		t.Error("a third visitor within a second was let in")
 	}
 }
