@@ -13,5 +13,6 @@ An independent test of the second fix of [DK3](DK3-a-full-disk-never-followed-th
 **Fix.** Sparing and emptying [were taken back](../design/room-for-snapshots.md#sparing-and-emptying), after a narrower rule had failed TX4 too. With them went the handover of a leader whose disk is full, and a tighter limit on snapshots.
 
 **Cost.** DK3 and the rest of OP14 are open again. TX4's load fills the disk to its last byte, so its replicas there stop, as in DK3.
+Another node's death then stops both partitions, also without the deletion. `f3fb8e5f` does the same, and sparing did not.
 
 **Tests.** Those of `replica/full_follower_test.go`, one for each find and in this order.
