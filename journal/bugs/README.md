@@ -929,5 +929,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [keelsontest-could-not-roll-back](keelsontest-could-not-roll-back.md) | `keelsontest` could not test a rollback. |
 | [old-damage-blocked-a-newer-backup](old-damage-blocked-a-newer-backup.md) | Damage in an abandoned archive blocked a newer backup. |
 | [TY11 to TY16](TY11-TY16-holes-in-the-repairs-of-runs.md) | Holes in the repairs of runs. |
+| [TY17, TY18](TY17-TY18-time-outs-without-room-were-lost.md) | Under a full limit, two kinds of time-out never struck. |
+| [A shut limit](a-limit-stayed-shut-on-the-fullest-disks.md) | After a recovery, a limit stayed shut on the fullest disks. |
 | [TMM6](TMM6-large-gets-pass-the-memory.md) | Large gets from many partitions at once pass a node's memory. |
 | [TX1 to TX5](TX1-TX5-a-spared-follower-did-worse.md) | A spared follower did worse than one that takes entries to its last byte. |
