@@ -140,7 +140,7 @@ func (r *round) freeTarget(g *group, from *node) *node {
 		return nil
 	case !unasked && g.mustGoOn(r.layout.Replicas): // A split that has yet to divide could not begin on a disk without room.
 		if suits = func(n *node) bool { return !n.shunned && n.mayHaveSpaceFor(g) }; r.target(g, from, suits) == nil {
-			suits = func(n *node) bool { return !n.shunned && n.hasMemoryForMore() }
+			suits = func(n *node) bool { return !n.shunned && n.hasMemoryFor(g) }
 		}
 	}
 	ideal := r.target(g, from, suits)

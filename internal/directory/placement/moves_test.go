@@ -113,6 +113,23 @@ func TestSplitsThatComeTogetherKeepToANodesMemory(t *testing.T) {
 	}
 }
 
+func TestARepairOfTheDirectoryNeedsNoMemory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12, 3, "", "", "")
+	w.most = map[uint32]uint32{4: 5}
+	w.join("")
+	w.run(3 * patient)
+	directory := w.layout.Owner(api.DirectorySlot)
+	if slices.Contains(directory.Nodes, 4) {
+		t.Fatal("the directory is on the full node already")
+	}
+	w.down[1] = true
+	w.run(3 * patient)
+	if directory = w.layout.Owner(api.DirectorySlot); !slices.Contains(directory.Nodes, 4) {
+		t.Errorf("the directory has stayed on %v", directory.Nodes)
+	}
+}
+
 func TestNoNodeGetsMoreReplicasThanItsMemoryHolds(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -122,7 +122,7 @@ func (s *survey) waitingOf(groups []*group, shortage string) string {
 		} else if n != nil && n.status != nil {
 			return fmt.Sprintf("node %d, which is away and has the right zone", n.Id)
 		}
-		if s.target(g, nil, anyNode) != nil && s.target(g, nil, (*node).hasMemoryForMore) == nil {
+		if s.target(g, nil, anyNode) != nil && s.target(g, nil, func(n *node) bool { return n.hasMemoryFor(g) }) == nil {
 			return fmt.Sprintf("memory for %v: raise a node's --memory, or add a node", g)
 		}
 		if s.target(g, nil, anyNode) != nil && s.target(g, nil, func(n *node) bool { return n.hasSpaceFor(g) }) == nil {

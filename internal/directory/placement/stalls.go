@@ -90,7 +90,7 @@ func (r *round) shun(n *node) {
 // lastResort is the node that has been shunned for longest, of those that could take a replica of g. So each gets its turn.
 func (r *round) lastResort(g *group) *node {
 	for _, id := range r.shunned {
-		if n := r.nodes[id]; slices.Contains(r.open, n) && r.mayTake(n) && n.hasMemoryForMore() && !slices.Contains(g.members, n) {
+		if n := r.nodes[id]; slices.Contains(r.open, n) && r.mayTake(n) && n.hasMemoryFor(g) && !slices.Contains(g.members, n) {
 			return choose(n.hasRoom(), n, nil)
 		}
 	}

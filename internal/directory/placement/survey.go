@@ -195,7 +195,12 @@ func (n *node) silent() bool  { return n.status.GetError() != "" }
 
 // hasSpaceFor tells whether the node has the memory for a replica of g, and its disk would not be nearly full with one.
 func (n *node) hasSpaceFor(g *group) bool {
-	return n.hasMemoryForMore() && (n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= n.arrivingBytes+int64(g.report.GetBytes()))
+	return n.hasMemoryFor(g) && (n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= n.arrivingBytes+int64(g.report.GetBytes()))
+}
+
+// hasMemoryFor never refuses the directory, which is small, and without which nothing can be repaired.
+func (n *node) hasMemoryFor(g *group) bool {
+	return g.Slot == api.DirectorySlot || n.hasMemoryForMore()
 }
 
 func (n *node) hasMemoryForMore() bool {
@@ -204,7 +209,7 @@ func (n *node) hasMemoryForMore() bool {
 
 // mayHaveSpaceFor leaves out the replicas that are on their way, since nothing says how much of them is on the disk already.
 func (n *node) mayHaveSpaceFor(g *group) bool {
-	return n.hasMemoryForMore() && (n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= int64(g.report.GetBytes()))
+	return n.hasMemoryFor(g) && (n.status.DiskSpareBytes == nil || *n.status.DiskSpareBytes >= int64(g.report.GetBytes()))
 }
 
 func (n *node) replica(partition uint32) *api.ReplicaStatus {
