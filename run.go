@@ -120,7 +120,7 @@ func (r *Run) openFailure(stored *api.Failure) error {
 // must is for steps that can fail only through misuse. In a goroutine of the workflow's own, nothing would catch
 // the panic, and the run is blocked already.
 func (r *Run) must(event worker.Outcome) worker.Outcome {
-	if event.Failure != nil && worker.CatchesPanics() {
+	if event.Failure != nil && worker.InBranch() {
 		panic(decodeFailure(event.Failure))
 	}
 	return event

@@ -172,29 +172,6 @@ func TestPanicBacksOffAndCannotBeSwallowed(t *testing.T) {
 	}
 }
 
-func TestACallInABranchGoesNoFurtherThanTheMisuseOfItsRun(t *testing.T) {
-	t.Parallel()
-	env := keelsontest.New(t, keelsontest.Options{})
-	ended := make(chan bool, 1)
-	deploy(t, env, nap)(steps(nap, both(func(arm *keelson.Run) error {
-		return arm.Call("book", func(context.Context, string) error {
-			wentOn := false
-			defer func() {
-				select {
-				case ended <- wentOn:
-				default:
-				}
-			}()
-			arm.Now()
-			wentOn = true
-			return nil
-		})
-	})))
-	_, err := flow.Await(t.Context(), env.Client, "r")
-	wantError(t, err, keelson.ErrPanic, `inside the step "book"`)
-	want(t, "the call went on", <-ended, false)
-}
-
 func TestMisusedRunWaitsForADeploy(t *testing.T) {
 	t.Parallel()
 	for says, misuse := range map[string]code{

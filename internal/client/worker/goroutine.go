@@ -23,9 +23,6 @@ var branchFrame = FrameOf(callBranchCode)
 // be that apart. The worker recovers a panic in such a goroutine.
 func InBranch() bool { return OnStack(branchFrame) || OnStack(stepFrame) }
 
-// CatchesPanics tells whether a panic of the calling goroutine would only block its run. A step's code may run apart from its branch.
-func CatchesPanics() bool { return InBranch() || OnStack(stepFrame) }
-
 // FrameOf gives, for [OnStack], the address in call to which its argument returns.
 func FrameOf(call func(func())) uintptr {
 	var frame [1]uintptr
