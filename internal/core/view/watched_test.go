@@ -24,14 +24,21 @@ type follower struct {
 // step gives it one short time slice.
 func (f *follower) step(t *testing.T, p *partition, limit uint32) {
 	t.Helper()
+	f.read(t, p, limit, false, func() bool { return true })
+}
+
+// read gives it a time slice. If short is set, a page that has changes ends with that.
+func (f *follower) read(t *testing.T, p *partition, limit uint32, short bool, late func() bool) {
+	t.Helper()
 	if f.draft == nil {
 		changes := &api.Changes{Key: f.prefix, Prefix: true, After: new(f.position), Limit: limit}
 		f.query = &api.Query{Namespace: api.DefaultNamespace, SlotEnd: api.Slots, Kind: &api.Query_Changes{Changes: changes}}
 	}
 	var reply *api.Reply
-	if reply, _, f.draft = p.Browse(f.query, f.draft, func() bool { return true }); f.draft != nil {
+	if reply, _, f.draft = p.Browse(f.query, f.draft, late); f.draft != nil && (!short || f.draft.Empty()) {
 		return
 	}
+	f.draft = nil
 	page := reply.GetChanges()
 	var got []uint64
 	for _, change := range page.GetChanges() {
@@ -81,5 +88,31 @@ func TestWatchesGetEachChangeWhateverTheyLearnFromEachOther(t *testing.T) {
 		if mostBorrowed == 0 || mostBorrowed > room/2 || watches.BorrowedBytes() != 0 {
 			t.Errorf("seed %d: they have borrowed up to %d bytes of %d, and still have %d", seed, mostBorrowed, room, watches.BorrowedBytes())
 		}
+	}
+}
+
+// Each has more changes in the gap than its prefix has room for, so they soon stand all over it. They are served as a partition
+// serves a long line: in turn, in time slices, at whose end a page with changes is sent.
+func TestWatchesWithoutRoomReadTheirGapAFewTimes(t *testing.T) {
+	const watches, gap, rowsPerSlice = 3000, 90_000, 40
+	d, p, line := rand.New(rand.NewPCG(1, 0)), newPartition(t), make([]*follower, watches)
+	p.store.LimitOverlay(20_000)
+	for i := range line {
+		line[i] = &follower{prefix: fmt.Sprintf("%d/", i)}
+	}
+	for range gap {
+		f := line[d.IntN(watches)]
+		f.due = append(f.due, p.do(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: f.prefix}}}).GetPut().Version)
+	}
+	p.UseWatches(new(state.Watches))
+	rows := 0
+	for ; len(line) > 0; line = line[1:] {
+		f, end := line[0], rows+rowsPerSlice
+		if f.read(t, p, 0, true, func() bool { rows++; return rows >= end }); len(f.due) > 0 {
+			line = append(line, f)
+		}
+	}
+	if rows > 11*gap/2 {
+		t.Errorf("they have read %d rows, for a gap of %d", rows, gap)
 	}
 }

@@ -62,9 +62,9 @@ func (p *Page) BeginSlice(late func() bool, unbroken bool) {
 	p.gaveWay = max(p.gaveWay-1, 0)
 }
 
-// GiveWay ends the time slice at once, unless the one before has ended so, or there are none.
+// GiveWay ends the time slice at once, unless there are none, or the one before has ended so and this one has read nothing.
 func (p *Page) GiveWay() bool {
-	if p.late != nil && p.gaveWay == 0 {
+	if p.late != nil && (p.gaveWay == 0 || p.considered > 0) {
 		p.paused, p.gaveWay = true, 2
 	}
 	return p.paused

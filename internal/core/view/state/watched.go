@@ -20,8 +20,8 @@ const (
 	maxBorrowedBytes = 8 << 20
 	// Changes that are up to nearVersions apart share a span, since the rows between them cost no more than a seek.
 	nearVersions = 8
-	// maxReadings bounds those of one namespace.
-	maxReadings = 256
+	// A namespace keeps spareReadings, and one for each key or prefix, since each may be at a place of its own.
+	spareReadings = 256
 
 	never = math.MaxUint64
 )
@@ -152,7 +152,7 @@ func (s *Stretch) See(key string, version uint64) {
 // End says that the watch has come to all changes of the stretch up to a version.
 func (s *Stretch) End(last uint64) {
 	if n := s.shared; n != nil && last >= s.First {
-		n.readings.add(reading{versions{s.First, last}, n.all.beginnings})
+		n.readings.add(reading{versions{s.First, last}, n.all.beginnings}, spareReadings+len(n.keys)+len(n.prefixes))
 	}
 }
 
@@ -177,8 +177,8 @@ func (rs readings) at(version uint64) reading {
 	}
 }
 
-// add takes one that begins within what at gives for its first version, and ends there too.
-func (rs *readings) add(r reading) {
+// add takes one that begins within what at gives for its first version, and ends there too. It keeps no more than most.
+func (rs *readings) add(r reading, most int) {
 	i, _ := slices.BinarySearchFunc(*rs, r.first, reading.endsAt)
 	parts, end := []reading{r}, i
 	if i < len(*rs) && (*rs)[i].first <= r.first {
@@ -187,16 +187,16 @@ func (rs *readings) add(r reading) {
 		parts = slices.DeleteFunc(parts, func(r reading) bool { return r.first > r.last })
 	}
 	*rs = slices.Replace(*rs, i, end, parts...)
-	rs.join(func(_ int, a, b reading) bool { return a.after == b.after && a.last+1 == b.first })
-	if len(*rs) > maxReadings {
-		rs.join(func(i int, _, _ reading) bool { return i%2 == 1 })
+	rs.join(max(i-1, 0), min(i+len(parts)+1, len(*rs)), func(_ int, a, b reading) bool { return a.after == b.after && a.last+1 == b.first })
+	if len(*rs) > most {
+		rs.join(0, len(*rs), func(i int, _, _ reading) bool { return i%2 == 1 })
 	}
 }
 
-// join makes one of some readings and the ones before them. That is as old as the older, or is the longer if they do not touch.
-func (rs *readings) join(joins func(i int, before, r reading) bool) {
-	kept := (*rs)[:1]
-	for i, r := range (*rs)[1:] {
+// join makes one of some readings in a range and the ones before them. That is as old as the older, or is the longer if they do not touch.
+func (rs *readings) join(from, to int, joins func(i int, before, r reading) bool) {
+	kept := (*rs)[:from+1]
+	for i, r := range (*rs)[from+1 : to] {
 		switch before := &kept[len(kept)-1]; {
 		case !joins(i+1, *before, r):
 			kept = append(kept, r)
@@ -206,5 +206,5 @@ func (rs *readings) join(joins func(i int, before, r reading) bool) {
 			*before = r
 		}
 	}
-	*rs = kept
+	*rs = slices.Delete(*rs, len(kept), to)
 }

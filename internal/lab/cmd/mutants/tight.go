@@ -38,7 +38,7 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/core/view/state/lookout.go", "lookoutRows", "2"},
 	{"internal/core/view/state/rehearsal.go", "maxRehearsalAttempts", "2"},
 	{"internal/core/view/state/watched.go", "nearVersions", "1"},
-	{"internal/core/view/state/watched.go", "maxReadings", "2"},
+	{"internal/core/view/state/watched.go", "spareReadings", "2"},
 	{"internal/core/view/state/sweep.go", "sweepRows", "2"},
 	{"internal/core/view/state/sweep.go", "sweepSteps", "8"},
 	{"internal/core/view/state/recount.go", "deductionsPerEntry", "1"},
