@@ -932,4 +932,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TY17, TY18](TY17-TY18-time-outs-without-room-were-lost.md) | Under a full limit, two kinds of time-out never struck. |
 | [A shut limit](a-limit-stayed-shut-on-the-fullest-disks.md) | After a recovery, a limit stayed shut on the fullest disks. |
 | [TMM6](TMM6-large-gets-pass-the-memory.md) | Large gets from many partitions at once pass a node's memory. |
-| [TX1 to TX5](TX1-TX5-a-spared-follower-did-worse.md) | A spared follower did worse than one that takes entries to its last byte. |
+| [TZ5](TZ5-retrying-branches-stayed-on-a-jammed-worker.md) | A run with many retrying branches stayed on a jammed Python worker. |
+| [TZ6](TZ6-a-zero-time-in-a-branchs-call.md) | In a branch, a Go call that asked its Run for the time went on with the year 1. |

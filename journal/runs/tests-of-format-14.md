@@ -74,7 +74,7 @@ Each of those also read the changed tests of its part.
 
 | test | how |
 |---|---|
-| `TestParallelWaitsTakeLargeSignals`, and the rival starts' expected failure | Their successors demand something else: a failure, and that both starts are sent again. |
+| The expected failures for large parallel signals and for rival starts | Their successors demand something else: a failure, and that both starts are sent again. |
 | `TestAClientsWaitsDoNotKeepOutItsWrites` | A put may take 15 s, where it had 3. |
 | The test that replaced TC4's check | It passes if one put is stored. The check wanted all, with retries, and still holds. |
 | KN32's check with 512 partitions | It was deleted, since that shape is now refused. An upgraded node can still have it. |
