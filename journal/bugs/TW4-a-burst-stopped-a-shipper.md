@@ -10,6 +10,6 @@ Found by an independent test of backups, at `f3fb8e5f` too.
 
 **A wrong guess.** At first it was repeated only while others *succeeded*. Behind the kernel's `tbf` at 1 Mbit/s, some of eight connections got nothing for 6 s, long before any read had ended, and two marks were lost. On that link a restore of 23 MiB now succeeds, where `f3fb8e5f` fails after 30 s.
 
-**Cost.** A peer that only trickles is no longer left. A backup then holds the nodes' copies for as long as it takes, and the alerts on age tell of it.
+**Cost.** A peer that only trickles was no longer left, which was [a bug of its own](TOO6-a-slow-node-held-up-the-archive.md).
 
 **Tests.** `TestATransferFailsOnlyOnceNoByteMoves`, `TestAStarvedReadOfALogWaitsOnlyWhileAnotherMakesProgress`, `TestNoCallThatCarriesDataHasADeadline`, `TestOnlyARestoresChunkMayOutlastTheTimeOfARequest`.

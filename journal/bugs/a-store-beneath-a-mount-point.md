@@ -14,6 +14,6 @@ What [PB12](PB12-beneath-a-mount.md) had left open.
 | Ask that the folder exist | A mount point does. |
 | Refuse any new folder once the cluster has had a backup | It needs no field, but refuses each second store. |
 
-**What is left.** A folder is unknown until its first backup in format 14, and under another path.
+**What is left.** A folder is unknown until its first backup or [adoption](TOO4-an-adopted-folder-was-not-guarded.md) in format 14, and under another path.
 
 **Test.** `TestNoStoreIsFoundedWhileItsVolumeIsAway`.

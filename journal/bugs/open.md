@@ -14,6 +14,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN32: A node of 512 MiB with 256 partitions [once took 578](KN32-many-partitions.md) under long, heavy writes
 - TE3\*, TN2, TJ6 and SD17 are in the known issues. So is TW5: Python runs that wait for their worker's narrow link are blocked as if they hung
 - TMM6: [Large gets from many partitions](TMM6-large-gets-pass-the-memory.md) pass a node's memory
+- TOO3: [A copied archive shares its hold](TOO3-a-copied-archive-shares-its-hold.md) with the original
 - TY15 and TY16 [answer wrongly after a loss](TY11-TY16-holes-in-the-repairs-of-runs.md)
 - TY19: Among a hundred workers that panic, [a mended one takes minutes](KO27-a-mended-worker-was-turned-away.md) to free the blocked runs
 - TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
