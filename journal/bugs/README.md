@@ -924,6 +924,12 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TX1 to TX5](TX1-TX5-a-spared-follower-did-worse.md) | A follower that was spared for its full disk did worse than before, and could stop its partition. |
 | [a-partial-vouch-said-not-applied](a-partial-vouch-said-not-applied.md) | A partial `cluster vouch --all` said both "has made a change" and "not applied". |
 | [a-store-beneath-a-mount-point](a-store-beneath-a-mount-point.md) | A command founded a new store beneath a mount point. |
+| [TOO1](TOO1-a-given-back-store-forgot-its-trial.md) | A store that was given back forgot its trial. |
+| [TOO2](TOO2-a-restore-failed-on-a-thin-link.md) | A restore to three nodes failed on a thin link. |
+| [TOO3](TOO3-a-copied-archive-shares-its-hold.md) | A copied archive shares its hold. |
+| [TOO4](TOO4-an-adopted-folder-was-not-guarded.md) | An adopted folder store was not guarded. |
+| [TOO5](TOO5-the-console-called-a-redriven-refund-dealt-with.md) | The console called an untouched refund dealt with. |
+| [TOO6](TOO6-a-slow-node-held-up-the-archive.md) | One slow node held up the archive. |
 | [a-trial-was-restored-unasked](a-trial-was-restored-unasked.md) | A trial that had had the store was restored unasked. |
 | [full-disks-refused-an-unchanged-schedule](full-disks-refused-an-unchanged-schedule.md) | Full disks refused an unchanged schedule. |
 | [keelsontest-could-not-roll-back](keelsontest-could-not-roll-back.md) | `keelsontest` could not test a rollback. |
