@@ -135,11 +135,16 @@ func TestTheMarksOfAClusterThatTookItsStoreBackOutrankADrillsBackup(t *testing.T
 	at := sh.catchUp()
 	sh.require(0, 0)
 	s.check(sh.stop())
-	for _, next := range []site{replayed(t, store, time.Time{}), drill} {
-		next.adopt(store)
-		replayed(t, store, time.Time{}).requireChain(length)
-		replayed(t, store, at).requireChain(length)
+	replayed(t, store, time.Time{}).adopt(store)
+	replayed(t, store, time.Time{}).requireChain(length)
+	replayed(t, store, at).requireChain(length)
+
+	drill.adopt(store) // It has had the store before, so either may now be the real one.
+	empty := startInMemory(t, emptyNode)
+	if _, err := empty.replayJob(store, time.Time{}).Restore(t.Context(), empty.Addrs, 0); !errors.Is(err, backup.ErrGivenBack) {
+		t.Fatalf("a plain restore gives %v", err)
 	}
+	replayed(t, store, at).requireChain(length)
 }
 
 func TestAShipperWaitsForAFolderThatIsAway(t *testing.T) {

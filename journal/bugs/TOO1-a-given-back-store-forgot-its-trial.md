@@ -10,4 +10,6 @@ Found by an independent test of the fixes to stores.
 
 **What is left.** While a trial has the store it is the owner, and a prune then may delete the real cluster's backups. If the store passes from a trial straight to an heir, nothing shows that it was a trial.
 
+**A changed test.** `TestTheMarksOfAClusterThatTookItsStoreBackOutrankADrillsBackup` ends by giving the store to the drill a second time. A plain restore is then refused, as after any giving back, and the named one still gives the marks.
+
 **Tests.** `TestAGivenBackStoreKeepsItsOwnersBackupsAndRemembersItsTrial` and `TestATrialsBasesDoNotPushTheOwnersOutOfAnArchive`.
