@@ -48,15 +48,17 @@ func TestAClientsWaitsDoNotKeepOutItsWrites(t *testing.T) {
 
 	queue := strings.Repeat("q", 100) // Its calls fit into no gap that the reads have left.
 	// No SDK asks these without their wait, so the node must look before it refuses them.
-	if _, err := user.Do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Push{Push: &api.Push{Queue: queue, Payload: []byte{1}}}}}}); err != nil {
-		t.Fatal(err)
-	}
-	reply, err = user.Ask(ctx, &api.Query{SlotEnd: api.Slots, WaitMs: 20_000, Kind: &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: queue}}})
-	if reply.GetQueue().GetReady() != 1 {
-		t.Errorf("a count that may wait got %v, %v", reply, err)
-	}
-	if jobs, err := user.Pop(ctx, api.DefaultNamespace, &api.Pop{Queue: queue, Limit: 1, LeaseMs: 60_000}, api.MaxWait); len(jobs) != 1 {
-		t.Errorf("a pop that may wait got %v, %v", jobs, err)
+	for range 10 { // One may get in by chance, after a connection has been closed.
+		if _, err := user.Do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Push{Push: &api.Push{Queue: queue, Payload: []byte{1}}}}}}); err != nil {
+			t.Fatal(err)
+		}
+		reply, err = user.Ask(ctx, &api.Query{SlotEnd: api.Slots, WaitMs: 20_000, Kind: &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: queue}}})
+		if reply.GetQueue().GetReady() != 1 {
+			t.Fatalf("a count that may wait got %v, %v", reply, err)
+		}
+		if jobs, err := user.Pop(ctx, api.DefaultNamespace, &api.Pop{Queue: queue, Limit: 1, LeaseMs: 60_000}, api.MaxWait); len(jobs) != 1 {
+			t.Fatalf("a pop that may wait got %v, %v", jobs, err)
+		}
 	}
 }
 
