@@ -25,4 +25,4 @@ A prefix that runs out of room gives up its last changes, and so knows a shorter
 **Costs.** A watched prefix has up to 128 bytes for its changes, where it had 32. More is borrowed from the objects' room, within the bounds that the listings had. A change costs a search in that list.
 A new watch with a gap waits for one more round of the line.
 
-**Left.** Watches of one prefix that are over 4,096 scattered changes apart read by themselves, as does a watch on a follower that takes rows and so forgets it every 100 ms. Such readings are still shared with those beside them.
+**Left.** [A gap that outgrows the room](../bugs/TNN2-watches-fell-behind-after-a-break.md) is read several times. Watches of one prefix that are over 4,096 scattered changes apart read by themselves, as does a watch on a follower that takes rows and so forgets it every 100 ms. Such readings are still shared with those beside them.
