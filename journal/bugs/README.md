@@ -940,3 +940,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TMM6](TMM6-large-gets-pass-the-memory.md) | Large gets from many partitions at once pass a node's memory. |
 | [TZ5](TZ5-retrying-branches-stayed-on-a-jammed-worker.md) | A run with many retrying branches stayed on a jammed Python worker. |
 | [TZ6](TZ6-a-zero-time-in-a-branchs-call.md) | In a branch, a Go call that asked its Run for the time went on with the year 1. |
+| [TMM4, TMM5](TMM4-TMM5-surplus-waits-were-never-served.md) | Surplus waits were never served. |
+| [TMM7](TMM7-the-directory-was-left-unrepaired.md) | The directory was left unrepaired. |
+| [TNN2](TNN2-watches-fell-behind-after-a-break.md) | Watches that resumed after a break fell ever further behind. |
+| [TZ2 to TZ4](TZ2-TZ4-holes-in-the-repairs-of-clients.md) | Holes in the repairs of clients. |
