@@ -15,6 +15,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TE3\*, TN2, TJ6 and SD17 are in the known issues. So is TW5: Python runs that wait for their worker's narrow link are blocked as if they hung
 - TMM6: [Large gets from many partitions](TMM6-large-gets-pass-the-memory.md) pass a node's memory
 - TOO3: [A copied archive shares its hold](TOO3-a-copied-archive-shares-its-hold.md) with the original
+- TLL1 to TLL3: [remainders of ties and of revocations](TLL1-TLL3-open-finds-in-repairs.md). TLL1 can lose data after damage to memory
 - TY15 and TY16 [answer wrongly after a loss](TY11-TY16-holes-in-the-repairs-of-runs.md)
 - TY19: Among a hundred workers that panic, [a mended one takes minutes](KO27-a-mended-worker-was-turned-away.md) to free the blocked runs
 - TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)

@@ -44,6 +44,22 @@ These are `3af5117d`, built by `make build`, in turn with the old. Every run tha
 - `peak.json` ran once on 32 Xeon cores, with `failover.json`'s faults 150 s later than there, and 0.03% stolen: `bin/tidewell bench FILE`. It passed its audit at 81,170 steps a second, and did 80,900 in its slowest 10 s.
   The p50 was 12 ms, the p99 49 and the longest gap 1,399. A step cost the nodes 142 µs, and the workers 93.
 
+## After the fixes of disks and memory
+
+*Before* is `19504f61`, and *after* has the fixes of memory, watches and runs, without their last repairs. They ran in turn on two machines, and all audits passed.
+The first machine lost too much to its host, so its runs were repeated.
+
+| run | stolen, %: before, after | the last phase's p99, ms | µs a step for the nodes | for the workers |
+|---|---|---|---|---|
+| sprint | 1.1, 1.3 | 25, 27 | 121, 120 | 101, 101 |
+| sprint | 1.8, 0.6 | 36, 56 | 124, 122 | 102, 102 |
+| pause | 2.1, 1.4 | 7,897, 5,865 | 186, 185 | 109, 111 |
+| sprint, first machine | 2.1, **38** | 27, 9,043 | 118, 124 | 96, 96 |
+| sprint, first machine | **8.0**, 2.0 | 107, 47 | 122, 127 | 114, 106 |
+| pause, first machine | **27**, **6.8** | 55,312, 30,801 | 253, 239 | 137, 128 |
+
+So these fixes cost no CPU that shows. Both quiet runs of the pause caught up, but only within its last phase, and so missed its 300 ms.
+
 ## Where the time goes
 
 The shares are of the whole machine, from `/proc/stat`, and *sending* is the kernel's time with its soft interrupts. Each line is one run, and those with a profile of the nodes also had `--profiles`.

@@ -68,7 +68,7 @@ US24 says "not checked", since version 0 is now blocked. The test that replaces 
 ## After the work on disks, memory, credentials and hangs
 
 Three independent tests ran for an hour on the code before this work, and made ten finds (TU, TV, TW). Six more had about half an hour each on the fixes, and made 35 (TX, TY, TZ, TMM, TNN, TOO).
-Each of those also read the changed tests of its part.
+A seventh, on the last fixes and repairs, made three more (TLL). The repairs after that have had no independent test. Each of the six also read the changed tests of its part.
 
 ### Changed tests that their second readers found weaker
 
