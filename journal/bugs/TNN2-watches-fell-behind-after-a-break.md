@@ -17,8 +17,10 @@ for each round of the line. But a namespace remembered only 256 readings, each a
 | 60 s | only a bound of 16,384 readings | 26 s behind after 50 s |
 | 60 s | the fix | level after 60 s |
 | 180 s | the fix | 99 s behind after 100 s, and gaining more slowly than at first |
+| 180 s | the fix, with 32 free spans for a prefix in place of 8 | 123 s behind after 80 s, where it had been 107 |
 
-**Wrong guess.** The lack of room looked like the whole cause. A model of the line showed that, with the same room, the work fell from over 60 gaps to 13 once readings were kept.
+**Wrong guesses.** The lack of room looked like the whole cause. A model of the line showed that, with the same room, the work fell from over 60 gaps to 13 once readings were kept.
+In that model, 32 free spans cut the rest to between a half and a quarter. On a real node they gained nothing, so they were left out.
 
-**Left.** Each round still reads from the hindmost watch to the foremost, for eight changes of each prefix, so the margin shrinks as they spread. The design to build is to give the room to the stores that are busy,
-and not in equal parts to all that are open, and to let the foremost wait at a ceiling that the whole namespace shares.
+**Left.** After the long break the watches gain only about half a second in each, and no run went on until they were level. Since more spans did not help, take a profile first. The suspects are the seek
+for each change, and the quarter of a busy loop's time that the line gets. If it is the repeated reading after all, let the foremost watches wait at a ceiling that the whole namespace shares.
