@@ -945,3 +945,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TNN2](TNN2-watches-fell-behind-after-a-break.md) | Watches that resumed after a break fell ever further behind. |
 | [TZ2 to TZ4](TZ2-TZ4-holes-in-the-repairs-of-clients.md) | Holes in the repairs of clients. |
 | [TLL1 to TLL3](TLL1-TLL3-open-finds-in-repairs.md) | Open finds in the repairs of drains and revocations. |
+| [a-branch-did-not-stay-beside-its-code](a-branch-did-not-stay-beside-its-code.md) | A branch no longer stayed beside its abandoned code. |

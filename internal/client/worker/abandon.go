@@ -50,7 +50,9 @@ func (e *execution) callApart(code func(context.Context) Attempt) Attempt {
 	if w.Remote != nil { // What relays the code uses the branch until it has detached itself.
 		<-released
 	}
-	s.BeginStandingDown()
+	if !s.mayStayAfter(s.failures + 1) { // Otherwise that begins after the back-off.
+		s.BeginStandingDown()
+	}
 	failed := e.noteAbandoned()
 	if failed.heldUp && s.kind == api.StepKind_STEP_KIND_CALL && (w.Remote != nil || e.hasUsedToken()) { // Remote code tells that only as it ends.
 		s.retireToken()

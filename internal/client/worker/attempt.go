@@ -100,6 +100,9 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) steps.Acti
 		if conflict != nil {
 			s.conflicts++
 		}
+		if s.abandoned != nil {
+			s.BeginStandingDown()
+		}
 		s.leaveIfStopping()
 		switch cancel := s.cancellation(); {
 		case cancel != nil:
@@ -109,7 +112,7 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) steps.Acti
 		}
 		return attempt(conflict)
 	})
-	if s.abandoned != nil && s.run.mustStandDown() {
+	if s.abandoned != nil && (s.BeginStandingDown() || s.run.mustStandDown()) {
 		s.standDown()
 	}
 	return event

@@ -153,9 +153,11 @@ func (s *step) stayBesideCode(action *steps.Action, left time.Duration) (outcome
 
 // mayStayBesideCode is sparing where a hold has a price: it keeps a limit's room from a child, and may delay another branch's
 // late success. The deaths still add up, since the back-offs without a hold clear none.
-func (s *step) mayStayBesideCode() bool {
+func (s *step) mayStayBesideCode() bool { return s.abandoned != nil && s.mayStayAfter(s.failures) }
+
+func (s *step) mayStayAfter(failures uint32) bool {
 	isFree := s.path == "" && !s.run.hasChildren.Load()
-	return s.abandoned != nil && s.run.worker.Harness == nil && (isFree || s.failures >= costlyStayCycle && (s.failures+1)%costlyStayCycle != 0)
+	return s.run.worker.Harness == nil && (isFree || failures >= costlyStayCycle && (failures+1)%costlyStayCycle != 0)
 }
 
 // bytesInMemory is about what the run's input and history take.
