@@ -236,11 +236,9 @@ func TestAShipperThatIsCutOffInAMarkEndsAfterAnAdoption(t *testing.T) {
 // fullWithoutHeads is an archive of three bases as format 13 wrote it. It takes no write until a prune has deleted a file.
 func (s site) fullWithoutHeads() objects.Store {
 	s.Helper()
-	dir := s.TempDir()
+	dir := s.withBases(catalog.MinKeep + 1)
 	folder := objects.Folder(dir)
-	sh := s.ship(folder, func(how *backup.Shipping) { how.BaseEvery = how.MarkEvery })
-	sh.await("bases", func(now backup.Shipped) bool { return now.Bases > catalog.MinKeep })
-	s.check(sh.stop(), os.RemoveAll(filepath.Join(dir, "heads")), os.Remove(filepath.Join(dir, folderMarker)))
+	s.check(os.RemoveAll(filepath.Join(dir, "heads")), os.Remove(filepath.Join(dir, folderMarker)))
 	files := len(s.filesIn(folder))
 	var hasRoom atomic.Bool
 	return failing{folder, func(_ string, create func() error) error {
