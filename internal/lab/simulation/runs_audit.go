@@ -128,8 +128,6 @@ func (c *cluster) auditOwed(r *run, history *api.HistoryResult, letters []*api.J
 		c.require(info.OwedCompensation == api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT && letter.Reason == api.Undelivered_REASON_IN_DOUBT && letter.Step == "",
 			stepsOnce, "%v is listed as %v", info, letters)
 		c.counts["terminates between steps"]++
-	case history.Events[len(history.Events)-1].Kind == api.StepKind_STEP_KIND_COMMIT:
-		// Home may still have had it open in another partition, and then lists nothing. That is in docs/known-issues.md.
 	default:
 		c.require(c.olderFormat != 0 || slices.ContainsFunc(r.everyStep(), r.mayHaveMetTheTerminate), durability, "%v was terminated between steps, and is not listed", info)
 	}

@@ -106,7 +106,8 @@ var phaseRules = []rule{
 	// Ending.
 	{"ending", "an end has a failure unless it is a success, and only a continue-as-new drops compensations", func(r *run) bool {
 		e := r.Ending
-		return e == nil || (e.Failure != nil) == (e.Status > api.RunStatus_RUN_STATUS_COMPLETED) && (!e.HasCompensations || !r.endDecided())
+		return e == nil || (e.Failure != nil) == (e.Status > api.RunStatus_RUN_STATUS_COMPLETED) && (!e.HasCompensations || !r.endDecided()) &&
+			(!e.BetweenSteps || e.Status == api.RunStatus_RUN_STATUS_TERMINATED && !r.ended())
 	}},
 	{"ending", "an end waits only for a step that is out, or for what its last step is sending", func(r *run) bool {
 		return r.Ending == nil || r.ended() || r.hasRemoteStep() || r.isSending

@@ -52,7 +52,7 @@ func (r *run) terminate(why string, copied int) {
 	if r.tx.HasFormat(12) {
 		r.listLosersSignals()
 	}
-	r.listOwedAtTerminate(events[copied:])
+	undecided := r.listOwedAtTerminate(events[copied:])
 	r.noteStrayCalls()
 	if r.Heir == "" { // Its parent's compensations wait for these. An heir has them already.
 		r.enlistStrayCall("", false)
@@ -61,7 +61,7 @@ func (r *run) terminate(why string, copied int) {
 		r.enlistSent(func(*pb.Member) bool { return true })
 	}
 	r.Unsettled = r.mayHaveUnrecordedCall() // The end forgets the holder and the open steps.
-	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
+	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why), BetweenSteps: undecided})
 	r.stopChildren(api.Failure_KIND_TERMINATED, "its parent was terminated")
 	if r.hasRemoteStep() {
 		r.ProbeAtMs = r.tx.After(probeAfterMs)

@@ -188,6 +188,8 @@ func TestADeletionCountsARunThatIsBeingReplaced(t *testing.T) {
 		c.turns(8)
 		want(t, "while its step is out", c.bulk("early"), "completed 0+1")
 		c.outlastStrayCalls()
+		want(t, "while it may owe a compensation", c.delete("owing", filter), "completed 0+1")
+		filter.OwesCompensation = true
 		want(t, "afterwards", c.delete("late", filter), "completed 1+0")
 		c.wantGone(h.id(), uid)
 		want(t, "rows in the index", c.rows(workflow.Replaced, workflow.Replaced+1), 0)

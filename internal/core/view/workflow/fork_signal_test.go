@@ -89,11 +89,11 @@ func retryingCommit() *api.Command {
 func TestATerminateListsASignalWhoseCommitHasNotApplied(t *testing.T) {
 	for name, tc := range map[string]struct {
 		next    *api.Command
-		letters int
+		letters string
 	}{
-		"it keeps failing":           {retryingCommit(), 1},
-		"its site goes on to refuse": {swap(in(site, "seat"), "free", "taken"), 1},
-		"its site goes on to apply":  {commit("book", add(in(site, "booked"))), 0},
+		"it keeps failing":           {retryingCommit(), "unread:signal=paid"},
+		"its site goes on to refuse": {swap(in(site, "seat"), "free", "taken"), "in_doubt:signal=paid"},
+		"its site goes on to apply":  {commit("book", add(in(site, "booked"))), "in_doubt:compensation=order"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _, h := story(t)
@@ -102,7 +102,7 @@ func TestATerminateListsASignalWhoseCommitHasNotApplied(t *testing.T) {
 			h.step("1", tc.next)
 			c.control(h.id(), terminate)
 			c.outlastStrayCalls() // A visit ends sooner.
-			want(t, "letters", len(c.undelivered()), tc.letters)
+			c.wantUndelivered(tc.letters)
 		})
 	}
 }

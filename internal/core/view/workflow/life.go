@@ -131,6 +131,12 @@ func (r *run) conclude() {
 	if r.tx.HasFormat(14) && len(r.Open) > 0 && r.Ending.Status == api.RunStatus_RUN_STATUS_TERMINATED {
 		r.setAsideSignalsOfRefusedSteps()
 	}
+	if r.Ending.BetweenSteps {
+		events := r.events()
+		r.tx.Spend(len(events) * eventWork)
+		r.listBetweenSteps(events)
+		r.Ending.BetweenSteps = false
+	}
 	if r.tx.HasFormat(12) {
 		r.listCanceledSignals()
 		r.listUndoneWork()

@@ -189,7 +189,7 @@ func (v *runObject) keep(tx *state.Tx, r *pb.Run) state.Sum {
 	k.chunks(&v.input.chunks, r.Input)
 	k.chunks(&v.signalKeys.chunks, r.SignalKeys)
 	k.chunks(&v.history.chunks, r.History)
-	if e := r.Ending; e != nil && e.Failure == nil && !e.HasCompensations && len(e.PassedOn)+len(e.GivenNames) == 0 && e.UndoError == nil {
+	if e := r.Ending; e != nil && e.Failure == nil && !e.HasCompensations && !e.BetweenSteps && len(e.PassedOn)+len(e.GivenNames) == 0 && e.UndoError == nil {
 		v.flags, v.status = v.flags|hasPlainEnding, e.Status
 		k.bytes(&v.result, e.Result)
 	} else {

@@ -12,12 +12,13 @@ import (
 // A terminate runs no code, so whatever a run was undoing stays as it is. Home knows of a compensation only once its step has
 // been sent. So it lists as failed what it has seen begin and knows to have stopped, and as in doubt whatever else a
 // failure, a cancel or a lost race may have left to undo. A run that stands at a step on its way forward owes nothing: its operator has said so.
+// It does not stand at one that is out in another partition, since its worker goes on from that partition's answer.
 
 // listOwedAtTerminate is for a run that is about to be terminated, and still has its holder and its open steps.
-// The events are those that no fork has copied.
-func (r *run) listOwedAtTerminate(events []*api.Event) {
+// The events are those that no fork has copied. If it is undecided, listBetweenSteps must follow once the steps that are out are back.
+func (r *run) listOwedAtTerminate(events []*api.Event) (undecided bool) {
 	if !r.tx.HasFormat(13) {
-		return
+		return false
 	}
 	open := r.openCompensations()
 	switch stopped := slices.IndexFunc(open, func(o *pb.Open) bool { return !r.mayStillSucceed(o) }); {
@@ -29,14 +30,25 @@ func (r *run) listOwedAtTerminate(events []*api.Event) {
 		r.listCompensation(owedFailed, "", fmt.Sprintf("run %q was terminated while its compensations waited for its children", r.id))
 	case !r.hasUnreportedFailure(events) && r.mayHaveMoreToUndo(events): // With a failed step, its end lists it.
 		r.listCompensation(owedInDoubt, "", r.mayNotHaveUndone("after a failure, a bug, a cancel or a lost race"))
-	case r.tx.HasFormat(14) && !r.hasUnreportedFailure(events) && len(r.Open) == 0 && slices.ContainsFunc(events, couldBeUndone):
-		var input []byte
-		if tapeSize(r.Input) <= smallInputBytes { // A full disk leaves every run that wakes here, and must be able to end them.
-			input = r.readTape(r.Input)
+	case r.tx.HasFormat(14) && !r.hasUnreportedFailure(events) && all(r.Open, func(o *pb.Open) bool { return o.Step.Remote }):
+		if undecided = r.hasRemoteStep(); !undecided {
+			r.listBetweenSteps(events)
 		}
-		r.listWithInput(owedInDoubt, "", r.mayNotHaveUndone("between steps, where its code may have failed"), input)
 	}
 	r.recordOpenCompensations()
+	return undecided
+}
+
+// listBetweenSteps lists a run that has done something. A step whose outcome was lost may have.
+func (r *run) listBetweenSteps(events []*api.Event) {
+	if !slices.ContainsFunc(events, couldBeUndone) && all(r.Open, func(o *pb.Open) bool { return o.LostAt == 0 }) {
+		return
+	}
+	var input []byte
+	if tapeSize(r.Input) <= smallInputBytes { // A full disk leaves every run that wakes here, and must be able to end them.
+		input = r.readTape(r.Input)
+	}
+	r.listWithInput(owedInDoubt, "", r.mayNotHaveUndone("between steps, where its code may have failed"), input)
 }
 
 const smallInputBytes = 1 << 10

@@ -376,6 +376,52 @@ func TestATerminateJustAfterAFailureListsTheRefund(t *testing.T) {
 	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:")
 }
 
+// The worker goes on from the site's answer, so its code may fail before home has heard of the step.
+func TestATerminateJustAfterAStepElsewhereListsTheRefund(t *testing.T) {
+	t.Parallel()
+	charge := func(h *held, place string) { h.step(place, commit("charge", add(in(site, "charges")))) }
+	refused := func(h *held, place string) {
+		cmd := commit("charge", add(in(site, "charges")))
+		cmd.Conditions = []*api.Condition{(&api.KeyValue{Key: in(site, "charges"), Version: 7}).Unchanged()}
+		h.step(place, cmd)
+	}
+	for name, tc := range map[string]struct {
+		tell func(*cluster, *held)
+		mark string
+	}{
+		"its first step": {func(_ *cluster, h *held) { charge(h, "0") }, "in_doubt"},
+		"its last before it continues as new": {func(_ *cluster, h *held) {
+			charge(h, "0")
+			h.continueAsNew("")
+		}, "in_doubt"},
+		"in two branches": {func(_ *cluster, h *held) {
+			charge(h, "0.0/0")
+			charge(h, "0.1/0")
+		}, "in_doubt"},
+		"beside a branch that waits": {func(_ *cluster, h *held) {
+			h.step("0.0/0", sleep(minute))
+			charge(h, "0.1/0")
+		}, ""},
+		"a first step that is refused": {func(_ *cluster, h *held) { refused(h, "0") }, ""},
+		"in format 13": {func(c *cluster, h *held) {
+			c.at.Format = 13
+			charge(h, "0")
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, h := anotherStory(t)
+			tc.tell(c, h)
+			c.carry(home, site)
+			c.control(h.id(), terminate)
+			c.settle()
+			c.pass(minute)
+			c.settle()
+			c.wantStatus(h.id(), api.RunStatus_RUN_STATUS_TERMINATED)
+			c.wantOwed(h.id(), c.describe(h.id()).Uid, tc.mark, map[string]string{"in_doubt": "in_doubt:"}[tc.mark])
+		})
+	}
+}
+
 func TestATerminateBetweenStepsCopiesNoLargeInput(t *testing.T) {
 	for bytes, copied := range map[int]int{100: 100, 100_000: 0} {
 		c, id := newCluster(t), in(home, "run")

@@ -96,6 +96,10 @@ func TestARunCanBeControlledWhileItWaitsForTheOneThatItReplaces(t *testing.T) {
 		w.take()
 	})
 	withAndWithoutAStepOut(t, "terminate", func(c *cluster, w *worker, old *held) {
+		letters := "unread:signal=a"
+		if len(c.describe(old.id()).OpenSteps) > 0 { // It goes on to apply.
+			letters += " in_doubt:compensation=order"
+		}
 		uid := c.do(replacing(old.id(), "new")).GetStart().Uid
 		c.send(withStart(old.id(), "a"))
 		c.control(old.id(), terminate)
@@ -104,7 +108,7 @@ func TestARunCanBeControlledWhileItWaitsForTheOneThatItReplaces(t *testing.T) {
 		w.findsNothing()
 		c.wantStatus(old.id(), terminated)
 		want(c.t, "uid", c.describe(old.id()).Uid, uid)
-		c.wantUndelivered("unread:signal=a")
+		c.wantUndelivered(letters)
 	})
 	withAndWithoutAStepOut(t, "terminate, and start again", func(c *cluster, w *worker, old *held) {
 		c.do(replacing(old.id(), "new"))
