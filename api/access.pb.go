@@ -153,7 +153,9 @@ type Token struct {
 	Suspended bool `protobuf:"varint,9,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// Who made it, as "token NAME", "operator NAME" or "node", after those who made that one, each name once.
 	// If those are not known, or are over five, "unknown" stands for them. It is set from format 14 on.
-	Makers        []string `protobuf:"bytes,10,rep,name=makers,proto3" json:"makers,omitempty"`
+	Makers []string `protobuf:"bytes,10,rep,name=makers,proto3" json:"makers,omitempty"`
+	// The id of the first earlier token of this name that could make tokens, or 0. It is set from format 14 on.
+	FirstAdminId  uint64 `protobuf:"varint,11,opt,name=first_admin_id,json=firstAdminId,proto3" json:"first_admin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *Token) GetMakers() []string {
 		return x.Makers
 	}
 	return nil
+}
+
+func (x *Token) GetFirstAdminId() uint64 {
+	if x != nil {
+		return x.FirstAdminId
+	}
+	return 0
 }
 
 // Grant is the part of a Token that goes along with each of its calls.
@@ -743,7 +752,7 @@ var File_api_access_proto protoreflect.FileDescriptor
 const file_api_access_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/access.proto\x12\n" +
-	"keelson.v1\"\xa8\x02\n" +
+	"keelson.v1\"\xce\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -755,7 +764,8 @@ const file_api_access_proto_rawDesc = "" +
 	"\x04hash\x18\b \x01(\fR\x04hash\x12\x1c\n" +
 	"\tsuspended\x18\t \x01(\bR\tsuspended\x12\x16\n" +
 	"\x06makers\x18\n" +
-	" \x03(\tR\x06makers\"d\n" +
+	" \x03(\tR\x06makers\x12$\n" +
+	"\x0efirst_admin_id\x18\v \x01(\x04R\ffirstAdminId\"d\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12'\n" +
 	"\x05right\x18\x02 \x01(\x0e2\x11.keelson.v1.RightR\x05right\x12\x1c\n" +

@@ -49,6 +49,11 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstAdminId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstAdminId))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Makers) > 0 {
 		for iNdEx := len(m.Makers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Makers[iNdEx])
@@ -594,6 +599,9 @@ func (m *Token) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FirstAdminId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstAdminId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1040,6 +1048,25 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Makers = append(m.Makers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAdminId", wireType)
+			}
+			m.FirstAdminId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAdminId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2371,6 +2398,25 @@ func (m *Token) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Makers = append(m.Makers, stringValue)
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAdminId", wireType)
+			}
+			m.FirstAdminId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstAdminId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

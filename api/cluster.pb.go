@@ -874,7 +874,7 @@ type ReplicaStatus struct {
 	EverApplied *AppliedBounds `protobuf:"bytes,41,opt,name=ever_applied,json=everApplied,proto3" json:"ever_applied,omitempty"`
 	// Set while its node's disk or links are measured to be much worse than those of another replica. It still takes part.
 	Ailment *Ailment `protobuf:"bytes,100,opt,name=ailment,proto3" json:"ailment,omitempty"`
-	// Its problem is that its state differs from a peer's, and no majority has found it wrong. It may be the only right one.
+	// Its problem is that its state differs from a peer's, and no majority has found either wrong. It may be the only right one.
 	Disagrees     bool `protobuf:"varint,170,opt,name=disagrees,proto3" json:"disagrees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1664,7 +1664,9 @@ type Digest struct {
 	// Of the entry at index. After a vouch, two histories may have committed different entries there.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The nodes whose rows, and so whose digests, it has taken since all members last agreed.
-	Givers        []uint32 `protobuf:"varint,4,rep,packed,name=givers,proto3" json:"givers,omitempty"`
+	Givers []uint32 `protobuf:"varint,4,rep,packed,name=givers,proto3" json:"givers,omitempty"`
+	// The nodes whose voters differed from it when they were last compared, and were not outvoted.
+	Disputed      []uint32 `protobuf:"varint,5,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1729,13 @@ func (x *Digest) GetGivers() []uint32 {
 	return nil
 }
 
+func (x *Digest) GetDisputed() []uint32 {
+	if x != nil {
+		return x.Disputed
+	}
+	return nil
+}
+
 // State is the replica's own row in the store, written in every flush.
 type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1749,8 +1758,9 @@ type State struct {
 	Lineage *Lineage `protobuf:"bytes,22,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The index of the entry that last raised the format, or 0. The log before it is dropped.
 	RaisedAt uint64 `protobuf:"varint,30,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
-	// As in Digest. Each replica has its own.
+	// Both are as in Digest. Each replica has its own.
 	Givers        []uint32 `protobuf:"varint,31,rep,packed,name=givers,proto3" json:"givers,omitempty"`
+	Disputed      []uint32 `protobuf:"varint,32,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1872,6 +1882,13 @@ func (x *State) GetRaisedAt() uint64 {
 func (x *State) GetGivers() []uint32 {
 	if x != nil {
 		return x.Givers
+	}
+	return nil
+}
+
+func (x *State) GetDisputed() []uint32 {
+	if x != nil {
+		return x.Disputed
 	}
 	return nil
 }
@@ -2350,12 +2367,13 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Clock\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x17\n" +
 	"\x04wall\x18\x02 \x01(\x03H\x00R\x04wall\x88\x01\x01B\a\n" +
-	"\x05_wall\"\\\n" +
+	"\x05_wall\"x\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06givers\x18\x04 \x03(\rR\x06givers\"\xdf\x03\n" +
+	"\x06givers\x18\x04 \x03(\rR\x06givers\x12\x1a\n" +
+	"\bdisputed\x18\x05 \x03(\rR\bdisputed\"\xfb\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\aapplied\x122\n" +
@@ -2370,7 +2388,8 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0erefused_serial\x18\x15 \x01(\rR\rrefusedSerial\x122\n" +
 	"\alineage\x18\x16 \x01(\v2\x18.keelson.replica.LineageR\alineage\x12\x1b\n" +
 	"\traised_at\x18\x1e \x01(\x04R\braisedAt\x12\x16\n" +
-	"\x06givers\x18\x1f \x03(\rR\x06givers\"}\n" +
+	"\x06givers\x18\x1f \x03(\rR\x06givers\x12\x1a\n" +
+	"\bdisputed\x18  \x03(\rR\bdisputed\"}\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12)\n" +
 	"\x02at\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\x02at\x124\n" +

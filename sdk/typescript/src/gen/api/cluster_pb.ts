@@ -727,7 +727,7 @@ export type ReplicaStatus = Message<"keelson.v1.ReplicaStatus"> & {
   ailment?: Ailment | undefined;
 
   /**
-   * Its problem is that its state differs from a peer's, and no majority has found it wrong. It may be the only right one.
+   * Its problem is that its state differs from a peer's, and no majority has found either wrong. It may be the only right one.
    *
    * @generated from field: bool disagrees = 170;
    */
