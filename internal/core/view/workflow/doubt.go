@@ -186,5 +186,8 @@ func (r *run) inheritDoubt(start *viewpb.Repetition) {
 		return
 	}
 	r.StartedAgain, r.MayHaveDiverged, r.Doubts = start != nil, start.GetMayDiffer(), start.GetLosses()
-	r.KeysMayBeNew = start.GetMayHaveMoved() || start != nil && r.tx.HasFormat(14) && isContested(r.tx, r.id)
+	r.KeysMayBeNew = start.GetMayHaveMoved()
+	if start != nil && r.tx.HasFormat(14) && !isNamedByJob(r.id) { // See rival_starts.go.
+		r.MayHaveDiverged, r.KeysMayBeNew = true, r.KeysMayBeNew || r.hasRival()
+	}
 }

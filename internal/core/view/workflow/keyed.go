@@ -72,7 +72,6 @@ func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
 		tx.Origin = tx.JobOrigin(k.origin, pushes)
 	}
 	if id := idToStart(effects[i]); id != "" && k.repetition != nil {
-		tx.Repetition = state.Either(tx.Repetition, &viewpb.Repetition{MayDiffer: true}) // which holds its first call for the release
 		noteRepeatedStart(tx, id)
 	}
 }

@@ -1,18 +1,18 @@
 package workflow
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
-// A run's keys come from the request that has started it. If requests with different keys name one run id, nothing tells which has
-// come first in a lost history. So a run that a repeat starts makes no call before the release, by which all repeats have come.
-// If its id has had two by then, its keys may be new.
+// A run's keys come from whatever has started it. If a request with a key and anything else name one run id, nothing tells which has
+// come first in a lost history. So a run that a repeat starts under a given id makes no call before the release, by which all
+// repeats have come. If its id has had such rivals by then, its keys may be new.
 //
-// A row has the uid that the first repeat for an id would give its run. After a second it is empty, for a job that is still to start the run.
+// A row has the uid that the first keyed repeat for an id would give its run. After a second it is empty, for a job that is still to start the run.
 
 // contestedMs is how long such a job may wait.
 const contestedMs = 365 * 24 * 60 * 60 * 1000
@@ -22,28 +22,44 @@ func repeatedStartRow(tx *state.Tx, id string) state.Key {
 	return tx.Key(RepeatedStarts).Uint(binary.BigEndian.Uint64(sum)).In(api.NameSlot(tx.Namespace, id))
 }
 
-// noteRepeatedStart is for an effect that may start a run from tx.Origin, and that a lost history may have had.
+// noteRepeatedStart is for a keyed request's effect that may start a run from tx.Origin, and that a lost history may have had.
 func noteRepeatedStart(tx *state.Tx, id string) {
 	row, uid := repeatedStartRow(tx, id), uidFor(tx.Origin, id)
 	first, found := tx.Get(row)
+	firstUID := string(first)
 	if !found {
 		tx.Put(row, []byte(uid))
 		tx.Reschedule(state.Chores, row, 0, tx.Aged(tx.Settings().GetIdempotencyRetentionMs()))
+	} else if firstUID != "" && firstUID != uid {
+		tx.Put(row, nil)
+	}
+	if r := load(tx, id); r.CreatedAtMs >= tx.LastLossMs() || r.uid() == firstUID { // An older one had the id in the lost history too.
+		r.meetRival(uid)
+	}
+}
+
+// noteLateStart is for a job or a message that has found its id taken.
+func (r *run) noteLateStart(origin []byte, repetition *viewpb.Repetition) {
+	if repetition == nil || !r.tx.HasFormat(14) {
 		return
 	}
-	if len(first) == 0 || bytes.Equal(first, []byte(uid)) {
-		return
+	if first, _ := r.tx.Get(repeatedStartRow(r.tx, r.id)); string(first) == r.uid() {
+		r.meetRival(uidFor(origin, r.id))
 	}
-	if r := load(tx, id); r.uid() == string(first) && !r.endDecided() && (r.StartedAgain || r.OutlivedLoss) { // or it has had that pause
+}
+
+// meetRival is given the uid that the id's run may have had in a lost history.
+func (r *run) meetRival(uid string) {
+	if r.uid() != uid && !r.endDecided() && (r.StartedAgain || r.OutlivedLoss) { // or it has had that pause
 		r.KeysMayBeNew = true
 		r.save()
 	}
-	tx.Put(row, nil)
 }
 
-func isContested(tx *state.Tx, id string) bool {
-	first, found := tx.Get(repeatedStartRow(tx, id))
-	return found && len(first) == 0
+// hasRival is for a run that a repeat has just started.
+func (r *run) hasRival() bool {
+	first, found := r.tx.Get(repeatedStartRow(r.tx, r.id))
+	return found && string(first) != r.uid()
 }
 
 func repeatedStartDue(tx *state.Tx, row state.Key) {

@@ -117,7 +117,7 @@ func TestARunIsHeldIfTheLostHistoryMayHaveHadItsStart(t *testing.T) {
 }
 
 // Whoever resumes one run cannot know what the runs that it starts are going to read.
-func TestTheChildOfAReleasedRunIsHeldOnceItHasLearnedSomething(t *testing.T) {
+func TestTheChildOfAResumedRunIsHeldUntilTheRelease(t *testing.T) {
 	c, w, h := afterLoss(t)
 	h.step("0", commit("read"))
 	h.step("1", child(in(site, "first")))
@@ -127,7 +127,7 @@ func TestTheChildOfAReleasedRunIsHeldOnceItHasLearnedSomething(t *testing.T) {
 	h.step("1", child(in(site, "first")))
 	want(t, "held after a signal", c.isHeld(site, true), true)
 	h.step("2", child(in(site, "second")))
-	want(t, "held at once", c.isHeld(site, false), false)
+	want(t, "held at once", c.isHeld(site, false), true)
 
 	h.continueAsNew("")
 	h = w.take()
@@ -424,4 +424,65 @@ func TestARunIsPausedThoughItsRivalIsRefused(t *testing.T) {
 	c.releaseRuns("")
 	c.takeAt(id).step("0", opening("charge"))
 	c.wantNewKey(id, true)
+}
+
+// Whichever comes first after the loss, the other may have started the run in the lost history.
+func TestARunIsPausedIfAKeyedStartAndOlderWorkNameItsID(t *testing.T) {
+	id := in(site, "booking")
+	older := map[string]func(c *cluster){
+		"a job": func(c *cluster) { c.do(&api.Push{Queue: jobs, RunId: id, DelayMs: minute}) },
+		"a message": func(c *cluster) {
+			c.worker(home, longLease).begin("sender").step("0", sending(commit("open"), startOf(id)))
+		},
+	}
+	for name, leave := range older {
+		for _, kind := range []string{"a start", "a push"} {
+			for _, olderFirst := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, " and ", kind, ", the older first: ", olderFirst), func(t *testing.T) {
+					c := newCluster(t)
+					c.retain(day)
+					leave(c)
+					c.survivor(site)()
+					send := func() { c.ok(c.try(&api.Command{IdempotencyKey: "a", Effects: effects(keyedStarts[kind].kinds...)})) }
+					if !olderFirst {
+						send()
+					}
+					c.pass(2 * minute)
+					c.settle()
+					h := c.worker(site, longLease).claim(2)[0]
+					want(t, "the call is made before the release", h.step("0", opening("charge")).RetryNow, false)
+					c.ok(h.handBack())
+					if olderFirst {
+						send()
+						c.releaseRuns("")
+						c.control(id, resume)
+						c.worker(site, longLease).claim(2)[0].step("0", opening("charge"))
+					}
+					c.wantNewKey(id, true)
+				})
+			}
+		}
+	}
+}
+
+func TestAReleaseFreesTheRunOfAnOlderJobWithoutARival(t *testing.T) {
+	c, id := newCluster(t), in(site, "booking")
+	c.do(&api.Push{Queue: jobs, RunId: id})
+	c.survivor(site)()
+	c.releaseRuns("")
+	want(t, "the call is made", c.takeAt(id).step("0", opening("charge")).RetryNow, true)
+}
+
+func TestAKeyedRepeatIsNoRivalOfARunFromBeforeTheLoss(t *testing.T) {
+	c, id := newCluster(t), in(site, "booking")
+	c.retain(day)
+	c.do(startOf(id))
+	c.pass(minute)
+	c.survivor(site)()
+	c.releaseRuns(flow)
+	h := c.takeAt(id)
+	h.step("0", opening("reserve"))
+	h.step("0", call("reserve", ""))
+	c.ok(c.try(&api.Command{IdempotencyKey: "a", Effects: effects(startOf(id))}))
+	want(t, "the call is made", h.step("1", opening("charge")).RetryNow, true)
 }
