@@ -74,7 +74,7 @@ func (l *Lobby) Watch(server *http.Server) {
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s := r.Context().Value(socketKey{}).(*socket)
 		s.seen()
-		request := &Request{guest: s.guest, socket: s, stranger: true, held: requestBytes + sizeOfHeaders(r)}
+		request := &Request{guest: s.guest, socket: s, began: time.Now(), stranger: true, held: requestBytes + sizeOfHeaders(r)}
 		defer request.end()
 		request.guest.holdForStranger(request.held)
 		ctx := context.WithValue(r.Context(), requestKey{}, request)
@@ -105,6 +105,7 @@ type Request struct {
 	guest  *Guest
 	socket *socket
 	cut    *cut
+	began  time.Time
 
 	mu sync.Mutex
 	// held is kept until the handler returns. forBody and forReplies are kept until the response, or the next
@@ -137,6 +138,14 @@ type Request struct {
 func RequestOf(ctx context.Context) *Request {
 	r, _ := ctx.Value(requestKey{}).(*Request)
 	return r
+}
+
+// Began is when an HTTP request's headers were read. For any other it is now. r may be nil.
+func (r *Request) Began() time.Time {
+	if r == nil || r.began.IsZero() {
+		return time.Now()
+	}
+	return r.began
 }
 
 // Identified lets a request whose credentials are good have memory from the pool, in the name of a tenant.

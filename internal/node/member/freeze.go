@@ -14,6 +14,10 @@ const (
 	// longestThaw bounds that wait on a node that has all replicas, which must not depend on the others.
 	longestThaw = time.Second
 
+	// A request can have lain unread during a stall. Within catchUp of its end, the node is taken to have read all those.
+	leastStall = 2 * lookForFreezeEvery
+	catchUp    = 3 * time.Second
+
 	whyFrozen = "this process was frozen and may have been replaced, so it waits for another node to find it at its address: " +
 		"start one, or restart this one if no other machine has taken its place"
 )
@@ -31,6 +35,8 @@ type freezes struct {
 	seen, cleared uint64
 	// thawed is when the last ended.
 	thawed time.Time
+	// stalled and resumed enclose the latest stalls, between which the node has not caught up.
+	stalled, resumed time.Time
 }
 
 func (f *freezes) count() (seen uint64, allCleared bool) {
@@ -41,8 +47,26 @@ func (f *freezes) count() (seen uint64, allCleared bool) {
 		f.seen, f.thawed = f.seen+1, mono
 		signal(f.noticed)
 	}
+	if f.watched && mono.Sub(f.mono) >= leastStall {
+		f.stalled, f.resumed = f.unreadSince(f.mono), mono
+	}
 	f.wall, f.mono = wall, mono
 	return f.seen, f.seen == f.cleared
+}
+
+// arrival is the earliest that a request may have reached the machine, given when the node has read it.
+func (f *freezes) arrival(read time.Time) time.Time {
+	f.count() // The watcher may not have run since.
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.unreadSince(read)
+}
+
+func (f *freezes) unreadSince(read time.Time) time.Time {
+	if read.After(f.stalled) && read.Before(f.resumed.Add(catchUp)) {
+		return f.stalled
+	}
+	return read
 }
 
 func (f *freezes) sinceThaw() time.Duration {

@@ -235,6 +235,7 @@ func (m *Member) connect(client gateway.Client) (*driver.Driver, error) {
 			}
 			return nil
 		},
+		Arrival:      func(ctx context.Context) time.Time { return m.freezes.arrival(lobby.RequestOf(ctx).Began()) },
 		OnCallerGone: m.Gateway.NoteCallerGone,
 		Standing: func(ctx context.Context) context.Context {
 			if client.Trusted { // It must finish a token's revocation of itself.
