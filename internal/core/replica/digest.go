@@ -36,6 +36,9 @@ func (d *digests) noteGiver(node NodeID, index uint64) {
 	d.givers[node] = index
 }
 
+// awaitsAgreement keeps a leader awake until the next comparison, which a rest would put off.
+func (d *digests) awaitsAgreement() bool { return d.stale && d.mismatch != "" }
+
 func (d *digests) listGivers() []NodeID { return slices.Sorted(maps.Keys(d.givers)) }
 
 type comparison struct {
@@ -45,9 +48,13 @@ type comparison struct {
 
 func (r *Replica) requestDigests() {
 	if d := &r.digests; (d.stale && len(r.peers) > 0 || r.copies.wanted != nil) && r.ticks-d.asked >= digestTicks {
-		d.asked = r.ticks
-		_, _ = r.propose(kindDigest, nil) // if it is refused, stale stays set
+		_, _ = r.proposeComparison() // if it is refused, stale stays set
 	}
+}
+
+func (r *Replica) proposeComparison() (index uint64, err error) {
+	r.digests.asked = r.ticks
+	return r.propose(kindDigest, nil)
 }
 
 func (r *Replica) shareDigest() {
@@ -55,7 +62,9 @@ func (r *Replica) shareDigest() {
 	if r.isFenced() {
 		return
 	}
-	digest := &replicapb.Digest{Term: r.applied.term, Index: r.applied.index, Sum: r.store.Digest(), Givers: r.digests.listGivers()}
+	digest := &replicapb.Digest{
+		Term: r.applied.term, Index: r.applied.index, Sum: r.store.Digest(), Givers: r.digests.listGivers(), Disputed: r.listDisputed(),
+	}
 	for _, node := range nodesOf(r.members) {
 		r.send(node, &replicapb.Message{Digest: digest})
 	}
@@ -77,6 +86,8 @@ func (r *Replica) recordDigest(node NodeID, digest *replicapb.Digest) {
 	}
 	d.recent[i].sums[node] = digest
 	r.compare(d.recent[i])
+	// Comparisons go on during a tie, so that even an idle group finds its end.
+	d.stale = d.stale || len(digest.Disputed) > 0 || len(r.listDisputed()) > 0
 }
 
 // compare stops this replica if a majority agrees against it. If there is no
@@ -86,17 +97,12 @@ func (r *Replica) compare(c comparison) {
 	if !ok {
 		return
 	}
+	r.judgePeers(c, own.Sum)
 	nodes := nodesOf(r.members)
 	var differing []NodeID
-	votes, most := map[uint64]int{}, 0
 	for _, node := range nodes {
-		other, ok := c.sums[node]
-		if !ok || other.Sum == own.Sum {
-			continue
-		}
-		if differing = append(differing, node); r.countsAgainst(node, other) {
-			votes[other.Sum]++
-			most = max(most, votes[other.Sum])
+		if other, ok := c.sums[node]; ok && other.Sum != own.Sum {
+			differing = append(differing, node)
 		}
 	}
 	if len(differing) == 0 {
@@ -109,17 +115,33 @@ func (r *Replica) compare(c comparison) {
 	r.digests.mismatch = fmt.Sprintf("at index %d, the state differs from that of nodes %v", c.at.index, differing)
 	r.counts.Mismatches++
 	r.logger.Error("replicas disagree", "error", r.digests.mismatch)
-	// While a member is being rebuilt or moved, the group cannot spare a second one.
-	if most > len(nodes)/2 && hasArrived(r.members) {
+	// While a member is being rebuilt, or seats are changing hands, the group cannot spare a second one.
+	maySpare := len(nodes) == len(r.members.List) && !isJoint(r.members)
+	if maySpare && slices.ContainsFunc(differing, func(node NodeID) bool { return r.outvotes(c, c.sums[node].Sum, r.cfg.Node) }) {
 		r.Fail(fmt.Errorf("%w: %s", errDamaged, r.digests.mismatch))
 	}
 }
 
-// countsAgainst tells whether a digest that differs is a vote against this replica. One that came with a third's rows only repeats
-// what that third says, unless its sender too had to execute the entries at which this replica went its own way. A snapshot spares it that.
-func (r *Replica) countsAgainst(sender NodeID, other *replicapb.Digest) bool {
-	copiesThird := slices.ContainsFunc(other.Givers, func(giver NodeID) bool { return giver != r.cfg.Node && giver != sender })
-	return !copiesThird || r.digests.failedCheck && !slices.Contains(other.Givers, sender)
+// outvotes tells whether a majority of the voters have a sum, and count against a node.
+func (r *Replica) outvotes(c comparison, sum uint64, loser NodeID) bool {
+	voters, votes := 0, 0
+	for _, m := range r.members.List {
+		if m.Learner {
+			continue
+		}
+		voters++
+		if other, ok := c.sums[nodeOf(m.Id)]; ok && other.Sum == sum && r.countsAgainst(loser, nodeOf(m.Id), other) {
+			votes++
+		}
+	}
+	return votes > voters/2
+}
+
+// countsAgainst tells whether a digest is a vote against a node that differs. One that came with a third's rows only repeats what that
+// third says, unless its sender too had to execute the entries at which this replica went its own way. A snapshot spares it that.
+func (r *Replica) countsAgainst(loser, sender NodeID, other *replicapb.Digest) bool {
+	copiesThird := slices.ContainsFunc(other.Givers, func(giver NodeID) bool { return giver != loser && giver != sender })
+	return !copiesThird || loser == r.cfg.Node && r.digests.failedCheck && !slices.Contains(other.Givers, sender)
 }
 
 // RowSums reads every row on the loop, which suits only a small state. It panics with a store.Failure as other reads do.

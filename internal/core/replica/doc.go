@@ -24,7 +24,7 @@
 //	reads and time      barrier.go, clock.go
 //	who leads           election.go, handover.go, stall.go; rest.go for idle groups
 //	lagging followers   catchup.go from the log; offer.go, fetch.go and install.go from a snapshot
-//	old and bad disks   witness.go, doubt.go, rollcall.go, tables.go, tail.go, readmit.go, roster.go, acceptance.go, digest.go, failure.go; fence.go after an operator's override
+//	old and bad disks   witness.go, doubt.go, rollcall.go, tables.go, tail.go, readmit.go, roster.go, acceptance.go, digest.go, tie.go, failure.go; fence.go after an operator's override
 //	changing shape      members.go, move.go, fork.go with offspring.go, raise.go; refound.go after a lost majority
 //	backups             copies.go
 package replica

@@ -70,7 +70,7 @@ func (r *Replica) startFlush() {
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick && !r.putsOffFlush() || r.store.Dirty() > min(f.dueBytes, r.limits.FlushAt)
 	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due}
-	if !due && wanted.isEmpty() && r.raised.from == 0 {
+	if !due && wanted.isEmpty() && r.raised.from == 0 && !r.ties.unsaved {
 		return
 	}
 	r.copies.due = nil
@@ -78,7 +78,7 @@ func (r *Replica) startFlush() {
 	state := r.state()
 	putState(r.store, state)
 	flush := r.store.Freeze()
-	r.raised.from = 0
+	r.raised.from, r.ties.unsaved = 0, false
 	if r.forks.eager { // The sooner it ends, the less a child has to write.
 		r.store.Hurry()
 	}

@@ -76,6 +76,7 @@ func (r *Replica) setMembers(members *replicapb.Members) {
 		}
 	}
 	r.members, r.peers = members, peers
+	r.forgetFormerPeers()
 	r.hearOf(members)
 }
 

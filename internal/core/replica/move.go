@@ -15,7 +15,7 @@ import (
 //  1. The table records the placement, so that a leader with an older one cannot turn back.
 //  2. Each node that lacks a member asks to join, and gets a learner.
 //  3. Learners that keep up become incoming, and the voters that they relieve outgoing. In this
-//     joint table, a quorum is a majority of the old voters and one of the new.
+//     joint table, a quorum is a majority of the old voters and one of the new. A side of a tie keeps its seat (tie.go).
 //  4. An outgoing leader hands over. The outgoing members are removed.
 //  5. The table says that the placement is reached. Whoever holds this entry knows that the one
 //     before is committed, so only now can the group do without the nodes that it has left.
@@ -32,6 +32,7 @@ func (r *Replica) Place(p *Placement) {
 
 // admit answers a node's wish to join. The newcomer becomes a learner, in place of any earlier learner there.
 func (r *Replica) admit(node NodeID, ticket uint64, knows uint32) {
+	r.ties.note(node, finding{emptied, r.applied})
 	earlier := func(m *replicapb.Member) bool { return m.Learner && nodeOf(m.Id) == node }
 	if i := slices.IndexFunc(r.members.List, earlier); i >= 0 && r.members.List[i].Ticket == ticket {
 		p := r.peer(r.members.List[i].Id)
@@ -102,12 +103,37 @@ func (r *Replica) tendMembers(progress []progress) {
 		next.List = slices.DeleteFunc(next.List, r.isIdleLearner)
 		r.changeMembers(next)
 	case !hasArrived(table):
-		if next := enterJoint(table, nextVoters(table, l.keepingUp)); isJoint(next) {
-			r.changeMembers(next)
-		}
+		r.changeVoters()
 	case table.Reached < table.Placement.GetVersion():
 		next := proto.CloneOf(table)
 		next.Reached = table.Placement.GetVersion()
+		r.changeMembers(next)
+	}
+}
+
+// changeVoters takes step 3, as far as the learners are ready and no tie forbids it.
+func (r *Replica) changeVoters() {
+	table, l := r.members, &r.leader
+	voters := nextVoters(table, l.keepingUp, func(uint64) bool { return false })
+	leaves := func(m *replicapb.Member) bool {
+		return !m.Learner && !slices.Contains(voters, m.Id) && !slices.Contains(table.Placement.GetNodes(), nodeOf(m.Id))
+	}
+	// Such a learner has copied an earlier leader. It will ask to join again.
+	differs := func(m *replicapb.Member) bool { return m.Learner && r.differsNow(nodeOf(m.Id)) }
+	switch {
+	case !slices.ContainsFunc(table.List, leaves):
+		l.inquiry = inquiry{}
+	case !r.hasCompared():
+		return
+	case slices.ContainsFunc(table.List, differs):
+		next := proto.CloneOf(table)
+		next.List = slices.DeleteFunc(next.List, differs)
+		r.changeMembers(next)
+		return
+	default:
+		voters = nextVoters(table, l.keepingUp, r.mustStay)
+	}
+	if next := enterJoint(table, voters); isJoint(next) {
 		r.changeMembers(next)
 	}
 }
@@ -135,18 +161,22 @@ func hasArrived(table *replicapb.Members) bool {
 
 // nextVoters chooses the voters that are nearest to the placement without weakening the group. Until
 // every node of the placement is ready, the group keeps its size, and ready learners take the seats
-// of those that are leaving. So a target that never comes holds up no other.
-func nextVoters(table *replicapb.Members, keepingUp []uint64) []uint64 {
+// of those that are leaving. So a target that never comes holds up no other. It keeps its size too while a voter must stay.
+func nextVoters(table *replicapb.Members, keepingUp []uint64, mustStay func(voter uint64) bool) []uint64 {
 	nodes, state := table.Placement.GetNodes(), confState(table)
 	lagging := func(id uint64) bool { return !slices.Contains(keepingUp, id) }
 	ready := slices.DeleteFunc(state.Learners, lagging)
 	var staying, leaving []uint64
+	heldBack := false
 	for _, id := range state.Voters {
-		switch {
-		case slices.ContainsFunc(ready, func(learner uint64) bool { return nodeOf(learner) == nodeOf(id) }):
-			// A learner on its own node relieves it.
+		switch i := slices.IndexFunc(ready, func(learner uint64) bool { return nodeOf(learner) == nodeOf(id) }); {
+		case i >= 0: // A learner on its own node relieves it.
+			staying = append(staying, ready[i])
+			ready = slices.Delete(ready, i, i+1)
 		case slices.Contains(nodes, nodeOf(id)):
 			staying = append(staying, id)
+		case mustStay(id):
+			staying, heldBack = append(staying, id), true
 		case lagging(id):
 			leaving = append(leaving, id)
 		default:
@@ -154,7 +184,7 @@ func nextVoters(table *replicapb.Members, keepingUp []uint64) []uint64 {
 		}
 	}
 	next := slices.Concat(staying, ready)
-	if len(next) < len(nodes) {
+	if len(next) < len(nodes) || heldBack {
 		next = append(next, leaving...)[:len(state.Voters)]
 	}
 	sound := func(ids []uint64) int { return len(slices.DeleteFunc(slices.Clone(ids), lagging)) }

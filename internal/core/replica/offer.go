@@ -132,7 +132,9 @@ func describeFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
 // offerSnapshots sees to it that each follower which is behind the start of the log is offered one.
 func (r *Replica) offerSnapshots(progress []progress) {
 	for _, p := range progress {
-		if p.next < r.firstIndex() && r.ticks-p.heardAt < electionTicks {
+		if !p.learner && r.isDisputed(nodeOf(p.id)) {
+			r.withdrawSnapshot(p.peer)
+		} else if p.next < r.firstIndex() && r.ticks-p.heardAt < electionTicks {
 			r.wantSnapshot(p.peer)
 		}
 		switch s := p.snapshot; {

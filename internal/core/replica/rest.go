@@ -103,7 +103,7 @@ func (r *Replica) tickRest() bool {
 		return false
 	case invited && r.soft.RaftState == raft.StateFollower:
 		r.rest.until = r.host.Mono() + followersRest
-	case r.leader.leading && r.isCalm() && r.followersAreSettled():
+	case r.leader.leading && r.isCalm() && !r.digests.awaitsAgreement() && r.followersAreSettled():
 		r.rest.until = r.host.Mono() + RestTime
 		r.inviteToRest()
 	default:

@@ -20,7 +20,8 @@ func (r *Replica) state() *replicapb.State {
 		Format: r.format, RaisedAt: r.raised.index, Applied: r.applied.proto(), Members: r.members,
 		Time: last.time, Steady: last.steady, Ceiling: last.ceiling, Forks: r.forks.made,
 		RefusedIndex: r.refused.index, RefusedSerial: r.refused.serial, Lineage: r.eras,
-		Givers: append(r.digests.listGivers(), r.cfg.Node), // On any other node, as in a snapshot, this state is a copy of this one's.
+		Givers:   append(r.digests.listGivers(), r.cfg.Node), // On any other node, as in a snapshot, this state is a copy of this one's.
+		Disputed: r.listDisputed(),
 	}
 }
 

@@ -41,6 +41,7 @@ type Status struct {
 	Waiting  string   // what keeps it from full service, if anything
 	Awaited  []NodeID // those whose reports or logs it lacks, if nothing else speaks against its disk
 	Mismatch string   // set while its state is known to differ from a peer's
+	Disputed []NodeID // the voters that it is in a tie with
 
 	LogBytes          int64
 	LoopReads         uint64 // from disk, by the store that is open
@@ -106,6 +107,9 @@ func (r *Replica) Status() Status {
 		Role: r.role(), Member: r.home.member, Term: r.term, Leader: r.Leader(), Serving: r.Serving(),
 		Applied: r.applied.index, Flushed: r.flusher.flushed, Waiting: r.waiting(), Mismatch: r.digests.mismatch,
 		Placed: r.newestTable.GetReached(), Counts: r.counts,
+	}
+	if s.Disputed = r.listDisputed(); len(s.Disputed) > 0 && s.Mismatch == "" {
+		s.Mismatch = fmt.Sprintf("the state differs from that of nodes %v", s.Disputed)
 	}
 	if r.log != nil {
 		s.FirstIndex, s.LastIndex, s.Commit = r.firstIndex(), r.last().index, r.commit

@@ -110,7 +110,8 @@ func (g *group) broken(replicas uint32) *node {
 	return nil
 }
 
-// mayAloneBeRight is true of each side of a tie of digests that is not lost or damaged. One that has restarted has forgotten the tie.
+// mayAloneBeRight is true of each side of a tie of digests that is not lost or damaged. The group would not let it go, so no move
+// begins. A lost one may be no side at all, which only the group knows.
 func (g *group) mayAloneBeRight(n *node) bool {
 	return !n.Lost && n.replica(g.Id).GetDamage() == "" &&
 		slices.ContainsFunc(g.members, func(m *node) bool { return m.replica(g.Id).GetDisagrees() })

@@ -175,6 +175,9 @@ func (g *group) arrival() string {
 	if g.leader == nil {
 		return fmt.Sprint("a leader of ", g)
 	}
+	if g.report.Disagrees {
+		return fmt.Sprintf("its replicas to agree (node %d: %s)", g.leader.Id, g.report.Problem)
+	}
 	for _, n := range g.members {
 		if trouble := g.trouble(n); trouble != "" && slices.Contains(g.Arriving, n.Id) {
 			return fmt.Sprintf("node %d (%s)", n.Id, trouble)

@@ -77,7 +77,7 @@ func (l *loop) status() *api.ReplicaStatus {
 		status.Holding.Tail = l.partition.Tail(held)
 	}
 	if s.Mismatch != "" {
-		status.Problem, status.Disagrees = s.Mismatch, true
+		status.Problem, status.Disagrees = s.Mismatch, len(s.Disputed) > 0
 	}
 	status.Awaited, status.SnapshotFilesLeft = s.Awaited, uint32(s.SnapshotFilesLeft)
 	status.ReceivingSnapshot, status.PreparingSnapshotsFor = s.ReceivingSnapshot, s.PreparingSnapshotsFor
