@@ -6,4 +6,7 @@ Found by an independent test of the mended rule for writing back. A 0 got a fall
 
 **Fix.** Only the tidied texts are put into the value as it was given. A type that changes an empty part can no longer write back its own value, as in TL3.
 
+That went too far in Go: a plain struct under `omitzero` that held an empty list was stored as `{}`, which its own type then refused to write back. So was a blank text that is trimmed under
+`omitempty`. A first put leaves out those two again, and still no zero, `false`, empty text or unknown member (`TestATypeCanWriteBackWhatItHasStored`).
+
 **Test.** `TestAFirstWriteIsOnlyTidied` and `converted.test.ts`.

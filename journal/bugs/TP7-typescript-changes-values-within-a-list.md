@@ -10,6 +10,6 @@
 Code that takes the day from one item and gives it to another still passes, since that cannot be told from a move. In a list that has only days, a new item at a stored day's midnight is a day too.
 
 We first tidied by path and value. An independent test (TSX4) showed that this refused a list in which only one of two equal strings is tidied, and it was taken back.
-A schema that both tidies and sorts a list still cannot write back what it has put untidy. That is open.
+A schema that both tidies and sorts a list still could not write back what it had put untidy, until [a first put came to sort](a-type-that-sorts-reordered-a-list.md).
 
-**Tests.** "a first put changes no string of a list that its schema only sorts" and "an item's day is lent to no item of a list that has whole times too".
+**Tests.** "a first put sorts and tidies as its schema does, which can write that back" and "an item's day is lent to no item of a list that has whole times too".

@@ -18,7 +18,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TLL1 to TLL3: [remainders of ties and of revocations](TLL1-TLL3-open-finds-in-repairs.md). TLL1 can lose data after damage to memory
 - TY15 and TY16 [answer wrongly after a loss](TY11-TY16-holes-in-the-repairs-of-runs.md)
 - TY19: Among a hundred workers that panic, [a mended one takes minutes](KO27-a-mended-worker-was-turned-away.md) to free the blocked runs
-- TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
+- TO4 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
 
 ## With a test that is expected to fail
@@ -29,6 +29,7 @@ sentence of its line.
 - EV1\*: Once a disk has only its reserve, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
 - Three remainders in stores: a full one cannot be adopted, marks outlast failing bases, and format 13's outages are not shown
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
+- Three silent changes of values: [no fix is possible](three-values-that-look-alike.md) within the rule for writing back
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes
 - KN35: After a lopsided split, one entry steps over all of the other half's runs

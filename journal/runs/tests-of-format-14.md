@@ -30,9 +30,9 @@ TK3 is the approved refusal of a retention without a bound. TN2 is a remainder o
 
 Three more guesses were taken back: rebuilds in a line (TQ1, TQ3), Python's throttle (TR2, TT1), and tidying by value (TSX4). The proof's eight steps were found to hold, with two gaps beside them that are closed.
 
-Second readers found these tests weaker than they had been, and nothing has restored them:
+Second readers found these tests weaker than they had been:
 
-- `TestATypeCanWriteBackWhatItHasStored` no longer demands a write-back in two cases. The conformance suite's random edits allow a refusal of any crowded trip, and have one fixed stamp.
+- `TestATypeCanWriteBackWhatItHasStored` no longer demanded a write-back in two cases. The conformance suite's random edits allowed a refusal of any crowded trip, and had one fixed stamp. Both cases are back, a model says which trips must be refused, and stamps follow random edits. Nobody else has read that.
 - `room_test.go` bounds no bulk cancel or termination. The tests of lowerings have lost their ties with the rule for those, and TN4's does not check that the lowering ends.
 
 ## Not yet tested by anyone else

@@ -17,9 +17,10 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 )
 
-// The ops edit and travel know a trip as {"done": [leg], "current": leg, "ahead": [leg], "limit": 0}, and a leg as its n, mode, at, rate and
-// note. Their type has a fallback for each mode but "road", cuts times, trims notes, and reads a null limit as 0. Their "value" has the
-// edits to make. The workflow of travel makes them at each signal and continues as new. In edition 0 it keeps any mode.
+// The ops edit and travel know a trip as {"done": [leg], "current": leg, "ahead": [leg], "limit": 0, "tolls": [0]}, and a leg as its n,
+// mode, at, rate and note. Their type has a fallback for each mode but "road", cuts times, trims notes, sorts tolls, and reads a null limit
+// as 0. Their "value" has the edits to make. The workflow of travel makes them at each signal and continues as new. In edition 0 it keeps
+// any mode.
 
 // A tripCase is a stored trip and some edits.
 type tripCase struct {
@@ -61,6 +62,9 @@ func drawTrip(seed uint64) tripCase {
 			c.edits = append(c.edits, edit)
 		}
 	}
+	if trip["tolls"] = []int{1, 2, 10}; c.converted == "" && dice.IntN(8) == 0 {
+		trip["tolls"], c.converted = json.RawMessage(oneOf("[1,10,2]", "[2,1]", "[1,0,1]")), "tolls"
+	}
 	stored, _ := json.MarshalIndent(trip, "", oneOf("", " "))
 	c.stored = string(stored)
 	return c
@@ -72,6 +76,7 @@ type (
 		Done, Ahead []plainLeg
 		Current     plainLeg
 		Limit       int
+		Tolls       []int
 	}
 	plainLeg struct {
 		N    int
@@ -126,6 +131,19 @@ func plainlyEdited(t *testing.T, stored []byte, edits ...string) (trip plainTrip
 	return trip
 }
 
+// refusedFor gives the field for which a write must be refused, if there is one. Of several times that are read as one, only those of
+// unchanged legs can be put back.
+func (c tripCase) refusedFor(t *testing.T) string {
+	t.Helper()
+	legsOf := func(trip plainTrip) []plainLeg { return slices.Concat(trip.Done, trip.Ahead, []plainLeg{trip.Current}) }
+	before, after := legsOf(plainlyEdited(t, []byte(c.stored))), legsOf(plainlyEdited(t, []byte(c.stored), c.edits...))
+	isChanged := func(leg plainLeg) bool { return !slices.Contains(before, leg) }
+	if c.converted == "" && c.crowded && len(before) > 1 && slices.ContainsFunc(after, isChanged) {
+		return ".at"
+	}
+	return c.converted
+}
+
 func observerOf(t *testing.T, c *cluster.Cluster, place object) *keelson.Client {
 	observer, err := keelson.Connect(t.Context(), keelson.Options{Addr: c.Nodes[0].Addr, Namespace: place["namespace"].(string)})
 	check(t, err)
@@ -137,7 +155,6 @@ func TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused(t *testing.T) {
 	t.Parallel()
 	const seeds = 450
 	c, raw := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1}), keelson.NewKeys[[]byte]("")
-	refusals := map[string][]uint64{}
 	for sdk := range sdks {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		observer := observerOf(t, c, user.options)
@@ -147,21 +164,15 @@ func TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused(t *testing.T) {
 			refusal := user.begin(`edit {"key": "trip", "value": %q, "action": %q}`, strings.Join(trip.edits, " "), way).await().Error
 			got, err := raw.Get(t.Context(), observer, "trip")
 			check(t, err)
-			isRight := trip.converted == "" && reflect.DeepEqual(plainlyEdited(t, got), plainlyEdited(t, []byte(trip.stored), trip.edits...))
+			field := trip.refusedFor(t)
+			isRight := field == "" && reflect.DeepEqual(plainlyEdited(t, got), plainlyEdited(t, []byte(trip.stored), trip.edits...))
 			if why, isRefused := refusal.(object); isRefused {
-				refusals[sdk] = append(refusals[sdk], seed)
-				names := func(field string) bool { return strings.Contains(why["message"].(string), field+`"`) }
-				isRight = string(got) == trip.stored && why["code"] == "invalid" &&
-					(trip.converted != "" && names(trip.converted) || trip.crowded && names(".at"))
+				isNamed := strings.Contains(strings.ReplaceAll(why["message"].(string), "[]", ""), field+`"`)
+				isRight = field != "" && string(got) == trip.stored && why["code"] == "invalid" && isNamed
 			}
 			if !isRight {
 				t.Fatalf("%s, seed %d: %v by %s of %s gave %s, with the error %v", sdk, seed, trip.edits, way, trip.stored, got, refusal)
 			}
-		}
-	}
-	for sdk, refused := range refusals {
-		if !slices.Equal(refused, refusals["go"]) {
-			t.Errorf("%s has refused the seeds %v, and Go %v", sdk, refused, refusals["go"])
 		}
 	}
 }
@@ -250,16 +261,39 @@ func TestAKeyedSwapGivesNoWholeNumberAPoint(t *testing.T) {
 
 func TestATextThatLooksLikeACutTimeIsRefused(t *testing.T) {
 	t.Parallel()
-	const trip = `{"done":[],"current":{"n":0,"mode":"road","at":"2027-01-10T09:00:00.123456789+02:00","rate":1,"note":""},"ahead":[],"limit":1}`
+	const fixed = `{"done":[],"current":{"n":0,"mode":"road","at":"2027-01-10T09:00:00.123456789+02:00","rate":1,"note":""},"ahead":[],"limit":1,"tolls":[1]}`
+	trips := []tripCase{{stored: fixed}}
+	for seed := range uint64(150) {
+		if trip := drawTrip(seed); trip.converted == "" && !trip.crowded {
+			trips = append(trips, trip)
+		}
+	}
 	c, raw := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1}), keelson.NewKeys[[]byte]("")
 	for sdk := range sdks {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		observer := observerOf(t, c, user.options)
-		check(t, raw.Put(t.Context(), observer, "trip", []byte(trip)))
-		why, _ := user.begin(`edit {"key": "trip", "value": "stamp", "action": "transaction"}`).await().Error.(object)
-		got, err := raw.Get(t.Context(), observer, "trip")
-		if check(t, err); string(got) != trip || why["code"] != "invalid" || !strings.Contains(fmt.Sprint(why["message"]), `current.note"`) {
-			t.Errorf("%s has stored %s, with the error %v", sdk, got, why)
+		for _, trip := range trips {
+			check(t, raw.Put(t.Context(), observer, "trip", []byte(trip.stored)))
+			edits := strings.Join(slices.Concat(trip.edits, []string{"stamp"}), " ")
+			why, isRefused := user.begin(`edit {"key": "trip", "value": %q, "action": "transaction"}`, edits).await().Error.(object)
+			got, err := raw.Get(t.Context(), observer, "trip")
+			check(t, err)
+			want, after := plainlyEdited(t, []byte(trip.stored), trip.edits...), plainlyEdited(t, got)
+			at, err := time.Parse(time.RFC3339, string(want.Current.At))
+			check(t, err)
+			// Every type cuts nanoseconds, and all but Python's an offset.
+			_, offset := at.Zone()
+			isCut := at.Nanosecond()%1000 != 0 || offset != 0 && sdk != "python"
+			var note exactTime
+			isStamped := note.UnmarshalText([]byte(after.Current.Note)) == nil && note == want.Current.At
+			want.Current.Note = after.Current.Note
+			isRight := !isRefused && isStamped && reflect.DeepEqual(after, want)
+			if isCut {
+				isRight = string(got) == trip.stored && why["code"] == "invalid" && strings.Contains(fmt.Sprint(why["message"]), `current.note"`)
+			}
+			if !isRight {
+				t.Fatalf("%s: %s of %s gave %s, with the error %v", sdk, edits, trip.stored, got, why)
+			}
 		}
 	}
 }

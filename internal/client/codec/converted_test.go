@@ -164,6 +164,7 @@ func TestATypeCanWriteBackWhatItHasStored(t *testing.T) {
 	}
 	for written, want := range map[string]string{
 		`{"Name":" Ada ","Names":{"a ":1}}`: `{"Name":"Ada","Names":{"a":1}}`, `{"Name":" Ada"}`: `{"Name":"Ada"}`,
+		`{"Name":" ","Names":null}`: `{"Names":null}`,
 	} {
 		if stored := Settled[person]([]byte(written)); string(stored) != want || lostBy[person](t, stored) != "" {
 			t.Errorf("%s is stored as %s", written, stored)
@@ -178,8 +179,13 @@ func TestATypeCanWriteBackWhatItHasStored(t *testing.T) {
 	type account struct {
 		Debt tagged `json:",omitzero"`
 	}
-	if stored := Settled[account](mustEncode(t, account{tagged{[]string{}}})); string(stored) != `{"Debt":{}}` {
+	if stored := Settled[account](mustEncode(t, account{tagged{[]string{}}})); string(stored) != `{}` || lostBy[account](t, stored) != "" {
 		t.Errorf("an empty part has become %s", stored)
+	}
+	for _, written := range []string{`{"z":"refunded","n":1}`, `{"n":1,"other":""}`, `{"n":1,"other":{}}`} {
+		if got := Settled[convertedRow]([]byte(written)); string(got) != written {
+			t.Errorf("%s is stored as %s", written, got)
+		}
 	}
 	if got := Settled[[]doubled]([]byte(`[1]`)); string(got) != `[1]` {
 		t.Errorf("a value that never settles has become %s", got)

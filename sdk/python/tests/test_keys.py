@@ -129,6 +129,18 @@ async def test_a_keyed_swap_of_what_go_has_written_applies_once_and_a_conflict_s
         await loads.put(client, "k", new, if_value=old, idempotency_key="third")
 
 
+async def test_a_keyed_swap_that_is_refused_for_its_spelling_gives_advice_that_works(client):
+    raw, loads = keelson.Keys("", bytes), keelson.Keys("", dict)
+    old, new = {"state": "open"}, {"state": "booked"}
+    for key in "ab":
+        version = await raw.put(client, key, b'{"state": "open"}')
+        with refused("invalid", "take a new one, and use if_version or transact_once"):
+            await loads.put(client, key, new, if_value=old, idempotency_key=key)
+    await client.transact_once("new{a}", lambda tx: loads.put(tx, "a", new, if_value=old))
+    await loads.put(client, "b", new, if_version=version, idempotency_key="new")
+    assert [await loads.get(client, key) for key in "ab"] == [new, new]
+
+
 @pytest.mark.parametrize("first", [b'{"shipper":"Smith & Sons"}', rb'{"shipper":"Smith \u0026 Sons"}'])
 async def test_the_repeat_of_a_keyed_swap_gets_the_first_answer_however_the_old_value_has_come_back(client, first):
     raw, loads = keelson.Keys("", bytes), keelson.Keys("", dict)

@@ -279,7 +279,11 @@ export class Client {
       if (!expected || !current?.version || !isExpected(expected, current.value)) throw error;
       // The key has the expected value in another spelling.
       replacementOf(expected, current.value); // A loss is the first thing to say.
-      if (idempotencyKey) throw invalid(`the key "${current.key}" has that value in another spelling: use ifVersion or transactOnce`);
+      if (idempotencyKey)
+        throw invalid(
+          `the key "${current.key}" has that value in another spelling, and the idempotency key now keeps that refusal: ` +
+            "take a new one, and use ifVersion or transactOnce",
+        );
       return this.transact((tx) => tx.write(copy, { plain }), { signal });
     }
   }

@@ -30,7 +30,15 @@ test("such a swap erases no field, and does not drop its idempotency key", async
   const [client, ifValue] = [await open(t), { plate: "a", free: 0 }];
   await raw.put(client, "t", Buffer.from('{"plate":"a","frozen":true}'));
   await assert.rejects(trucks.put(client, "t", ifValue, { ifValue }), /erase its field "frozen"/);
-  await assert.rejects(trucks.put(client, "t", ifValue, { ifValue, dropping: ["frozen"], idempotencyKey: "k" }), /another spelling/);
+  await assert.rejects(
+    trucks.put(client, "t", ifValue, { ifValue, dropping: ["frozen"], idempotencyKey: "k" }),
+    /another spelling.*take a new one, and use ifVersion or transactOnce/,
+  );
+  const [next, dropping] = [{ plate: "b", free: 0 }, ["frozen"]];
+  await client.transactOnce("new{trucks/t}", async (tx) => void (await trucks.put(tx, "t", next, { ifValue, dropping })));
+  const { value, version } = (await trucks.lookup(client, "t"))!;
+  await trucks.put(client, "t", ifValue, { ifVersion: version, idempotencyKey: "new" });
+  assert.deepEqual([value, await trucks.get(client, "t")], [next, ifValue]);
 });
 
 test("a swap under a codec stores the value as it was at the call", async (t) => {

@@ -186,7 +186,10 @@ class Client(Scope):
         except KeelsonError as error:
             if error.code != "conflict" or error.outcome_unknown:
                 raise
-        raise invalid(f'the key "{own.put.key}" has that value in another spelling: use if_version or transact_once')
+        raise invalid(
+            f'the key "{own.put.key}" has that value in another spelling, and the idempotency key now keeps that refusal: '
+            "take a new one, and use if_version or transact_once"
+        )
 
     async def _send_in_either_spelling(self, connection: Connection, write: Write, own: Message, first: Message) -> Any:
         try:
