@@ -91,7 +91,7 @@ func madeBy(layout *api.Layout, token *api.Token, name string) (made []*api.Toke
 		maker = tokenMaker(name)
 	}
 	couldHaveMade := func(t *api.Token) bool {
-		return token == nil || token.Id < t.Id && token.Right == api.Right_RIGHT_ADMIN && token.Namespace == api.AllNamespaces
+		return token == nil || makerSince(token) != 0 && makerSince(token) < t.Id
 	}
 	for _, t := range layout.Tokens {
 		isWhole := len(t.Makers) > 0 && t.Makers[0] != unknownMakers
@@ -100,6 +100,14 @@ func madeBy(layout *api.Layout, token *api.Token, name string) (made []*api.Toke
 		}
 	}
 	return made
+}
+
+// makerSince is the id of the first token with this one's name that could make others, or 0.
+func makerSince(token *api.Token) uint64 {
+	if token.FirstAdminId == 0 && token.Right == api.Right_RIGHT_ADMIN && token.Namespace == api.AllNamespaces {
+		return token.Id
+	}
+	return token.FirstAdminId
 }
 
 func errChoiceNeeded(made []*api.Token) *api.Error {

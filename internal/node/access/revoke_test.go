@@ -44,8 +44,8 @@ func TestARevocationEndsAllDescendants(t *testing.T) {
 		}
 		layout.Format = 14
 		stolen := random.IntN(len(callers))
-		if token := callers[stolen].Token; token != nil && layout.Tokens[named(layout, token.Name)].Id != token.Id {
-			continue // Its name is another's now.
+		if token := callers[stolen].Token; token != nil && token.Id <= uint64(raisedAt) && layout.Tokens[named(layout, token.Name)].Id != token.Id {
+			continue // Its name may have become another's before the raise, which left no trace.
 		}
 		isExact := raisedAt == 0 && !reusesNames && !slices.ContainsFunc(ancestors, func(line []int) bool { return len(line) > maxMakers+1 })
 		isGood := func(c Caller) bool { return c.EndedIn(layout, now) == nil }

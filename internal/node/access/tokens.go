@@ -46,10 +46,13 @@ func Create(layout *api.Layout, wish *api.CreateToken, maker Caller, now time.Ti
 			return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "the cluster has %d tokens, which is the limit: revoke one", api.MaxTokens)
 		}
 	}
+	token := &api.Token{Id: layout.Version + 1, Name: wish.Name, Right: wish.Right, Namespace: wish.Namespace, CreatedAtMs: now.UnixMilli()}
 	if old >= 0 {
+		if was := layout.Tokens[old]; was.Name == wish.Name && layout.Format >= 14 {
+			token.FirstAdminId = makerSince(was)
+		}
 		layout.Tokens = slices.Delete(layout.Tokens, old, old+1)
 	}
-	token := &api.Token{Id: layout.Version + 1, Name: wish.Name, Right: wish.Right, Namespace: wish.Namespace, CreatedAtMs: now.UnixMilli()}
 	if wish.TtlMs > 0 {
 		token.ExpiresAtMs = token.CreatedAtMs + wish.TtlMs
 	}
