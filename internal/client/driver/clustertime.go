@@ -41,10 +41,15 @@ func (d *Driver) setOffset(ms int64) {
 	d.clock.Store(&clockReading{offsetMs: ms, wallMs: now.UnixMilli(), at: now})
 }
 
-// compareClock trusts this machine's clock if a node's agrees with it.
-func (d *Driver) compareClock(nodeMs int64) {
-	if !d.opts.DoubtClock && (nodeMs == 0 || isSmallGap(nodeMs-time.Now().UnixMilli())) {
+// compareClock trusts this machine's clock if a node's agrees with it. It takes off a lead that no late greeting can explain,
+// since a partition must take a command from the future for one of any age.
+func (d *Driver) compareClock(nodeMs int64, dialed time.Time) {
+	switch now := time.Now(); {
+	case d.opts.DoubtClock:
+	case nodeMs == 0:
 		d.setOffset(0)
+	case isSmallGap(nodeMs - now.UnixMilli()):
+		d.setOffset(min(0, nodeMs-now.UnixMilli()+now.Sub(dialed).Milliseconds()+1))
 	}
 }
 

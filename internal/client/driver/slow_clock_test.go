@@ -94,3 +94,23 @@ func TestAClientDoesNotFollowATimeThatTrails(t *testing.T) {
 		}
 	})
 }
+
+// After a loss, a command that says it is from the future counts as a repeat, and its run is paused.
+func TestAClientTakesOffASmallLeadOfItsClock(t *testing.T) {
+	nodeTime := func() time.Time { return time.Now().Add(-5 * time.Second) }
+	cluster := nodetest.Start(t, nodetest.Options{Configure: func(_ int, cfg *node.Config) { cfg.Now = nodeTime }})
+	var lead time.Duration
+	p := &tap{onCall: func(r *request) *api.Error {
+		lead = time.UnixMilli(r.command.Id.GetFirstSentMs()).Sub(nodeTime())
+		return nil
+	}}
+	began := time.Now()
+	c := connect(t, p, cluster.Addrs...)
+	unsure := time.Since(began) + 10*time.Millisecond
+	c.do(increment("n"))
+	p.locked(func() {
+		if lead > unsure {
+			t.Errorf("the command is %v ahead, and the greeting can have been only %v late", lead, unsure)
+		}
+	})
+}

@@ -49,7 +49,17 @@ for (const when of ["before", "after"]) {
 
 test("a client does not follow a time that trails", () => {
   const began = BigInt(Date.now());
-  const clock = new ClusterClock(began - 600_000n);
+  const clock = new ClusterClock(began - 600_000n, performance.now());
   clock.set(began - 600_000n);
   assert.ok(clock.now() > began - 60_000n);
+});
+
+test("a client takes off a small lead of its clock, unless a late greeting explains it", () => {
+  for (const lateMs of [0, 6000]) {
+    const began = Date.now();
+    const sentMs = Number(new ClusterClock(BigInt(began - 5000), performance.now() - lateMs).now());
+    const leadMs = lateMs ? 0 : 5000;
+    const spentMs = Date.now() - began + 10;
+    assert.ok(sentMs >= began - leadMs && sentMs <= began - leadMs + 2 * spentMs, `it is ${sentMs - began} ms from its own clock`);
+  }
 });

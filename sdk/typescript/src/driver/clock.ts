@@ -13,9 +13,16 @@ export class ClusterClock {
   /** What to add to the wall clock, and how far that was ahead of the monotonic one then. There is none while the clock is in doubt. */
   #reading?: { offsetMs: number; aheadMs: number };
 
-  /** Trusts this machine's clock if a node's agrees with it. */
-  constructor(nodeMs: bigint) {
-    if (nodeMs === 0n || Math.abs(Number(nodeMs) - Date.now()) <= TOLERANCE_MS) this.set(BigInt(Date.now()));
+  /**
+   * Trusts this machine's clock if a node's agrees with it. It takes off a lead that no late greeting can explain, since a partition
+   * must take a command from the future for one of any age. `dialedMs` is on the monotonic clock.
+   */
+  constructor(nodeMs: bigint, dialedMs: number) {
+    const now = Date.now();
+    const gapMs = nodeMs === 0n ? 0 : Number(nodeMs) - now;
+    if (Math.abs(gapMs) > TOLERANCE_MS) return;
+    const offsetMs = Math.min(0, gapMs + Math.ceil(performance.now() - dialedMs) + 1);
+    this.#reading = { offsetMs, aheadMs: now - performance.now() };
   }
 
   /** Keeps a clock that is a little ahead. A partition's time may trail and then jump, so to follow it back could make a right clock slow. */

@@ -85,8 +85,9 @@ export class Connection implements Owner {
     if (!signal) return within(CONNECT_TIMEOUT_MS, undefined, (limit) => Connection.open(reach, limit, ours));
     let reason: unknown;
     for (const pause = new Backoff(); !signal.aborted; await pause.wait(signal)) {
+      const dialedMs = performance.now();
       const outcome = await race(reach.addrs, reach.credentials, ours, signal);
-      if (!Array.isArray(outcome)) return new Connection(outcome, reach);
+      if (!Array.isArray(outcome)) return new Connection(outcome, reach, dialedMs);
       const badToken = outcome.find((error) => error instanceof BadToken);
       if (badToken) throw refuse(Code.UNAUTHENTICATED, badToken.message);
       if (outcome.length === reach.addrs.length && outcome.every((error) => error instanceof KeelsonError)) throw outcome[0];
@@ -98,10 +99,11 @@ export class Connection implements Owner {
   private constructor(
     link: Link,
     private readonly reach: Reach,
+    dialedMs: number,
   ) {
     this.layout = link.greeting.layout!;
     this.sessionPrefix = link.greeting.sessionPrefix;
-    this.clock = new ClusterClock(link.greeting.timeMs);
+    this.clock = new ClusterClock(link.greeting.timeMs, dialedMs);
     this.zone = reach.zone;
     this.#links = new Links(this, reach);
     this.#links.start(link);
