@@ -14,4 +14,8 @@ That replaces the guesses at a failure, from a failed step or a bug.
 That includes a run which is replaced or whose parent is terminated, and one in a call that its worker has not opened. Eight tests of signals now
 pass over that letter, and two of owed refunds expect it or stand at a step. The simulator's audit allows it too.
 
-**Test.** `TestATerminateJustAfterAFailureListsTheRefund`.
+**A remainder.** The simulator found that a step in another partition counted as open, though its worker goes on from that partition's answer. A run that has no other open step
+is now judged by the same rule once those steps are back. To list it at once would have been simpler, but marks a run whose only step is then refused.
+Three tests that replace or terminate a run with such a step now expect its letter.
+
+**Tests.** `TestATerminateJustAfterAFailureListsTheRefund`, `TestATerminateJustAfterAStepElsewhereListsTheRefund`.

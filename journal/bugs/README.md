@@ -809,7 +809,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TK7](TK7-an-old-command-line-refused-marked-tokens.md) | After the raise, the last release's `keelson tx` refused every attempt's token. |
 | [KO12](KO12-a-schedule-kept-an-old-law.md) | A schedule kept its zone's old law on upgraded nodes. |
 | [KO36](KO36-a-completed-child-counted-as-terminated.md) | A completed child counted as terminated. |
-| [KO5](KO5-a-terminate-just-after-a-failure.md) | A terminate just after a failure lists no refund (open). |
+| [KO5](KO5-a-terminate-just-after-a-failure.md) | A terminate just after a failure lists no refund. |
 | [KO8](KO8-a-refund-overtook-after-twenty-seconds.md) | A refund overtook a child's charge if the terminate took over 20 s. |
 | [OP13](OP13-a-short-retention-forgot-a-stray-call.md) | A short retention let a refund overtake a charge. |
 | [OP17](OP17-an-errors-text-marked-a-run.md) | An error's text marked a run as owing a refund. |

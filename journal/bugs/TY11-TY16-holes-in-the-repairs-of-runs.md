@@ -9,7 +9,4 @@ Found by an independent test of the fixes of TP2, TSX2, TD4, KO5 and KN28, by re
 | TY13 | Thousands of failures in a full history left no room for the refund. | A branch kept half of the reserve's steps, and none of its bytes. | It is blocked once it has used a quarter of those. `TestABranchsFailuresLeaveTheBytesOfTheReserve` |
 | TY14 | After a recovery, a limit of one let in two runs. | A permit passed from a job, which the walk had not reached, to a run, which it had passed. | Whoever takes a permit over reports it. `TestALimitCountsAJobThatBecomesARunDuringTheWalk` |
 
-**Open, each with its check.**
-
-- TY15: a job from the backup takes the run id of a lost keyed start, and charges under its own key before that start is sent again. Only holding the first call of every run in doubt would end that, and so all work until the release. That was not tried.
-- TY16: over HTTP and gRPC a request does not say when it was first sent, so one that waits in a proxy until after the release looks new. The manual's warning is back.
+[TY15](TY15-older-work-overtakes-a-keyed-start.md) and [TY16](TY16-a-repeat-over-http-passes-for-new.md) have files of their own.

@@ -16,7 +16,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TMM6: [Large gets from many partitions](TMM6-large-gets-pass-the-memory.md) pass a node's memory
 - TOO3: [A copied archive shares its hold](TOO3-a-copied-archive-shares-its-hold.md) with the original
 - TLL1 to TLL3: [remainders of ties and of revocations](TLL1-TLL3-open-finds-in-repairs.md). TLL1 can lose data after damage to memory
-- TY15 and TY16 [answer wrongly after a loss](TY11-TY16-holes-in-the-repairs-of-runs.md)
+- TY16 [answers wrongly after a loss](TY16-a-repeat-over-http-passes-for-new.md), behind a proxy
 - TY19: Among a hundred workers that panic, [a mended one takes minutes](KO27-a-mended-worker-was-turned-away.md) to free the blocked runs
 - TO4, TP5 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md). TSX4 is in [TP7's file](TP7-typescript-changes-values-within-a-list.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)

@@ -90,15 +90,14 @@ A seventh, on the last fixes and repairs, made three more (TLL). The repairs aft
 An unfinished backup's claim keeps older files for an hour, and this test's store gains room only from a file. It now makes exactly three, as its neighbours do. Nobody else has read that change.
 
 The simulator's audit came to demand a letter for a run that is terminated between steps, and 23 of CI's seeds failed on that. In the four that were replayed (423, and the tight 36, 210 and 233),
-the run's last step had applied in another partition, and home seems still to have had it open. **That is a remainder of KO5, and is open.** It has no expected failure yet, and no fix was tried.
-The demand now leaves out every run whose last step is a commit, and should get those back with the fix. Nobody else has read that change either.
+the run's last step had applied in another partition, and home seems still to have had it open. That was [a remainder of KO5](../bugs/KO5-a-terminate-just-after-a-failure.md).
+For a while the demand left out every run whose last step is a commit. It has those back, with the fix.
 
 ### Leads that were not followed
 
 - A shipper that is stopped just as it begins a base leaves it unfinished, so a full store gets back only the room of marks and logs until that base is abandoned, which itself needs room.
 - A Python call could outlast the 20 s that a refund waits: 6.4 s of old word, 10 s of unanswered questions, and a frozen node's 8.5 s. One that catches its cancel and returns a fallback has that recorded.
 - Hand-backs for a dead partition each hold 32 KiB of a node's memory, which could keep out claims.
-- A client whose clock is 1 to 10 s ahead may have the runs of its keyed signals paused for ten minutes after a release.
 - The guard of `consume --exec` took 1.4 s to scan 4,000 processes before its first signal, so two members could overlap for that long. A daemon that rewrites its environment escapes it.
 - No command lists the revoked operators, and a node that is over its bound on replicas does not say so.
 - After a store has been given back, `backup verify` picks the other cluster's backup.

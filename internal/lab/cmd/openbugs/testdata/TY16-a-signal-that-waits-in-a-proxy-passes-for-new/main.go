@@ -1,13 +1,15 @@
 // "worker" runs bookings, each of which charges once. The gateway's file has a line with the input and the key of each charge.
-// "send" connects, waits for a line, and sends a keyed signal with a start.
+// "proxy" passes HTTP requests from one address to another.
 package main
 
 import (
 	"context"
 	"fmt"
 	"log"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
-	"time"
 
 	"keelson.dev/keelson"
 )
@@ -31,14 +33,8 @@ func main() {
 			})
 		})
 		log.Fatal(worker.Run(ctx))
-	case "send":
-		must(c.CountRuns(ctx))
-		fmt.Println("connected")
-		fmt.Scanln()
-		fmt.Println("sending at", time.Now().Format(time.StampMilli))
-		options := keelson.SignalOptions{Key: "checkout", Start: booking.NewRun("100-euros")}
-		accepted := must(keelson.NewSignal[string]("placed").Send(ctx, c, "cart-7", "", options))
-		fmt.Println("accepted:", accepted, "at", time.Now().Format(time.StampMilli))
+	case "proxy":
+		log.Fatal(http.ListenAndServe(os.Args[2], httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: os.Args[3]})))
 	}
 }
 
