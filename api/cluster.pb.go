@@ -397,7 +397,9 @@ type Node struct {
 	// It has been silent, or its disk has failed, for Settings.replace_after_ms, and it has not recovered since.
 	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The last four values of NodeStatus.key that it has reported, oldest first.
-	Keys          []string `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []string `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	// It showed no key at a restore, so keys are those that the backup had for its address.
+	KeysPresumed  bool `protobuf:"varint,7,opt,name=keys_presumed,json=keysPresumed,proto3" json:"keys_presumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,13 @@ func (x *Node) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Node) GetKeysPresumed() bool {
+	if x != nil {
+		return x.KeysPresumed
+	}
+	return false
 }
 
 type Partition struct {
@@ -2988,14 +2997,15 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\rfolder_stores\x18\xab\x01 \x03(\x06R\ffolderStores\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb1\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12$\n" +
 	"\x04duty\x18\x04 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\tR\x04keys\"\xcd\x04\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\x12#\n" +
+	"\rkeys_presumed\x18\a \x01(\bR\fkeysPresumed\"\xcd\x04\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
