@@ -29,8 +29,9 @@ func TestARestoreWithoutTLSSparesTheKeysOfItsOwnAddresses(t *testing.T) {
 	empty := nodetest.Start(t, nodetest.Options{Empty: true})
 	old.Nodes = []*api.Node{{Id: 1, Addr: "gone:1", Keys: []string{"gone"}}, {Id: 2, Addr: empty.Addrs[0], Keys: []string{"own"}}}
 	wish := &api.Restore{Manifest: &api.Manifest{Backup: 1, Layout: old}, OperatorTimeMs: nowMs()}
-	if keys := sure(apiconnect.NewBackupsClient(empty.Client.At(empty.Addrs[0])).Restore(t.Context(), wish)).Layout.RevokedKeys; !slices.Equal(keys, []string{"gone"}) {
-		t.Errorf("the revoked keys are %v", keys)
+	layout := sure(apiconnect.NewBackupsClient(empty.Client.At(empty.Addrs[0])).Restore(t.Context(), wish)).Layout
+	if !slices.Equal(layout.RevokedKeys, []string{"gone"}) || !layout.Nodes[0].KeysPresumed {
+		t.Errorf("the revoked keys are %v, and the nodes %v", layout.RevokedKeys, layout.Nodes)
 	}
 }
 

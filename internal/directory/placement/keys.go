@@ -21,6 +21,24 @@ func (r *round) noteKeys() {
 			r.change("node %d uses the key %s", n.Id, key)
 		}
 	}
+	r.settlePresumedKeys()
+}
+
+// settlePresumedKeys revokes those that no node turns out to use. It waits for all that are not lost, since machines may have swapped addresses.
+func (r *round) settlePresumedKeys() {
+	shown := func(n *api.Node) string { return r.nodes[n.Id].status.GetKey() }
+	if slices.ContainsFunc(r.layout.Nodes, func(n *api.Node) bool { return n.KeysPresumed && !n.Lost && shown(n) == "" }) {
+		return
+	}
+	var presumed []string
+	for _, n := range r.layout.Nodes {
+		if n.KeysPresumed && shown(n) != "" {
+			presumed = append(presumed, n.Keys...)
+			n.Keys, n.KeysPresumed = []string{shown(n)}, false
+			r.change("node %d has shown its key since the restore", n.Id)
+		}
+	}
+	r.revoke(presumed)
 }
 
 func (r *round) revoke(keys []string) {

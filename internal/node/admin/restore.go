@@ -166,7 +166,7 @@ func lastLeapMs(old *api.Layout) int64 {
 }
 
 // settleKeys revokes the keys of the backup's nodes that no new one uses, since those may have been removed or lost afterwards.
-// A node without TLS shows no key, and may get its certificate back. So it keeps the keys that the backup has for its address.
+// A node without TLS shows no key, and may get its certificate back. So it keeps the keys that the backup has for its address, until it shows one.
 // It refuses a node whose key the backup has revoked. The others would cease to call it once they had been founded.
 func (n *Node) settleKeys(ctx context.Context, plan, old *api.Layout) error {
 	var oldKeys []string
@@ -192,7 +192,7 @@ func (n *Node) settleKeys(ctx context.Context, plan, old *api.Layout) error {
 		if status.Key != "" {
 			plan.Nodes[i].Keys = []string{status.Key}
 		} else if j := slices.IndexFunc(old.Nodes, func(was *api.Node) bool { return was.Addr == plan.Nodes[i].Addr }); j >= 0 {
-			plan.Nodes[i].Keys = old.Nodes[j].Keys
+			plan.Nodes[i].Keys, plan.Nodes[i].KeysPresumed = old.Nodes[j].Keys, true
 		}
 	}
 	placement.RevokeKeys(plan, oldKeys)
