@@ -69,3 +69,10 @@ func (c *cluster) fillTape(h *held) {
 		}
 	}
 }
+
+// A worker that yields with a call open leaves what a lost one does.
+func TestATimeOutStrikesWithoutRoomBesideACallThatWasLeftOpen(t *testing.T) {
+	c, parent, kid := timedOutBeside(t, opening("report"))
+	parent.step("0.1/1", win())
+	c.wantFate(kid, "cancel")
+}
