@@ -17,4 +17,4 @@ Abandoning the overdue call would undo KN9's fix. To replay only the arm would r
 **Left.** One branch still waits for the call, while the others go on, if it cannot go on under its hold. That is so if Keelson has held up an
 attempt that may have checkpointed, if its node has no memory for its arms, and in Python with an SDK or a cluster of format 13.
 
-**Test.** `TestBranchesGoOnBesideAHungCallAfterCodeWasAbandoned`.
+**Test.** `TestBranchesGoOnBesideAHungCallAfterCodeWasAbandoned`. `TestAHeldUpAttemptThatMayHaveCheckpointedIsRepeatedBesideAHungCall` is expected to fail.

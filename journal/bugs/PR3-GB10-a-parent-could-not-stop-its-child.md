@@ -24,7 +24,7 @@ its sleep looks the same, so this lasts for five seconds of a hold. `TestATimeOu
 
 [Timers have since ceased to need room](TY17-TY18-time-outs-without-room-were-lost.md), and the five seconds count from each piece of news.
 
-**Left.** A worker that takes longer than that between two branches' steps. And a run is not claimed without room while a lost worker's call may be open.
+**Left.** A worker that takes longer than that between two branches' steps. And a run is not claimed without room while a lost worker's call may be open, for which `TestATimeOutStrikesWithoutRoomBesideACallThatWasLeftOpen` is expected to fail.
 
 [Its first form](WX1-WX2-WX5-WX6-regressions-of-limits-crashes-and-jobs.md) allowed too much.
 
