@@ -9,4 +9,7 @@ Found by an independent test of the mended rule for writing back. A 0 got a fall
 That went too far in Go: a plain struct under `omitzero` that held an empty list was stored as `{}`, which its own type then refused to write back. So was a blank text that is trimmed under
 `omitempty`. A first put leaves out those two again, and still no zero, `false`, empty text or unknown member (`TestATypeCanWriteBackWhatItHasStored`).
 
+TL5 came back by chance with TP7's fix, which tidied only if two readings agreed: a TypeScript schema that trims and stamps had 2 of 10 repeats refused, whenever a millisecond passed
+between those. Items are now tidied by their true pairing, so that check is gone. Go keeps it only where it fills in a text.
+
 **Test.** `TestAFirstWriteIsOnlyTidied` and `converted.test.ts`.

@@ -6,7 +6,7 @@
 
 **Cause.** Tidying paired items by position, though the comparison had paired them in sorted order. The guard for days went by path, which a list's items share.
 
-**Fix.** The tidied form is stored only if it reads as the same value. Under a path that has whole times too, a day is written back no more often than it is stored.
+**Fix.** Tidying uses the comparison's pairing. At first it was only checked to read as the same value, which [brought TL5 back](TL4-TL5-a-first-put-filled-in.md). Under a path that has whole times too, a day is written back no more often than it is stored.
 Code that takes the day from one item and gives it to another still passes, since that cannot be told from a move. In a list that has only days, a new item at a stored day's midnight is a day too.
 
 We first tidied by path and value. An independent test (TSX4) showed that this refused a list in which only one of two equal strings is tidied, and it was taken back.

@@ -39,6 +39,9 @@ func TestATypeThatSortsAListDoesNotReorderIt(t *testing.T) {
 		if lost := lostBy[both](t, []byte(`{"Set":[2,1,3],"List":[2,1]}`)); lost != "value.List" {
 			t.Fatalf("beside a set it loses %q", lost)
 		}
+		if got := Settled[both]([]byte(`{"Set":[2,1,3],"List":[2,1]}`)); string(got) != `{"Set":[2,1,3],"List":[1,2]}` {
+			t.Fatalf("beside a set a first write stores %s", got)
+		}
 	}
 	if _, loss := WrittenOver[sorted]([]byte(`[2,1]`), nil, FieldSet{}); !strings.Contains(loss.String(), "stored as [2,1] and the type reorders as [1,2]") {
 		t.Errorf("the refusal is %v", loss)

@@ -95,8 +95,10 @@ func Settled[T any](written []byte) []byte {
 	if len(r.losses) == 0 || r.tree == nil || slices.ContainsFunc(r.losses, func(l Loss) bool { return !l.isTidying() }) {
 		return written
 	}
-	if _, again, _ := readAndWrite[T](written); !bytes.Equal(again, r.tree.raw) { // A repeat must have the same bytes.
-		return written
+	if slices.ContainsFunc(r.losses, func(l Loss) bool { return string(l.part.raw) == `""` }) { // A repeat must fill in the same.
+		if _, again, _ := readAndWrite[T](written); !bytes.Equal(again, r.tree.raw) {
+			return written
+		}
 	}
 	for _, l := range r.losses {
 		switch l.how {

@@ -51,7 +51,7 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping?: rea
 
 /**
  * @internal Encodes a value that may be written back. The strings and arrays that the codec only tidies or sorts get that form, so
- * that it can write back what it has stored. Nothing changes unless it reads that as the same value, and could write it back.
+ * that it can write back what it has stored. Nothing changes unless it could write that back.
  */
 export function encodeSettled<T>(codec: Codec<T>, value: T): Uint8Array {
   const written = encode(codec, value);
@@ -60,8 +60,7 @@ export function encodeSettled<T>(codec: Codec<T>, value: T): Uint8Array {
   const isOnlyTidied = found.losses.every((loss) => "places" in loss || isTidying(loss.part, loss.again));
   if (found.losses.length === 0 || again === undefined || !isOnlyTidied) return written;
   const settled = Buffer.from(jsonOf(tidied(before, again, new Map(found.reorders.map(({ part, places }) => [part, places])))));
-  const check = reread(codec, settled);
-  if (check.found.losses.length > 0 || jsonOf(check.again ?? treeOf(settled)!) !== jsonOf(again)) return written;
+  if (reread(codec, settled).found.losses.length > 0) return written;
   untidy.set(settled, written);
   return settled;
 }
