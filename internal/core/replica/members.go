@@ -156,6 +156,11 @@ func (r *Replica) dropVoidTable() {
 	}
 }
 
+// hasSuccessor is true of a member whose node has joined anew.
+func (r *Replica) hasSuccessor(p *peer) bool {
+	return slices.ContainsFunc(r.members.List, func(m *replicapb.Member) bool { return nodeOf(m.Id) == nodeOf(p.id) && m.Id > p.id })
+}
+
 // isRemoved tells a member that has gone for good from one that this replica has yet to hear of.
 func (r *Replica) isRemoved(member uint64) bool {
 	return addedBy(member) <= r.newestTable.GetVersion() && findMember(r.newestTable, member) == nil

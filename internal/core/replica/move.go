@@ -32,7 +32,7 @@ func (r *Replica) Place(p *Placement) {
 
 // admit answers a node's wish to join. The newcomer becomes a learner, in place of any earlier learner there.
 func (r *Replica) admit(node NodeID, ticket uint64, knows uint32) {
-	r.ties.note(node, finding{emptied, r.applied})
+	r.ties.note(node, finding{emptied, r.ties.findings[node].at})
 	earlier := func(m *replicapb.Member) bool { return m.Learner && nodeOf(m.Id) == node }
 	if i := slices.IndexFunc(r.members.List, earlier); i >= 0 && r.members.List[i].Ticket == ticket {
 		p := r.peer(r.members.List[i].Id)
@@ -79,7 +79,7 @@ func (r *Replica) tendMembers(progress []progress) {
 	l.level, l.keepingUp = l.level[:0], append(l.keepingUp[:0], r.home.member)
 	for _, p := range progress {
 		p.pursuit.follow(p.match, r.applied.index, r.ticks)
-		heard, level := r.ticks-p.heardAt < electionTicks, p.match >= l.caughtUp
+		heard, level := r.ticks-p.heardAt < electionTicks && !r.hasSuccessor(p.peer), p.match >= l.caughtUp
 		if heard && level {
 			l.level = append(l.level, p.id)
 		}

@@ -35,8 +35,7 @@ func (r *Replica) Recapping() bool { return r.giver.noting }
 
 // isPresent is false of a member that its node is replacing, however lately it was heard. Rows for it would reach its successor.
 func (r *Replica) isPresent(p *peer) bool {
-	replaces := func(m *replicapb.Member) bool { return nodeOf(m.Id) == nodeOf(p.id) && m.Id > p.id }
-	return r.ticks-p.heardAt <= rowsWaitTicks && !slices.ContainsFunc(r.members.List, replaces)
+	return r.ticks-p.heardAt <= rowsWaitTicks && !r.hasSuccessor(p)
 }
 
 // wouldGive leaves the checker out of account.

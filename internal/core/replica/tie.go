@@ -143,6 +143,13 @@ func (r *Replica) hasCompared() bool {
 	return false
 }
 
+// resumeMove takes the step that an inquiry has held up, so that a sound group loses a round trip to it, and not a tick.
+func (r *Replica) resumeMove() {
+	if q := r.leader.inquiry; r.err == nil && r.leader.leading && !r.muted() && q.at.term == r.term && q.table == r.members.Version {
+		r.changeVoters()
+	}
+}
+
 func (r *Replica) hasAnswered(node NodeID) bool {
 	return node == r.cfg.Node || !r.ties.findings[node].at.before(r.leader.inquiry.at)
 }

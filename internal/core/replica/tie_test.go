@@ -9,6 +9,7 @@ import (
 
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 // tiedGroup has a wrong leader, one right follower, and copies of the leader. No digest gets through until Net.Drop is cleared.
@@ -225,14 +226,13 @@ func TestAnOutvotedReplicaLeavesNoTie(t *testing.T) {
 
 // The wrong one leads or follows, and stays or leaves.
 func TestAMoveThatMeetsOneWrongReplicaEndsWithoutItsState(t *testing.T) {
-	for wrong := uint32(1); wrong <= 3; wrong++ {
-		for _, goal := range [][]uint32{{1, 2, 4}, {2, 3, 4}, {1}, {2}} {
-			t.Run(fmt.Sprint(wrong, goal), func(t *testing.T) {
-				g := newGroup(t, 1, 3)
-				g.writeWrongly(wrong)
-				g.place(goal...)
-				g.requireAgreement(false)
-			})
-		}
+	for seed := uint64(60); seed < 84; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := newGroup(t, seed+1, 3)
+			g.writeWrongly(uint32(seed%3) + 1)
+			g.Run(g.Draw(virtual.Span{Max: time.Second}))
+			g.place([][]uint32{{1, 2, 4}, {2, 3, 4}, {1}, {2}}[seed/3%4]...)
+			g.requireAgreement(false)
+		})
 	}
 }

@@ -131,9 +131,9 @@ func (s *survey) findAiling(handed recentHandOvers) {
 }
 
 // countMove adds g's move to those under way, or takes it away again. One that has no leader or
-// waits for a silent node or a failed disk costs nothing, and must not hold up the others.
+// waits for a silent node, a failed disk or the end of a tie costs nothing, and must not hold up the others.
 func (s *survey) countMove(g *group, n int) {
-	if !g.moving() || g.leader == nil || slices.ContainsFunc(g.Arriving, func(id uint32) bool { return !s.nodes[id].works() }) {
+	if !g.moving() || g.leader == nil || g.report.Disagrees || slices.ContainsFunc(g.Arriving, func(id uint32) bool { return !s.nodes[id].works() }) {
 		return
 	}
 	s.moves += n

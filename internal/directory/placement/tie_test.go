@@ -25,3 +25,17 @@ func TestADrainGivesUpNoReplicaWhileTheyDisagree(t *testing.T) {
 	w.settle(patient)
 	w.requireDone()
 }
+
+func TestMovesThatWaitForTiesHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	const partitions = 32
+	w := newWorld(t, partitions, 3, "a", "a", "a")
+	w.tied, w.down[3] = map[uint32]bool{}, true
+	for id := uint32(1); id < partitions; id++ {
+		w.tied[id] = true
+	}
+	w.join("a")
+	if w.settle(patient); slices.Contains(w.layout.Partition(partitions).Hosts(), 3) {
+		t.Fatalf("a sound partition keeps its lost replica: %q", w.notes)
+	}
+}

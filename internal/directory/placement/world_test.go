@@ -37,7 +37,7 @@ type world struct {
 	full map[uint32]bool
 	// asked has the replicas that the planner has called unread. Each passes its scrub after a while, unless it is rotten.
 	asked, rotten map[placement.Replica]bool
-	// tied partitions have voters that disagree on their state.
+	// tied partitions have voters that disagree on their state, and so end no move.
 	tied map[uint32]bool
 	// spare is the room that some nodes have with no replica.
 	spare map[uint32]int64
@@ -241,7 +241,7 @@ func (w *world) advance(p *api.Partition) {
 	case g.slotEnd != p.SlotEnd:
 		w.groups[p.OtherHalf] = &group{voters: slices.Clone(g.voters), placed: g.placed, slot: p.SlotEnd, slotEnd: g.slotEnd}
 		g.slotEnd = p.SlotEnd
-	case g.placed != p.Placed && !slices.ContainsFunc(p.Nodes, func(id uint32) bool { return (w.down[id] || w.full[id]) && !slices.Contains(g.voters, id) }):
+	case g.placed != p.Placed && !w.tied[p.Id] && !slices.ContainsFunc(p.Nodes, func(id uint32) bool { return (w.down[id] || w.full[id]) && !slices.Contains(g.voters, id) }):
 		if g.voters, g.placed = slices.Clone(p.Nodes), p.Placed; !slices.Contains(g.voters, g.leader) {
 			g.leader = 0
 		}
