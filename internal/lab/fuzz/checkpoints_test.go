@@ -97,7 +97,7 @@ func TestCheckpoints(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
 	sum := map[string]int{}
-	for seed := *first; seed < *first+*seeds/3; seed++ {
+	for seed := *first; seed < *first+*seeds*2/3; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := checkpointingTrial(seed, false)
