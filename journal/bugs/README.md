@@ -944,5 +944,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TMM7](TMM7-the-directory-was-left-unrepaired.md) | The directory was left unrepaired. |
 | [TNN2](TNN2-watches-fell-behind-after-a-break.md) | Watches that resumed after a break fell ever further behind. |
 | [TZ2 to TZ4](TZ2-TZ4-holes-in-the-repairs-of-clients.md) | Holes in the repairs of clients. |
-| [TLL1 to TLL3](TLL1-TLL3-open-finds-in-repairs.md) | Open finds in the repairs of drains and revocations. |
+| [TLL1 and TLL2](TLL1-TLL2-a-tie-was-forgotten.md) | A tie was forgotten, and an outvoting was taken for one. |
+| [TLL3](TLL3-a-reused-name-hid-an-heir.md) | A long lineage and a reused name hid an heir. |
+| [TO4](TO4-a-restore-spared-a-removed-key.md) | A restore without TLS spared a removed node's key for good. |
 | [a-branch-did-not-stay-beside-its-code](a-branch-did-not-stay-beside-its-code.md) | A branch no longer stayed beside its abandoned code. |

@@ -15,4 +15,4 @@ An independent test then had a wrong replica taken back, lead and answer (TN5), 
 
 **What was kept of it.** A replica's status now says that it disagrees and has not been outvoted. Such a replica is not broken, so its drain waits for the tie as every other move does (`TestADrainGivesUpNoReplicaWhileTheyDisagree`).
 At first only its own word counted, so a restart or a pause ended the wait, as an independent test showed (TNN1). Any member's word counts now.
-A move under way goes on, and a lost node is replaced, so the three finds above stay mended. `TestAMoveThatMeetsATieKeepsItsVoters` is expected to fail.
+That left a move under way and a lost node, for which [the group itself now has a rule](../design/ties.md).

@@ -5,6 +5,5 @@ TO1 to TO3 [are fixed](TO1-TO3-one-kind-of-work-kept-out-another.md), and [so is
 
 | id | how it shows | cause |
 |---|---|---|
-| TO4 | A restore without TLS makes a removed node's key good, if another machine has its address. | `settleKeys` gives a new node the old keys of its address, for good. |
 | TP5 | A keyed Python swap that is refused for its spelling uses up its key. | The SDK sends a swap that must fail, to learn whether it is a repeat. |
 | TP6 | A Go start whose type fills an empty text with the time is no repeat of itself. | `Settled` stores any filling on which two readings agree. |

@@ -15,10 +15,9 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TE3\*, TN2, TJ6 and SD17 are in the known issues. So is TW5: Python runs that wait for their worker's narrow link are blocked as if they hung
 - TMM6: [Large gets from many partitions](TMM6-large-gets-pass-the-memory.md) pass a node's memory
 - TOO3: [A copied archive shares its hold](TOO3-a-copied-archive-shares-its-hold.md) with the original
-- TLL1 to TLL3: [remainders of ties and of revocations](TLL1-TLL3-open-finds-in-repairs.md). TLL1 can lose data after damage to memory
 - TY16 [answers wrongly after a loss](TY16-a-repeat-over-http-passes-for-new.md), behind a proxy
 - TY19: Among a hundred workers that panic, [a mended one takes minutes](KO27-a-mended-worker-was-turned-away.md) to free the blocked runs
-- TO4 and TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md)
+- TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
 
 ## With a test that is expected to fail

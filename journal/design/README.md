@@ -243,3 +243,4 @@ In about the order of the work.
 | [giving-room-back](giving-room-back.md) | Giving room back. |
 | [watches-share-their-reading](watches-share-their-reading.md) | Watches share their reading. |
 | [memory-of-replicas](memory-of-replicas.md) | The memory of many replicas. |
+| [ties](ties.md) | No side of a tie of digests is given up. |
