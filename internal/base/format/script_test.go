@@ -126,7 +126,7 @@ type held struct {
 
 func (s *script) claim() *held {
 	s.Helper()
-	reply := s.send(`wait_ms: 20000 effects {claim {lease: %d opens_calls: true sources {workflow: "flow" queue: "orders"}}}`, s.lease)
+	reply := s.send(`wait_ms: 20000 effects {claim {lease: %d opens_calls: true warmth: 10 appetite: 100 sources {workflow: "flow" queue: "orders"}}}`, s.lease)
 	return &held{script: s, hold: reply.Results[0].GetClaim().Runs[0].Hold}
 }
 
@@ -172,7 +172,7 @@ func (s *script) workflows() {
 	s.claim()
 
 	s.do(`start {run_id: "{here}/ended" workflow: "flow"}`)
-	s.do(`finish {hold {%v} continue_as_new: "again"}`, s.claim().hold)
+	s.do(`finish {hold {%v} continue_as_new: "again" given_names: "\0\0\0\0"}`, s.claim().hold)
 	h = s.claim()
 	// A swap that loses at its site stays open there, for its worker to try again.
 	swap := `conditions {key {key: "{there}/sum" at_least: %d}} effects {add {key: "{there}/sum" delta: 1}}`
@@ -204,6 +204,8 @@ func (s *script) workflows() {
 	h.step(`kind: STEP_KIND_COMMIT sent {answer_update {name: "accept" update_id: "u" result: "won"}}
 		sent {answer_update {name: "accept" update_id: "v" failure {message: "lost"}}}`, "")
 	h.stepAt(`branch: "2.0/"`, `kind: STEP_KIND_WIN`, "")
+	h.step(`kind: STEP_KIND_JOIN undo_error: "the loser's refund has failed"`, "")
+	s.debts()
 	s.do(`start {run_id: "{there}/later" workflow: "other" delay_ms: 3600000 tags {name: "shipper" value: "acme"}}`)
 	s.do(`bulk {id: "news" filter {tags {name: "shipper" value: "acme"}} action: ACTION_SIGNAL signal: "news" payload: "all" rate: 10}`)
 	s.do(`bulk {id: "stopped" filter {id_prefix: "none"} action: ACTION_CANCEL reason: "why"}`)
@@ -211,6 +213,15 @@ func (s *script) workflows() {
 	s.do(`schedule {name: "yearly" cron: "0 0 1 1 *" workflow: "other"}`)
 	s.do(`schedule {name: "zoned" cron: "30 2 25 3 *" workflow: "other" zone: "Europe/Berlin" only_latest: true}`)
 	s.do(`bulk {id: "deleted" filter {id_prefix: "{here}/fork"} action: ACTION_DELETE}`)
+}
+
+// debts leaves a run that has reported a failed compensation, and one that is terminated between two steps.
+func (s *script) debts() {
+	s.do(`start {run_id: "{here}/reported" workflow: "flow"}`)
+	s.do(`finish {hold {%v} failure {message: "no room"} undo_error: "the refund has failed"}`, s.claim().hold)
+	s.do(`start {run_id: "{here}/owing" workflow: "flow"}`)
+	s.claim().step(`kind: STEP_KIND_COMMIT`, `effects {put {key: "{there}/charged"}}`)
+	s.do(`control {run_id: "{here}/owing" action: ACTION_TERMINATE}`)
 }
 
 // facts are what a cluster with the script's data must say, however much time has passed.
