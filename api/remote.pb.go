@@ -410,7 +410,9 @@ type RemotePing struct {
 	// For how long the thread that runs the workflows' code has been blocked.
 	BlockedMs uint32 `protobuf:"varint,2,opt,name=blocked_ms,json=blockedMs,proto3" json:"blocked_ms,omitempty"`
 	// The main line of the run whose code blocks it, or 0.
-	BlockedBy     uint64 `protobuf:"varint,3,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
+	BlockedBy uint64 `protobuf:"varint,3,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
+	// The last ToWorker.heard_us that the worker has read, or 0. It shows the node how long its frames wait on the link.
+	HeardUs       int64 `protobuf:"varint,4,opt,name=heard_us,json=heardUs,proto3" json:"heard_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +464,13 @@ func (x *RemotePing) GetBlockedMs() uint32 {
 func (x *RemotePing) GetBlockedBy() uint64 {
 	if x != nil {
 		return x.BlockedBy
+	}
+	return 0
+}
+
+func (x *RemotePing) GetHeardUs() int64 {
+	if x != nil {
+		return x.HeardUs
 	}
 	return 0
 }
@@ -1496,14 +1505,15 @@ const file_api_remote_proto_rawDesc = "" +
 	"\bmax_runs\x18\x03 \x01(\rR\amaxRuns\x12\x1b\n" +
 	"\tmax_calls\x18\x04 \x01(\rR\bmaxCalls\x12&\n" +
 	"\x0fstop_timeout_ms\x18\x05 \x01(\x03R\rstopTimeoutMs\x12\x18\n" +
-	"\aobserve\x18\x06 \x01(\bR\aobserve\"e\n" +
+	"\aobserve\x18\x06 \x01(\bR\aobserve\"\x80\x01\n" +
 	"\n" +
 	"RemotePing\x12\x19\n" +
 	"\bclock_us\x18\x01 \x01(\x03R\aclockUs\x12\x1d\n" +
 	"\n" +
 	"blocked_ms\x18\x02 \x01(\rR\tblockedMs\x12\x1d\n" +
 	"\n" +
-	"blocked_by\x18\x03 \x01(\x04R\tblockedBy\"\"\n" +
+	"blocked_by\x18\x03 \x01(\x04R\tblockedBy\x12\x19\n" +
+	"\bheard_us\x18\x04 \x01(\x03R\aheardUs\"\"\n" +
 	"\n" +
 	"RemoteStop\x12\x14\n" +
 	"\x05hurry\x18\x01 \x01(\bR\x05hurry\"\xdd\x03\n" +

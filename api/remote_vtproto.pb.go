@@ -381,6 +381,11 @@ func (m *RemotePing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeardUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardUs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.BlockedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockedBy))
 		i--
@@ -1517,6 +1522,9 @@ func (m *RemotePing) SizeVT() (n int) {
 	}
 	if m.BlockedBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockedBy))
+	}
+	if m.HeardUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2696,6 +2704,25 @@ func (m *RemotePing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BlockedBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardUs", wireType)
+			}
+			m.HeardUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5658,6 +5685,25 @@ func (m *RemotePing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BlockedBy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardUs", wireType)
+			}
+			m.HeardUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,8 +7,6 @@ An independent test gave a worker on a narrow link 40 MB of runs. The abort of a
 **Fix.** The node echoes a ping each second, in the same line as its aborts. While the last echo is 8 s old, the worker stops its calls and keeps its link.
 A failure after that is reported as late, and costs no attempt. A lane for aborts would not have passed what is in the socket already.
 
-**Left.** The node goes on claiming for such a link, and blocks the runs that have waited 30 s for it as if their code hung.
-
 **Tests.** `test_a_call_is_stopped_while_its_news_is_old_and_that_costs_no_attempt` and `TestTheNodeEchoesItsLatestPing`.
 
 ## A call that is cut off goes on for 8 s

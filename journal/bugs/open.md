@@ -12,7 +12,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - KN32: A node of 512 MiB with 256 partitions [once took 578](KN32-many-partitions.md) under long, heavy writes
-- TE3\*, TN2, TJ6 and SD17 are in the known issues. So is TW5: Python runs that wait for their worker's narrow link are blocked as if they hung
+- TE3\*, TN2, TJ6 and SD17 are in the known issues.
 - TMM6: [Large gets from many partitions](TMM6-large-gets-pass-the-memory.md) pass a node's memory
 - TOO3: [A copied archive shares its hold](TOO3-a-copied-archive-shares-its-hold.md) with the original
 - TY16 [answers wrongly after a loss](TY16-a-repeat-over-http-passes-for-new.md), behind a proxy

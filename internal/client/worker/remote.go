@@ -142,7 +142,7 @@ func (b *Branch) RemoteBug(message string) {
 	b.run.leave(b.run.blocked(api.Failure_KIND_PANIC, message))
 }
 
-// KeptWaiting says that the code between the branch's steps waits for a thread which other code blocks, and so does not hang.
+// KeptWaiting says that the code between the branch's steps waits for its link, or for a thread which other code blocks, and so does not hang.
 func (b *Branch) KeptWaiting() {
 	b.busyMu.Lock()
 	defer b.busyMu.Unlock()

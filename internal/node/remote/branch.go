@@ -70,7 +70,7 @@ func (b *branch) awaitCode() Frame {
 			}
 			return frame
 		case <-*w.jam.Load():
-			if b.waitsForThread() {
+			if b.isKeptWaiting() {
 				b.KeptWaiting()
 			}
 			if w.jammedFor(b.main) < jamTime || !b.BeginStandingDown() {

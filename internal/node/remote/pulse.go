@@ -22,6 +22,8 @@ const (
 	// A process whose thread is blocked gets no more runs after busyTime, and after jamTime loses those that wait for the thread.
 	busyTime = time.Second
 	jamTime  = 5 * time.Second
+	// A process whose last echo is older than backlogTime has frames waiting on its link. It gets no more runs, and its code is not timed.
+	backlogTime = 3 * quietTime
 	// A ping that takes leastLag longer than the one before tells of a stall, of the network or of this node.
 	leastLag = 200 * time.Millisecond
 	// lookEvery is how often a request that is held back looks again.
@@ -33,8 +35,10 @@ const (
 // pulse is what is known of the process.
 type pulse struct {
 	last atomic.Pointer[ping]
-	// jam is closed and replaced at each ping that tells of a blocked thread, and at the first after that.
+	// jam is closed and replaced at each ping that tells of a blocked thread or a backlog, and at the first after a blocked thread.
 	jam atomic.Pointer[chan struct{}]
+	// echoed is set once an echo is in the line for the socket. No run may get ahead of the first, or its wait would not show.
+	echoed atomic.Bool
 	// clearedAt is when code was last allowed to begin.
 	clearedAt atomic.Pointer[time.Time]
 	// clearedUntilUs is the latest time that has been given for that.
@@ -71,13 +75,18 @@ func (p *pulse) notePing(message *api.RemotePing) {
 			p.lagUs.Add(lag)
 		}
 	}
-	if message.BlockedMs > 0 || before != nil && before.BlockedMs > 0 {
+	if message.BlockedMs > 0 || p.hasBacklog() || before != nil && before.BlockedMs > 0 {
 		close(*p.jam.Swap(new(make(chan struct{}))))
 	}
 }
 
 func (p *pulse) blockedFor() time.Duration {
 	return time.Duration(p.last.Load().BlockedMs) * time.Millisecond
+}
+
+func (p *pulse) hasBacklog() bool {
+	last := p.last.Load()
+	return last.HeardUs != 0 && last.ClockUs-last.HeardUs > backlogTime.Microseconds()
 }
 
 // jammedFor is for how long other code than a run's own has kept that from its thread.
@@ -93,6 +102,9 @@ func (p *pulse) jammedFor(main uint64) time.Duration {
 func (b *branch) waitsForThread() bool {
 	return b.worker.last.Load().BlockedBy != b.tag && b.worker.jammedFor(b.main) > 0
 }
+
+// isKeptWaiting tells whether the code between the branch's steps may be silent through no fault of its own.
+func (b *branch) isKeptWaiting() bool { return b.waitsForThread() || b.worker.hasBacklog() }
 
 // waitOutJam keeps attempts from a jammed process. They could not begin, but would count as calls under way, and so keep their run
 // there. Beside a call that has begun, it waits for the next ping.
@@ -163,7 +175,7 @@ func (w *Worker) maySend(effect *api.Effect, waited time.Duration) bool {
 	case silence > quietTime: // Its pings may lie in the socket.
 		return effect.GetRenew().GetLease() != 0 && !effect.GetRenew().GetGiveUp() && w.link.Unread()
 	case effect.GetClaim() != nil:
-		return w.blockedFor() < busyTime && (w.hasRoomAgain() || waited > lackTime && w.hasRoomFor(branchBytes))
+		return w.echoed.Load() && !w.hasBacklog() && w.blockedFor() < busyTime && (w.hasRoomAgain() || waited > lackTime && w.hasRoomFor(branchBytes))
 	case effect.GetProbation().GetSurvived():
 		return silence < waited // The run may have killed the machine just now.
 	case effect.GetRenew().GetGiveUp(): // No code may begin after that.
@@ -195,6 +207,7 @@ func (w *Worker) echoPings(ctx context.Context) {
 	for pause := lookEvery; ; {
 		if last := w.last.Load(); last != nil {
 			w.link.Send(0, &api.ToWorker{Kind: &api.ToWorker_HeardUs{HeardUs: last.leastClockUs(time.Now())}})
+			w.echoed.Store(true)
 			pause = quietTime
 		}
 		select {

@@ -141,6 +141,14 @@ async def test_a_call_is_stopped_while_its_news_is_old_and_that_costs_no_attempt
     assert await execute(client, lambda run: run.call("charge", charge, max_attempts=1)) == "again"
 
 
+async def test_a_ping_gives_back_the_last_echo(client, pings):
+    async def call(_):
+        return block_for(pings, 2)
+
+    ping = await execute(client, lambda run: run.call("look", call))
+    assert 0 < ping["heard_us"] <= ping["clock_us"]
+
+
 async def test_a_worker_whose_ticks_are_late_leaves_a_silent_node_by_the_clock():
     worker, client = Link("a:1", 64), Link("a:1", 64)
     worker.bound_silence(6, 16)

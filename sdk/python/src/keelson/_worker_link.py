@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import random
 import threading
 from collections.abc import Callable
@@ -83,7 +82,7 @@ class WorkerLink:
         self._unbegun: set[int] = set()
         self._given_up: dict[int, int] = {}
         """Has the branches whose evictions or aborts wait for the loop, and for how many more pings each may keep that."""
-        self._heard_at = math.inf
+        self._heard_us = 0
         """The node sent its last echo no earlier than this. Nodes of format 13 send none."""
         link.to_worker = self._receive
         link.bound_silence(_LEAST_SILENCE_TICKS, _MOST_SILENCE_TICKS)
@@ -114,8 +113,8 @@ class WorkerLink:
         self._write(tag, result={"late": True, "used_token": used_token})
 
     def _write_ping(self) -> None:
-        blocked_ms = self._unanswered_pings * _PING_MS
-        self._write(ping={"clock_us": int(lease_clock() * 1e6), "blocked_ms": blocked_ms, "blocked_by": self._listener.running_now()})
+        blocked = {"blocked_ms": self._unanswered_pings * _PING_MS, "blocked_by": self._listener.running_now()}
+        self._write(ping={"clock_us": int(lease_clock() * 1e6), "heard_us": self._heard_us, **blocked})
 
     def _revoke(self, tag: int) -> None:
         if clearance := self._clearances.pop(tag, None):
@@ -143,7 +142,7 @@ class WorkerLink:
             if not clearance.holds() and clearance.take():
                 self._write_late(tag)
         self._write_ping()
-        if lease_clock() - self._heard_at > _OLDEST_NEWS_SECONDS:
+        if self._heard_us and lease_clock() - self._heard_us / 1e6 > _OLDEST_NEWS_SECONDS:
             self._cut_calls_short()
         if self._given_up and (pings := self._given_up.get(tag := self._listener.running_now())):
             self._given_up[tag] = pings - 1 or _OVERSTAY_PINGS["evict"]
@@ -156,7 +155,7 @@ class WorkerLink:
         if not (kind := message.WhichOneof("kind")):
             return
         if kind == "heard_us":
-            self._heard_at = message.heard_us / 1e6
+            self._heard_us = message.heard_us
             return
         content, clearance = getattr(message, kind), self._clearances.get(tag)
         if kind in _OVERSTAY_PINGS:
