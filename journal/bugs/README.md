@@ -948,3 +948,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TLL3](TLL3-a-reused-name-hid-an-heir.md) | A long lineage and a reused name hid an heir. |
 | [TO4](TO4-a-restore-spared-a-removed-key.md) | A restore without TLS spared a removed node's key for good. |
 | [a-branch-did-not-stay-beside-its-code](a-branch-did-not-stay-beside-its-code.md) | A branch no longer stayed beside its abandoned code. |
+| [TP5](TP5-the-advice-after-a-keyed-swap-failed.md) | The advice after a keyed swap's refusal failed. |
+| [TW5](TW5-a-busy-link-blocked-sound-python-runs.md) | A backlog on a thin link blocked sound Python runs. |
+| [a-type-that-sorts-reordered-a-list](a-type-that-sorts-reordered-a-list.md) | A type that sorts reordered a stored list, and TSX4. |
+| [three-values-that-look-alike](three-values-that-look-alike.md) | Three changes of values that no SDK can see. |
