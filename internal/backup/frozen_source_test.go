@@ -2,15 +2,14 @@ package backup_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"path"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -19,8 +18,10 @@ type muter struct {
 	next     http.RoundTripper
 	trickles bool
 
-	source                  atomic.Pointer[string]
-	questions, left, waited atomic.Int32
+	source    atomic.Pointer[string]
+	questions atomic.Int32
+	// left counts the chunks that were given up with their silent source, and otherEnds those that were for another reason.
+	left, otherEnds atomic.Int32
 }
 
 func (m *muter) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -50,10 +51,10 @@ func (m *muter) isOver() bool { return m.questions.Load() > 6 }
 
 func (m *muter) noteEnd(chunk *http.Request) error {
 	err := chunk.Context().Err()
-	if !errors.Is(context.Cause(chunk.Context()), backup.ErrSilent) {
+	if strings.Contains(context.Cause(chunk.Context()).Error(), "it has fallen silent") {
 		m.left.Add(1)
 	} else {
-		m.waited.Add(1)
+		m.otherEnds.Add(1)
 	}
 	return err
 }
@@ -88,14 +89,14 @@ func takeMuted(t *testing.T, trickles bool) *muter {
 
 func TestABackupLeavesANodeThatFreezesInATransfer(t *testing.T) {
 	t.Parallel()
-	if m := takeMuted(t, false); m.waited.Load() > 0 {
-		t.Error("the backup has waited out the time of a chunk")
+	if m := takeMuted(t, false); m.left.Load() == 0 || m.otherEnds.Load() > 0 {
+		t.Errorf("%d chunks were left with their node, and %d have waited for another end", m.left.Load(), m.otherEnds.Load())
 	}
 }
 
 func TestABackupStaysWithANodeWhoseAnswersWaitBehindChunks(t *testing.T) {
 	t.Parallel()
-	if m := takeMuted(t, true); m.left.Load() > 0 {
+	if m := takeMuted(t, true); m.left.Load()+m.otherEnds.Load() > 0 {
 		t.Error("the backup has left a node that was sending")
 	}
 }

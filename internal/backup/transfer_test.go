@@ -17,9 +17,6 @@ import (
 	"keelson.dev/keelson/internal/backup/marks"
 )
 
-// ErrSilent is for the tests outside the package.
-var ErrSilent = errSilent
-
 // thinLink takes a request and answers with the same bytes. Each read waits for less than chunkSilence, until its bytes are used up.
 type thinLink struct {
 	random *rand.Rand

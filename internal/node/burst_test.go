@@ -66,21 +66,30 @@ func TestABurstThatPassesThePoolKeepsItsConnection(t *testing.T) {
 			}})
 			keys := apiconnect.NewKeysClient(dialHTTP2(t, cluster.Addrs[0]), "http://"+cluster.Addrs[0], c.protocol)
 			value := make([]byte, api.MaxValueBytes)
-			var stored atomic.Int64
-			var callers sync.WaitGroup
-			for range c.puts {
-				callers.Go(func() {
-					if _, err := keys.Put(t.Context(), &api.Put{Key: "k", Value: value}); err == nil {
-						stored.Add(1)
-					} else if !strings.Contains(err.Error(), "(overloaded") { // Its code in gRPC depends on its outcome.
-						t.Error(err)
-					}
-				})
+			burst := func(puts int) int {
+				var stored atomic.Int64
+				var callers sync.WaitGroup
+				for range puts {
+					callers.Go(func() {
+						if _, err := keys.Put(t.Context(), &api.Put{Key: "k", Value: value}); err == nil {
+							stored.Add(1)
+						} else if !strings.Contains(err.Error(), "(overloaded") { // Its code in gRPC depends on its outcome.
+							t.Error(err)
+						}
+					})
+				}
+				callers.Wait()
+				return int(stored.Load())
 			}
 			// A starved machine may refuse those that have waited too long, but has then stored some.
-			if callers.Wait(); stored.Load() == 0 {
-				t.Errorf("none of %d was stored", c.puts)
+			left := c.puts - burst(c.puts)
+			if left == c.puts {
+				t.Fatalf("none of %d was stored", c.puts)
 			}
+			cluster.Await("the refused puts, which are sent again", func() bool {
+				left -= burst(left)
+				return left == 0
+			})
 		})
 	}
 }

@@ -225,6 +225,24 @@ func TestABulkActionWaitsForTheRoomThatItsTurnsNeed(t *testing.T) {
 	}
 }
 
+func TestABulkCancelOrTerminationKeepsToTheReservesPaceAndEnds(t *testing.T) {
+	const runs, pace, seconds = 500, 100_000, 4
+	for _, action := range []api.Bulk_Action{api.Bulk_ACTION_CANCEL, api.Bulk_ACTION_TERMINATE} {
+		for shortage, slowdown := range map[api.Shortage]int64{api.SevereShortage: 1, api.TotalShortage: 64} {
+			d, name := newDesk(t), fmt.Sprint(action, " in shortage ", shortage)
+			d.startMany(runs, &api.Start{Workflow: "w"})
+			d.p.LimitDisk(replica.DiskLimits{KeepLog: math.MaxInt64, Shortage: replica.Shortage(shortage), ReserveRate: pace * slowdown})
+			written := d.countWritten()
+			d.beginBulk(&api.Bulk{Id: "b", Action: action, Filter: &api.ListRuns{Workflow: "w"}, Reason: strings.Repeat("x", 4000), Rate: runs})
+			if d.pass(seconds * time.Second); *written > (seconds+2)*pace {
+				t.Errorf("%s has written %d bytes in %d s, at a pace of %d", name, *written, seconds, pace)
+			}
+			d.pass(time.Minute)
+			want(t, name+" has treated", d.treatedBy("b"), runs)
+		}
+	}
+}
+
 func TestABulkActionThatHasBegunReachesAPartitionThatHasOnlyItsReserve(t *testing.T) {
 	p := newTrip(t)
 	p.site.fillDisk(api.SevereShortage)

@@ -36,6 +36,7 @@ type fleet struct {
 	claimLimit uint32
 	// fewerClaims is how many of its parkedClaims it does not renew.
 	fewerClaims int
+	resultBytes int
 
 	lease  uint64
 	claims []uint64
@@ -110,6 +111,8 @@ func (f *fleet) sendIn(turns int, hold *api.Hold, number uint32) {
 		cmd.Step.Kind, cmd.Step.Retry = api.StepKind_STEP_KIND_CALL, &api.Retry{Postponed: true}
 	case number == f.stepsPerRun-1: // The run leaves its worker.
 		cmd.Step.Kind, cmd.Step.Wait, cmd.Step.Yield = api.StepKind_STEP_KIND_WAIT, &api.Wait{Signal: "s"}, true
+	case f.resultBytes > 0:
+		cmd.Step.Result = make([]byte, f.resultBytes)
 	}
 	f.steps = append(f.steps, fleetStep{tag: f.send(cmd), hold: hold, number: number})
 }
@@ -177,6 +180,16 @@ func TestASaturatedLeaderFinishesRunsBeforeItStartsOthers(t *testing.T) {
 	want(t, "runs claimed", f.runs, 300)
 	want(t, "entries are counted as holding claims back", d.p.Work().ClaimsHeld > 0, true)
 	want(t, "how long a claim has been held, with no work left", d.p.ClaimsHeldFor(), 0)
+}
+
+// Large steps fill an entry before they fill the window, so the rest wait in the queue.
+func TestStepsThatWaitInTheQueueTakeRoomInTheWindow(t *testing.T) {
+	d := newWindowDesk(t)
+	f := d.join(fleet{namespace: "test", workflow: "w", stepsPerRun: 4, resultBytes: 200_000}, 300)
+	d.saturate()
+	if most := d.slowRounds(20, f); most < underWay || most > underWay+runsPerClaim {
+		t.Errorf("%d steps were unanswered at once, with a window of %d", most, testWindow)
+	}
 }
 
 func TestALeaderThatKeepsUpHoldsNoClaimBack(t *testing.T) {

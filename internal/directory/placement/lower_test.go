@@ -102,4 +102,39 @@ func TestALoweringWithTooFewSoundReplicasMakesOneOnASpareNode(t *testing.T) {
 	if w.settle(patient); !slices.Contains(w.layout.Partition(1).Nodes, 6) {
 		t.Fatalf("it has the nodes %v: %q", w.layout.Partition(1).Nodes, w.notes)
 	}
+	for _, status := range w.statuses {
+		for _, r := range status.Replicas {
+			r.ScrubAgeMs = new(int64(0))
+		}
+	}
+	if may, successor := placement.MayRebuild(w.layout, w.statuses, 1, 1, 0); !may && successor == 0 {
+		t.Fatalf("the rotten replica can neither be rebuilt nor hand over its lead: %q", w.notes)
+	}
+	clear(w.rotten)
+	w.settle(patient)
+	w.requireDone()
+}
+
+func TestNeitherALoweringNorNewZonesTakeAReplicaWhileTheyDisagree(t *testing.T) {
+	t.Parallel()
+	for name, cause := range map[string]func(w *world, node uint32){
+		"a lowering":                    func(w *world, _ uint32) { w.must(placement.SetReplicas(w.layout, 1)) },
+		"a lowering beside a lost node": func(w *world, node uint32) { w.down[node] = true; w.must(placement.SetReplicas(w.layout, 1)) },
+		"new zones":                     func(w *world, _ uint32) { w.join("b", "c") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 3, "a", "a", "a", "a")
+			w.tied = map[uint32]bool{1: true}
+			had := slices.Clone(w.layout.Partition(1).Nodes)
+			cause(w, had[2])
+			if w.settle(patient); !slices.Equal(w.layout.Partition(1).Nodes, had) {
+				t.Fatalf("a replica has gone in a tie: %q", w.notes)
+			}
+			clear(w.tied)
+			w.settle(patient)
+			if w.requireDone(); slices.Equal(w.layout.Partition(1).Nodes, had) {
+				t.Fatal("it calls for no move")
+			}
+		})
+	}
 }

@@ -44,3 +44,15 @@ func TestOtherCachesGiveWayOnlyAfterTheGiver(t *testing.T) {
 		}
 	}
 }
+
+func TestEachCycleThatIsShortOfRoomIsOneShortage(t *testing.T) {
+	r, before := &room{wanted: leastRoom}, Shortages()
+	for i, c := range []struct {
+		left      int64
+		shortages uint64
+	}{{shortRoom, 0}, {shortRoom / 2, 1}, {shortRoom / 2, 2}, {shortRoom, 2}, {leastRoom, 2}, {shortRoom / 2, 3}} {
+		if r.ask(func(bytes int64) int64 { return min(bytes, askStep) }, c.left); Shortages()-before != c.shortages {
+			t.Errorf("after cycle %d there have been %d shortages, want %d", i, Shortages()-before, c.shortages)
+		}
+	}
+}

@@ -5,14 +5,17 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // dropLongerThan has the kernel drop a socket's incoming packets from some length on.
@@ -58,14 +61,31 @@ func TestAStarvedNodeSeesThatItsLinksAreLossy(t *testing.T) {
 			}
 		})
 	}
-	// On a crowded machine, a measurement may be over before its first ping has left.
-	for range 5 {
+	// On a crowded machine, a measurement may be over before its first ping has left. Any other must see the loss.
+	for {
 		if _, err := m.pingWith(ctx, client, 2, nil); err != nil {
 			t.Fatal(err)
 		}
-		if m.meanResend(ctx, client, 2, 0) >= resendTime {
+		watched, wasResent := watchResends(ctx)
+		if mean := m.meanResend(watched, client, 2, 0); mean >= resendTime {
 			return
+		} else if wasResent() {
+			t.Fatalf("a ping has waited for a lost packet, and the node has measured %v", mean)
 		}
 	}
-	t.Error("every ping has waited for a lost packet, and the node has measured no loss")
+}
+
+// watchResends tells whether the kernel has sent a packet of the context's first request again, before a measurement could be over.
+func watchResends(ctx context.Context) (watched context.Context, wasResent func() bool) {
+	var first sync.Once
+	var seen atomic.Bool
+	began := time.Now()
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		first.Do(func() {
+			before := transport.PathOf(got.Conn).Resent
+			time.AfterFunc(lossTime/2, func() {
+				seen.Store(transport.PathOf(got.Conn).Resent > before && time.Since(began) < lossTime)
+			})
+		})
+	}}), seen.Load
 }

@@ -255,7 +255,15 @@ func TestAProcessIsToldWhoMadeAnInputAndWhichFieldsWerePassedOn(t *testing.T) {
 
 func TestTheNodeEchoesItsLatestPing(t *testing.T) {
 	p := startProcess(t, 1<<30)
-	p.say(0, &api.FromWorker{Kind: &api.FromWorker_Ping{Ping: &api.RemotePing{ClockUs: 7}}})
-	var heard int64
-	p.serveUntil(func() bool { return heard >= 7 }, func(_ uint64, message *api.ToWorker) { heard = message.GetHeardUs() })
+	for _, clock := range []time.Duration{time.Hour, 2 * time.Hour} { // No echo of an earlier ping gets so far.
+		var heard time.Duration
+		sent := time.Now()
+		p.say(0, &api.FromWorker{Kind: &api.FromWorker_Ping{Ping: &api.RemotePing{ClockUs: clock.Microseconds()}}})
+		p.serveUntil(func() bool { return heard >= clock }, func(_ uint64, message *api.ToWorker) {
+			heard = max(heard, time.Duration(message.GetHeardUs())*time.Microsecond)
+		})
+		if now := clock + time.Since(sent); heard > now {
+			t.Errorf("the echo says %v, and the process's clock only %v", heard, now)
+		}
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +20,7 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 func must[T any](value T, err error) T {
@@ -142,5 +145,26 @@ func TestCloningLeavesTheDigestAlone(t *testing.T) {
 	must(clone(ctx, dir, s, p))
 	if after := digest(); after != before {
 		t.Errorf("the digest has changed from %x to %x", before, after)
+	}
+}
+
+func TestTwoClonesOfOneStateHaveTheSameRows(t *testing.T) {
+	t.Parallel()
+	const runs = 2000
+	ctx, s := t.Context(), schedule(`"sleeping": {"count": 1000, "cloned": true}, "ended": 1000`)
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	must(0, prepare(ctx, c, s))
+	p := c.Layout.DataPartitions()[0]
+	var sums [2]store.Sums
+	for i := range sums {
+		dir := t.TempDir()
+		must(0, os.CopyFS(dir, os.DirFS(must(stateIn(c.Nodes[0].Dir, p.Id)))))
+		must(clone(ctx, dir, s, p))
+		survey := must(openSurvey(dir))
+		sums[i] = must(survey.Sums(ctx))
+		must(0, survey.Close())
+	}
+	if !slices.Equal(sums[0], sums[1]) || !slices.ContainsFunc(sums[0], func(table store.TableSum) bool { return table.Rows >= runs }) {
+		t.Errorf("the clones of %d runs have the tables %v and %v", runs, sums[0], sums[1])
 	}
 }
