@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,16 +60,29 @@ func TestNodesThatWereGivenUpServeNobodyWhileTheyAskAround(t *testing.T) {
 	}
 }
 
+// startWithALoneDirectory gives the node that has nothing but the directory. Now and then a drain takes a partition there too, and
+// no further drain parts them. So such a cluster is left aside.
+func startWithALoneDirectory(t *testing.T) (c *nodetest.Cluster, holder uint32) {
+	for range 10 {
+		c = nodetest.Start(t, nodetest.Options{Nodes: 5, Partitions: 3, Replicas: 1, Secure: true})
+		_, err := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0])).SetDuty(t.Context(), &api.SetDuty{Node: 1, Duty: api.Duty_DUTY_DRAIN})
+		check(t, err)
+		c.Await("the drain", func() bool { return len(placement.Operations(c.Node(0).Layout(), nil)) == 0 })
+		layout := c.Node(0).Layout()
+		holder = layout.Partition(directory.ID).Nodes[0]
+		if !slices.ContainsFunc(layout.DataPartitions(), func(p *api.Partition) bool { return slices.Contains(p.Hosts(), holder) }) {
+			return c, holder
+		}
+		t.Logf("node %d has the directory and a partition", holder)
+	}
+	t.Fatal("no drain has parted the directory from the partitions")
+	return nil, 0
+}
+
 func TestADirectoryWhoseOnlyNodeIsGoneIsMadeAnewOnAnother(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Nodes: 5, Partitions: 3, Replicas: 1, Secure: true})
+	c, lost := startWithALoneDirectory(t)
 	admin := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0]))
-	// A drain parts the directory from the partitions.
-	if _, err := admin.SetDuty(t.Context(), &api.SetDuty{Node: 1, Duty: api.Duty_DUTY_DRAIN}); err != nil {
-		t.Fatal(err)
-	}
-	c.Await("the drain", func() bool { return len(placement.Operations(c.Node(0).Layout(), nil)) == 0 })
-	lost := c.Node(0).Layout().Partition(directory.ID).Nodes[0]
 	c.Stop(int(lost - 1))
 	if _, err := admin.Recover(t.Context(), &api.Recover{GiveUp: []uint32{lost}, Confirm: true, OperatorTimeMs: nowMs()}); err != nil {
 		t.Fatal(err)

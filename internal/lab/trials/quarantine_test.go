@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -19,11 +21,14 @@ import (
 )
 
 // plantedBug overflows the stack, which no recover survives, whenever a key whose name ends in "poison" is put.
+// For one that ends in "axe", the process gets SIGKILL, which it cannot tell from an operator's.
 var plantedBug = []overlay.Edit{
-	{File: "internal/core/view/commands.go", Old: "case *api.Effect_Put:", New: "case *api.Effect_Put: overflowOn(kind.Put.Key);"},
+	{File: "internal/core/view/commands.go", Old: "case *api.Effect_Put:", New: "case *api.Effect_Put: overflowOn(kind.Put.Key); killOn(kind.Put.Key);"},
+	{File: "internal/core/view/guard.go", Old: `"runtime/debug"`, New: `"runtime/debug"; "strings"; "syscall"`},
 	{File: "internal/core/view/guard.go", Old: "func recoverBug(", New: `
 		func init() { debug.SetMaxStack(32 << 20) }
 		func overflowOn(key string) { if len(key) > 6 && key[len(key)-6:] == "poison" { overflowOn(key); overflowOn(key) } }
+		func killOn(key string) { for strings.HasSuffix(key, "axe") { syscall.Kill(syscall.Getpid(), syscall.SIGKILL) } }
 		func recoverBug(`},
 }
 
@@ -180,4 +185,30 @@ func TestAnEntryThatAReplicaHasAppliedCannotBeRefused(tt *testing.T) {
 	t.operate("reopen", 1)
 	t.check(t.AwaitCaughtUp(t.ctx))
 	t.await("the replica has the write", func() bool { return t.ask(weak, poison, true) == "acknowledged" })
+}
+
+func TestFiveKillsWithinOneEntryBeginNoQuarantine(tt *testing.T) {
+	memoryKills := func() string {
+		counts, _ := os.ReadFile("/proc/vmstat")
+		return string(regexp.MustCompile(`oom_kill \d+`).Find(counts))
+	}
+	before := memoryKills()
+	t := newTrialOf(tt, cluster.Options{})
+	weak, kills := t.Nodes[2], 0
+	weak.Program = t.build(plantedBug)
+	t.check(weak.Terminate(), texts.Put(t.ctx, t.connect(t.Nodes[0]), t.keyIn(1, "axe"), "acknowledged"))
+	_ = weak.Start(t.ctx) // It may die before it answers.
+	t.await("the node is quarantined at last", func() bool {
+		if weak.Excuse() != nil {
+			kills++
+			_ = weak.Start(t.ctx)
+		}
+		return t.Crash() == nil && t.replica(weak).GetQuarantine() != nil
+	})
+	if before == "" || memoryKills() != before {
+		t.Skip("the kernel may have killed for memory, so the node cannot know where its kills came from")
+	}
+	if kills <= 5 {
+		t.Errorf("%d kills have begun a quarantine", kills)
+	}
 }

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import sys
 import threading
 import time
 
@@ -200,13 +201,26 @@ def compute_beside(pings, spent):
         spent.append(len(pings))
 
 
-async def test_pings_go_on_while_many_threads_compute(client, pings):
+OLDER = pytest.param(True, marks=pytest.mark.xfail(sys.version_info < (3, 12), reason="PT5: no hook reaches a thread that has started"))
+
+
+@pytest.mark.parametrize("older_than_the_worker", [False, OLDER])
+async def test_pings_go_on_while_many_threads_compute(client, pings, older_than_the_worker):
     go, spent = threading.Event(), []
 
-    def call(_) -> str:
-        threads = [threading.Thread(target=lambda: go.wait() and compute_beside(pings, spent)) for _ in range(200)]
+    def start_threads(count):
+        threads = [threading.Thread(target=lambda: go.wait() and compute_beside(pings, spent), daemon=True) for _ in range(count)]
         for thread in threads:
             thread.start()
+        return threads
+
+    hook = threading.getprofile()  # An earlier test's worker has left it.
+    threading.setprofile(None)
+    older = start_threads(400) if older_than_the_worker else []
+    threading.setprofile(hook)
+
+    def call(_) -> str:
+        threads = older or start_threads(200)
         block_for(pings, 3)  # The brake has counted them by then.
         go.set()
         for thread in threads:
@@ -215,6 +229,7 @@ async def test_pings_go_on_while_many_threads_compute(client, pings):
 
     await execute(client, lambda run: run.call("compute", call))
     assert len(set(spent)) > 6, "there were too few pings in 4 s of computing"
+    assert max(map(spent.count, set(spent))) < 2000, "there was no ping in 2 s of computing"
 
 
 async def test_pings_go_on_while_many_calls_compute(client, pings):
