@@ -260,7 +260,10 @@ func TestNewVotersLearnOfTheLastStepWithoutALeader(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.write(5)
 	g.place(4, 5, 6)
-	g.await("a new leader", func() bool { return g.leading(4, 5, 6) != 0 })
+	g.await("a new leader in the last joint table", func() bool {
+		voters := g.voters(g.leading(4, 5, 6))
+		return len(voters) > 3 && slices.Equal(voters[len(voters)-3:], []uint32{4, 5, 6})
+	})
 	leader := g.leading(4, 5, 6)
 	g.watch(func(_, to uint32, m *replicapb.Message) bool {
 		return m.Raft != nil && to > 3 && len(g.voters(leader)) == 3
