@@ -17,5 +17,6 @@ pass over that letter, and two of owed refunds expect it or stand at a step. The
 **A remainder.** The simulator found that a step in another partition counted as open, though its worker goes on from that partition's answer. A run that has no other open step
 is now judged by the same rule once those steps are back. To list it at once would have been simpler, but marks a run whose only step is then refused.
 Three tests that replace or terminate a run with such a step now expect its letter.
+A step whose outcome a recovery or a vouch has left in doubt counts as done. The simulator's audit allows a letter for that, which nobody else has read.
 
 **Tests.** `TestATerminateJustAfterAFailureListsTheRefund`, `TestATerminateJustAfterAStepElsewhereListsTheRefund`.

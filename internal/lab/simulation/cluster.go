@@ -113,6 +113,8 @@ type cluster struct {
 
 	// messages counts those that servers have received. A short scenario bounds them, or a storm would take hours to play out.
 	messages, maxMessages int
+	// vouched is set once an operator has vouched for a disk.
+	vouched bool
 }
 
 // zoneOf puts nodes and clients in two zones or in none, so that leaders meet polls that are near, far and neither.

@@ -94,6 +94,7 @@ func (n *nemesis) endRivalry() (acted bool) {
 }
 
 func (n *nemesis) vouchFor(nodes ...uint32) {
+	n.vouched = true
 	for _, id := range nodes {
 		n.override(func() { n.onReplicas(id, (*partition.Partition).Vouch) })
 	}

@@ -118,6 +118,8 @@ func (c *cluster) auditOwed(r *run, history *api.HistoryResult, letters []*api.J
 	c.require(listed == int(min(info.OwedCompensation, 1)), stepsOnce, "%v is listed as %v", info, letters)
 	switch terminated := info.Status == api.RunStatus_RUN_STATUS_TERMINATED; {
 	case terminated && info.CancelRequested && r.canceled:
+	case terminated && listed > 0 && !slices.ContainsFunc(history.Events, hasDoneSomething) && slices.ContainsFunc(r.everyStep(), c.mayHaveLostItsOutcome):
+		c.require(info.OwedCompensation == api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT, stepsOnce, "%v is listed as %v", info, letters)
 	case !terminated || !slices.ContainsFunc(history.Events, hasDoneSomething):
 		c.require(listed == 0, stepsOnce, "%v is listed as %v", info, letters)
 	case slices.ContainsFunc(r.everyStep(), func(s *step) bool { return s.wasOpen && s.event == nil }):
@@ -141,6 +143,11 @@ func (c *cluster) auditOwed(r *run, history *api.HistoryResult, letters []*api.J
 
 func hasDoneSomething(e *api.Event) bool {
 	return len(e.Effects) > 0 || e.Kind == api.StepKind_STEP_KIND_CALL || e.Kind == api.StepKind_STEP_KIND_CHILD
+}
+
+// mayHaveLostItsOutcome is for a commit of which home cannot know whether it has applied, since a recovery or a vouch has come between.
+func (c *cluster) mayHaveLostItsOutcome(s *step) bool {
+	return (c.vouched || c.layout.Recovered != 0) && s.kind == reserve && s.began != 0 && s.event == nil
 }
 
 func (r *run) mayHaveMetTheTerminate(s *step) bool {

@@ -39,9 +39,9 @@ func (r *run) listOwedAtTerminate(events []*api.Event) (undecided bool) {
 	return undecided
 }
 
-// listBetweenSteps lists a run that has done something. A step whose outcome was lost may have.
+// listBetweenSteps lists a run that has done something. So may a step that a loss has left in doubt.
 func (r *run) listBetweenSteps(events []*api.Event) {
-	if !slices.ContainsFunc(events, couldBeUndone) && all(r.Open, func(o *pb.Open) bool { return o.LostAt == 0 }) {
+	if !slices.ContainsFunc(events, couldBeUndone) && all(r.Open, func(o *pb.Open) bool { return o.LostAt == 0 || !o.Doubtful }) {
 		return
 	}
 	var input []byte

@@ -422,6 +422,19 @@ func TestATerminateJustAfterAStepElsewhereListsTheRefund(t *testing.T) {
 	}
 }
 
+func TestATerminateListsAStepWhoseOutcomeARecoveryHasLost(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0", commit("charge", add(in(site, "charges"))))
+	c.control(h.id(), terminate)
+	recoverHome := c.survivor(home)
+	c.settle()
+	recoverHome()
+	c.settle()
+	c.outlastStrayCalls()
+	c.wantHistory(h.id(), "nothing")
+	c.wantOwed(h.id(), c.describe(h.id()).Uid, "in_doubt", "in_doubt:")
+}
+
 func TestATerminateBetweenStepsCopiesNoLargeInput(t *testing.T) {
 	for bytes, copied := range map[int]int{100: 100, 100_000: 0} {
 		c, id := newCluster(t), in(home, "run")
