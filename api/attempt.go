@@ -44,6 +44,20 @@ func ParseAttemptToken(text string) (t AttemptToken, ok bool) {
 	return t, ok && t.RunID != ""
 }
 
+// MarkedTokensSince is the first format in which a partition takes a token with its namespace's mark.
+const MarkedTokensSince = 14
+
+// HasMarkedToken tells whether the command needs that format.
+func (c *Command) HasMarkedToken() bool {
+	return slices.ContainsFunc(c.Conditions, func(condition *Condition) bool {
+		if !isAttempt(condition) {
+			return false
+		}
+		token, _ := ParseAttemptToken(condition.GetAttempt())
+		return strings.Contains(token.Branch, "_")
+	})
+}
+
 func markOf(namespace string) string {
 	sum := sha256.Sum256([]byte(namespace))
 	return hex.EncodeToString(sum[:4])

@@ -32,6 +32,9 @@ func (l *Layout) HasForgotten(version uint64) bool {
 // VersionLeap is the least by which a recovery of the directory raises the version. No other layout is that far above its parent.
 const VersionLeap = 1_000_000
 
+// ClockLeapSince is the first format all of whose builds leap by the clock at a recovery. Until then a vouch must not.
+const ClockLeapSince = 14
+
 // recoveryLead keeps a recovery's versions above those of the nodes that it gave up, even if they are vouched for within 30 days.
 // The views shift a version by 20 bits, which leaves room for thousands of these.
 const recoveryLead = 30 * 24 * 3600 * 1000
@@ -44,7 +47,9 @@ func (l *Layout) VersionAt(nowMs int64) uint64 {
 
 // LeapPastLost takes the version past all that a lost directory can have made, for a recovery or a restore.
 func (l *Layout) LeapPastLost(nowMs int64) {
-	l.VersionLead += recoveryLead
+	if l.Format >= ClockLeapSince { // Older builds refuse a backup whose layout has a lead.
+		l.VersionLead += recoveryLead
+	}
 	l.Version = max(l.Version+VersionLeap, l.VersionAt(nowMs))
 }
 

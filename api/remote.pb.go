@@ -409,7 +409,7 @@ type RemotePing struct {
 	ClockUs int64 `protobuf:"varint,1,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	// For how long the thread that runs the workflows' code has been blocked.
 	BlockedMs uint32 `protobuf:"varint,2,opt,name=blocked_ms,json=blockedMs,proto3" json:"blocked_ms,omitempty"`
-	// The main line of the run whose code blocks it, or 0.
+	// The branch whose code blocks it, or 0.
 	BlockedBy uint64 `protobuf:"varint,3,opt,name=blocked_by,json=blockedBy,proto3" json:"blocked_by,omitempty"`
 	// The last ToWorker.heard_us that the worker has read, or 0. It shows the node how long its frames wait on the link.
 	HeardUs       int64 `protobuf:"varint,4,opt,name=heard_us,json=heardUs,proto3" json:"heard_us,omitempty"`

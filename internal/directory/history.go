@@ -20,8 +20,6 @@ func Branch(next, parent *api.Layout) {
 }
 
 const (
-	// clockLeapSince is the first format all of whose builds leap by the clock at a recovery. Until then a vouch must not.
-	clockLeapSince = 14
 	// vouchLeap stays far below the recovery of an earlier build, which must pass any vouches that it gives up.
 	vouchLeap = api.VersionLeap / 50
 )
@@ -31,7 +29,7 @@ const (
 func leapt(parent *api.Layout, now time.Time) *api.Layout {
 	next := proto.CloneOf(parent)
 	next.Version += vouchLeap
-	if parent.Format >= clockLeapSince {
+	if parent.Format >= api.ClockLeapSince {
 		next.Version = parent.VersionAt(now.UnixMilli())
 	}
 	next.Configured = next.Version

@@ -952,3 +952,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TW5](TW5-a-busy-link-blocked-sound-python-runs.md) | A backlog on a thin link blocked sound Python runs. |
 | [a-type-that-sorts-reordered-a-list](a-type-that-sorts-reordered-a-list.md) | A type that sorts reordered a stored list, and TSX4. |
 | [three-values-that-look-alike](three-values-that-look-alike.md) | Three changes of values that no SDK can see. |
+| [TY15](TY15-older-work-overtakes-a-keyed-start.md) | A job from the backup overtook a keyed start, and charged twice. |
+| [TY16](TY16-a-repeat-over-http-passes-for-new.md) | A repeat over HTTP that waited until after the release passed for new. |
+| [UC2](UC2-a-python-branch-jammed-its-own-run.md) | A Python branch that computed for 5 s was played again for ever. |
+| [UC3](UC3-abandoned-code-raced-on-the-logger.md) | Abandoned code that logged had a data race in the Go SDK. |
+| [UD1](UD1-a-restore-of-format-13-released-new-keys.md) | After a restore of a backup of format 13, keyed requests charged twice. |
+| [UD2](UD2-the-raise-ended-calls-that-checkpoint.md) | The raise told live calls that they had ended. |
+| [UD3](UD3-a-recovery-closed-the-way-back.md) | After a recovery before the raise, the last release could not read new backups. |

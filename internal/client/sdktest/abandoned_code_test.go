@@ -3,6 +3,7 @@ package sdktest_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,4 +99,32 @@ func TestARunWithBranchesOrAChildIsNotHeldBesideItsFirstAbandonedCode(t *testing
 			return err == nil && info.Worker == ""
 		})
 	}
+}
+
+// The race detector judges this.
+func TestAbandonedCodeMayLogWhileItsBranchGoesOn(t *testing.T) {
+	f, wentOn, logs := newFixture(t, nodetest.Options{}), make(chan bool), make(chan bool, 1)
+	worker := keelson.NewWorker(f.client)
+	courier.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
+		return "done", keelson.Parallel(run, "both", func(run *keelson.Run) error {
+			logger := run.Logger()
+			_ = run.Call("quote", func(ctx context.Context, _ string) error {
+				for enabled := true; ; time.Sleep(time.Millisecond) {
+					select {
+					case <-wentOn:
+						logs <- enabled
+						return nil
+					default:
+						enabled = enabled && logger.Enabled(ctx, slog.LevelError)
+					}
+				}
+			}, keelson.StepOptions{Timeout: 10 * time.Millisecond, MaxAttempts: 1})
+			return run.Call("fallback", func(context.Context, string) error { close(wentOn); return nil })
+		}, func(run *keelson.Run) error {
+			return run.Call("insure", func(context.Context, string) error { <-wentOn; return nil })
+		})
+	})
+	f.background(worker.Run)
+	f.gives("done")(courier.Execute(f.ctx, f.client, "r", ""))
+	f.gives(true)(received(f, logs), nil)
 }

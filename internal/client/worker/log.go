@@ -55,8 +55,9 @@ type unlessReplaying struct {
 	branch *Branch
 }
 
+// Enabled leaves the branch alone once a step has begun, since abandoned code may log while that goes on.
 func (h unlessReplaying) Enabled(ctx context.Context, level slog.Level) bool {
-	return !h.branch.passedBefore() && h.Handler.Enabled(ctx, level)
+	return (h.branch.run.wentLive.Load() || !h.branch.passedBefore()) && h.Handler.Enabled(ctx, level)
 }
 
 func (h unlessReplaying) WithAttrs(attrs []slog.Attr) slog.Handler {

@@ -33,6 +33,8 @@ type run struct {
 	main     Branch
 	history  history
 	canceled atomic.Bool
+	// wentLive is set once a step may begin. Nothing is replayed after that.
+	wentLive atomic.Bool
 	// historyFull is set once home has said so.
 	historyFull atomic.Bool
 	// hasChildren is set once a step has started one.

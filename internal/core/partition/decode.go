@@ -71,6 +71,9 @@ func (r *Request) takeCommand(d *flat.Decoder, call *api.Call) *api.Error {
 	if command.WaitMs > 0 {
 		command = apart(new(api.Command), data)
 	}
+	if command.HasMarkedToken() { // The mark lies within a text, where no shape sees it.
+		needs.Format = max(needs.Format, api.MarkedTokensSince)
+	}
 	r.command, r.body, r.line = command, data, lineOf(command)
 	r.format, r.weight = needs.Format, max(len(data), needs.Fields*api.FieldBytes)
 	r.waitingWeight = waitingWeight(len(data), needs.Fields)

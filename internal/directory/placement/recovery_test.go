@@ -218,3 +218,15 @@ func TestANodeIsNotRemovedWhileAVouchedGroupNeedsItsVote(t *testing.T) {
 		t.Error("the node stays, though the group has moved anew")
 	}
 }
+
+// The last release reads a backup's layout strictly.
+func TestARecoveryBeforeTheRaiseGivesTheLayoutNoLead(t *testing.T) {
+	for format, hasLead := range map[uint32]bool{api.ClockLeapSince - 1: false, api.ClockLeapSince: true} {
+		r := newRuin()
+		r.layout.Format = format
+		r.loseDirectory()
+		if said := r.outcome(); r.layout.Recovered <= api.VersionLeap || r.layout.VersionLead != 0 != hasLead {
+			t.Errorf("in format %d, the recovery says %q, and leaves %v", format, said, r.layout)
+		}
+	}
+}

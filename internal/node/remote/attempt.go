@@ -126,7 +126,8 @@ func (a *attempt) run(key, token string) worker.Attempt {
 // leaveBehind leaves the branch's port, which knows nothing of the run, to wait for the result of code that has been abandoned.
 func (b *branch) leaveBehind(ended func(result []byte, succeeded bool), goesOn bool) {
 	old := b.port
-	if b.port = b.worker.newPort(); goesOn {
+	old.disown()
+	if b.port = b.worker.newPort(b.main); goesOn {
 		old.send(&api.ToWorker{Kind: &api.ToWorker_Move{Move: b.tag}})
 	} else {
 		b.markGone.Do(b.forget)

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -49,10 +50,12 @@ func (w *Worker) play(own *worker.Branch, parent *branch, begin *api.RemoteBranc
 }
 
 func (w *Worker) newBranch(own *worker.Branch, parent *branch) *branch {
-	b := &branch{Branch: own, port: w.newPort()}
-	if b.main = b.tag; parent != nil {
+	b := &branch{Branch: own}
+	if parent != nil {
 		b.main = parent.main
 	}
+	b.port = w.newPort(b.main)
+	b.main = cmp.Or(b.main, b.tag)
 	return b
 }
 

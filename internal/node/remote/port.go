@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"sync"
 
 	"keelson.dev/keelson/api"
@@ -13,7 +14,9 @@ const maxQueuedFrames = 8
 type port struct {
 	worker *Worker
 	tag    uint64
-	inbox  chan Frame
+	// ofRun is the tag of its branch's main line, and 0 for abandoned code. The worker's mutex guards it.
+	ofRun uint64
+	inbox chan Frame
 	// gone is closed once the process has no more to do with the tag.
 	gone     chan struct{}
 	markGone sync.Once
@@ -23,13 +26,31 @@ type port struct {
 	requests requests
 }
 
-func (w *Worker) newPort() *port {
+// newPort is for a branch of the run whose main line has that tag, or with 0 for a main line.
+func (w *Worker) newPort(main uint64) *port {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.lastTag++
-	p := &port{worker: w, tag: w.lastTag, inbox: make(chan Frame, maxQueuedFrames), gone: make(chan struct{}), free: func() {}}
+	p := &port{worker: w, tag: w.lastTag, ofRun: cmp.Or(main, w.lastTag), inbox: make(chan Frame, maxQueuedFrames), gone: make(chan struct{}), free: func() {}}
 	w.ports[p.tag] = p
 	return p
+}
+
+// mainOf gives 0 unless the tag is a branch's.
+func (w *Worker) mainOf(tag uint64) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if p := w.ports[tag]; p != nil {
+		return p.ofRun
+	}
+	return 0
+}
+
+// disown leaves the port to abandoned code.
+func (p *port) disown() {
+	p.worker.mu.Lock()
+	defer p.worker.mu.Unlock()
+	p.ofRun = 0
 }
 
 func (p *port) send(message *api.ToWorker) { p.worker.link.Send(p.tag, message) }

@@ -90,17 +90,18 @@ func (p *pulse) hasBacklog() bool {
 }
 
 // jammedFor is for how long other code than a run's own has kept that from its thread.
-func (p *pulse) jammedFor(main uint64) time.Duration {
-	if p.last.Load().BlockedBy == main {
+func (w *Worker) jammedFor(main uint64) time.Duration {
+	if last := w.last.Load(); last.BlockedMs == 0 || last.BlockedBy == main || w.mainOf(last.BlockedBy) == main {
 		return 0
 	}
-	return p.blockedFor()
+	return w.blockedFor()
 }
 
 // waitsForThread tells whether other code than the branch's own blocks its thread, be that a sibling's.
 // Older SDKs name the main line for all of its arms.
 func (b *branch) waitsForThread() bool {
-	return b.worker.last.Load().BlockedBy != b.tag && b.worker.jammedFor(b.main) > 0
+	last := b.worker.last.Load()
+	return last.BlockedMs > 0 && last.BlockedBy != b.tag && last.BlockedBy != b.main
 }
 
 // isKeptWaiting tells whether the code between the branch's steps may be silent through no fault of its own.

@@ -116,3 +116,15 @@ func TestAShortStallExcusesATimeOutOnlyIfItTookItsEnd(t *testing.T) {
 		t.Error("a stall at its end has not excused it")
 	}
 }
+
+func TestNoLiveBranchOfARunJamsThatRun(t *testing.T) {
+	w := New(t.Context(), Link{})
+	main, other := w.newBranch(nil, nil), w.newBranch(nil, nil)
+	arm, abandoned := w.newBranch(nil, main), w.newBranch(nil, main)
+	abandoned.disown()
+	for blocker, jams := range map[*branch]bool{main: false, arm: false, w.newBranch(nil, arm): false, abandoned: true, other: true} {
+		if w.notePing(&api.RemotePing{BlockedMs: 6000, BlockedBy: blocker.tag}); w.jammedFor(arm.main) > 0 != jams {
+			t.Errorf("whether branch %d jams the run must be %v", blocker.tag, jams)
+		}
+	}
+}

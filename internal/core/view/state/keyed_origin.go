@@ -22,10 +22,14 @@ func (tx *Tx) periodAt(ms int64) *viewpb.KeyPeriod {
 }
 
 // noteLostPeriod keeps that of an earlier loss whose requests may still be sent again.
-func (tx *Tx) noteLostPeriod(lastKeptMs, atMs int64) {
-	if tx.HasFormat(14) && !tx.maySendAgainAt(atMs) {
-		tx.head.LostPeriod = tx.periodAt(lastKeptMs)
+func (tx *Tx) noteLostPeriod(kept keptEntry, atMs int64) {
+	if !tx.HasFormat(14) || tx.maySendAgainAt(atMs) {
+		return
 	}
+	if kept.format < 14 { // Its successors' origins came from no period, so no repeat may get the lost one.
+		kept.nowMs = 0
+	}
+	tx.head.LostPeriod = tx.periodAt(kept.nowMs)
 }
 
 func (tx *Tx) maySendAgainAt(ms int64) bool {

@@ -32,7 +32,7 @@ func (tx *Tx) Configure(config *viewpb.Config) {
 		// Log time would not do, since it may still be catching up.
 		next.ClusterId = config.ClusterId
 		tx.head.Counter = max(tx.head.Counter, uint64(config.RestoredMs)*1000)
-		tx.noteLoss(tx.head.NowMs-tx.gapMs, config.RestoredMs)
+		tx.noteLoss(keptEntry{tx.head.NowMs - tx.gapMs, tx.lastFormat}, config.RestoredMs)
 	}
 	if config.LayoutVersion > next.LayoutVersion {
 		next.LayoutVersion = config.LayoutVersion
