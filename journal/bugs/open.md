@@ -12,6 +12,8 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN41\*: A starved TypeScript worker can lose leases, or finish no run
 - KN42\*: One namespace can fill the disks until all writes are refused, or overload a partition. Quotas would be a feature
 - KN32: A node of 512 MiB with 256 partitions [once took 578](KN32-many-partitions.md) under long, heavy writes
+- KN32U: So does one that format 13 has founded with 512, which is now refused
+- TNN2\*: [Thousands of watches gain slowly](TNN2-watches-fell-behind-after-a-break.md) after a break of minutes
 - TE3\*, TN2, TJ6 and SD17 are in the known issues.
 - TMM6: [Large gets from many partitions](TMM6-large-gets-pass-the-memory.md) pass a node's memory
 - TOO3: [A copied archive shares its hold](TOO3-a-copied-archive-shares-its-hold.md) with the original
@@ -19,6 +21,15 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TY19: Among a hundred workers that panic, [a mended one takes minutes](KO27-a-mended-worker-was-turned-away.md) to free the blocked runs
 - TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md)
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
+
+## With a benchmark
+
+These need 32 cores, and [have figures](../runs/behind-at-full-size.md#the-last-runs). Each passes its audit, so look at the report's last phase.
+
+| the miss | `bin/tidewell bench` |
+|---|---|
+| A rebuild puts a cold cluster seconds behind: the p99 was 5.5 s, where format 13 had 0.13 | `workloads/cold-62k.json --nodes 3 --partitions 5 --clone-sleepers --drain 3m` |
+| A hundred partitions that are behind did 48,000 to 60,000 steps a second, of the 81,000 that were asked | `workloads/crowd.json --nodes 3 --partitions 100 --drain 2m` |
 
 ## With a test that is expected to fail
 
@@ -32,6 +43,8 @@ sentence of its line.
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes
 - KN35: After a lopsided split, one entry steps over all of the other half's runs
+- WU1\*: New watches that resume one after another each read their whole gap. [A reading serves only the prefixes that are known](../design/watches-share-their-reading.md), and no fix was tried
+- PT5\*: A Python worker's calls are made again when it loses its node
 - KN55\*: A branch's wait can lose its span
 - OP14\*: Without a spare node, a follower with no room for a snapshot beside its state only votes
 - PR3\*: Under a full limit, a parent's time-out on its child does not strike beside a call that a lost worker has left open

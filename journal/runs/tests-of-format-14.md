@@ -33,7 +33,7 @@ Three more guesses were taken back: rebuilds in a line (TQ1, TQ3), Python's thro
 Second readers found these tests weaker than they had been:
 
 - `TestATypeCanWriteBackWhatItHasStored` no longer demanded a write-back in two cases. The conformance suite's random edits allowed a refusal of any crowded trip, and had one fixed stamp. Both cases are back, a model says which trips must be refused, and stamps follow random edits. Nobody else has read that.
-- `room_test.go` bounds no bulk cancel or termination. The tests of lowerings have lost their ties with the rule for those, and TN4's does not check that the lowering ends.
+- `room_test.go` bounded no bulk cancel or termination. The tests of lowerings had lost their ties, and TN4's did not check that the lowering ends. All three are back: `TestABulkCancelOrTerminationKeepsToTheReservesPaceAndEnds`, `TestNeitherALoweringNorNewZonesTakeAReplicaWhileTheyDisagree`, and TN4's own, which also demands that the rotten replica may be rebuilt.
 
 ## Not yet tested by anyone else
 
@@ -72,22 +72,24 @@ A seventh, on the last fixes and repairs, made three more (TLL). The repairs aft
 
 ### Changed tests that their second readers found weaker
 
-| test | how |
-|---|---|
-| The expected failures for large parallel signals and for rival starts | Their successors demand something else: a failure, and that both starts are sent again. |
-| `TestAClientsWaitsDoNotKeepOutItsWrites` | A put may take 15 s, where it had 3. |
-| The test that replaced TC4's check | It passes if one put is stored. The check wanted all, with retries, and still holds. |
-| KN32's check with 512 partitions | It was deleted, since that shape is now refused. An upgraded node can still have it. |
-| `TestOtherCachesGiveWayOnlyAfterTheGiver` | It lost its repeated shortages. |
-| `test_pings_go_on_while_many_threads_compute` | It no longer bounds the gap between pings. |
-| `TestANamespaceThatFillsTheWindowLeavesOthersTheirShare` | It expects less on full cores. |
-| `TestTwoKillsWithinASoundEntryBeginNoQuarantine` | It says itself that the kills came from outside. About 110 real kills left no quarantine. |
-| `TestWatchesThatComeFromFarBackReadTheirGapOnce` | It dropped watches that come one after another. Those now cost about 70 ms against 5, in one run. |
-| `TestAStarvedNodeSeesThatItsLinksAreLossy` | One of five tries suffices. |
-| `frozen_source_test.go` | Any end but a silence counts as leaving. |
+A third reader then restored what the product allows. Nobody else has read those changes.
+
+| test | how it was weaker | now |
+|---|---|---|
+| The expected failures for large parallel signals and for rival starts | Their successors demand something else: a failure, and that both starts are sent again. | Unchanged. The failure is [a documented limit](../../docs/limits.md), and the successor demands that the signal stays. One start alone [looks like any first start](../bugs/TP2-keyed-starts-in-another-order-charged-twice.md). |
+| `TestAClientsWaitsDoNotKeepOutItsWrites` | A put may take 15 s, where it had 3. | **Still weaker.** The bug held a put for the 30 s of a wait, which this catches. A bound of 3 s would time the machine. |
+| The test that replaced TC4's check | It passed if one put was stored. | Restored. Refused puts are sent again, and all must be stored. |
+| KN32's check with 512 partitions | It was deleted, since that shape is now refused. | Restored for an upgraded node, as the open check KN32U. KN32URESULT |
+| `TestOtherCachesGiveWayOnlyAfterTheGiver` | It lost its repeated shortages. | Restored, in `TestEachCycleThatIsShortOfRoomIsOneShortage`. |
+| `test_pings_go_on_while_many_threads_compute` | It no longer bounded the gap between pings. | **Restored in part.** The bound is 2 s of computing, where it was 1 s by the clock. In 21 runs on crowded cores the longest gap was 0.25 to 0.84 s, so 1 s would fail now and then. |
+| `TestANamespaceThatFillsTheWindowLeavesOthersTheirShare` | It expects less on full cores. | Unchanged, and as strict. It demands exactly half of the room in both cases, and the old number with cores to spare. On full cores the room is smaller by design. |
+| `TestTwoKillsWithinASoundEntryBeginNoQuarantine` | It says itself that the kills came from outside. | `TestFiveKillsWithinOneEntryBeginNoQuarantine` has real processes get `SIGKILL` within an entry. It is skipped if the kernel has killed anything for memory meanwhile. |
+| `TestWatchesThatComeFromFarBackReadTheirGapOnce` | It dropped watches that come one after another. | **The product fell short:** 101 of those do 98 times the work of one. That is a known issue, and `TestWatchesThatComeOneAfterAnotherReadTheirGapOnce` is expected to fail. |
+| `TestAStarvedNodeSeesThatItsLinksAreLossy` | One of five tries sufficed. | Restored. A try counts, and must see the loss, if the kernel has resent a packet in time. |
+| `frozen_source_test.go` | Any end but a silence counted as leaving. | Restored. A chunk must end because its node has fallen silent, and at least one must. |
 
 `TestAShipperPrunesAFullStoreThatHasNoHead` failed in CI, and then in 6 of 622 runs. Its archive was to have three bases, but the shipper that made it had sometimes begun a fourth as it was stopped.
-An unfinished backup's claim keeps older files for an hour, and this test's store gains room only from a file. It now makes exactly three, as its neighbours do. Nobody else has read that change.
+An unfinished backup's claim keeps older files for an hour, and this test's store gains room only from a file. It now makes exactly three, as its neighbours do. [A second reader](tests-read-again.md) found that as strict.
 
 The simulator's audit came to demand a letter for a run that is terminated between steps, and 23 of CI's seeds failed on that. In the four that were replayed (423, and the tight 36, 210 and 233),
 the run's last step had applied in another partition, and home seems still to have had it open. That was [a remainder of KO5](../bugs/KO5-a-terminate-just-after-a-failure.md).

@@ -201,26 +201,27 @@ def compute_beside(pings, spent):
         spent.append(len(pings))
 
 
-OLDER = pytest.param(True, marks=pytest.mark.xfail(sys.version_info < (3, 12), reason="PT5: no hook reaches a thread that has started"))
+NO_HOOK = pytest.mark.xfail(sys.version_info < (3, 12), reason="PT5: no hook reaches a thread that has started")
 
 
-@pytest.mark.parametrize("older_than_the_worker", [False, OLDER])
-async def test_pings_go_on_while_many_threads_compute(client, pings, older_than_the_worker):
+@pytest.mark.parametrize(("older_than_the_worker", "longest_ms"), [(False, 2000), pytest.param(True, 1000, marks=NO_HOOK)])
+async def test_pings_go_on_while_many_threads_compute(client, pings, older_than_the_worker, longest_ms):
+    """A node minds a silence of 1 s. On crowded cores a braked one can come near that, so the case that must pass allows twice as much."""
     go, spent = threading.Event(), []
 
-    def start_threads(count):
-        threads = [threading.Thread(target=lambda: go.wait() and compute_beside(pings, spent), daemon=True) for _ in range(count)]
+    def start_threads():
+        threads = [threading.Thread(target=lambda: go.wait() and compute_beside(pings, spent), daemon=True) for _ in range(200)]
         for thread in threads:
             thread.start()
         return threads
 
     hook = threading.getprofile()  # An earlier test's worker has left it.
     threading.setprofile(None)
-    older = start_threads(400) if older_than_the_worker else []
+    older = start_threads() if older_than_the_worker else []
     threading.setprofile(hook)
 
     def call(_) -> str:
-        threads = older or start_threads(200)
+        threads = older or start_threads()
         block_for(pings, 3)  # The brake has counted them by then.
         go.set()
         for thread in threads:
@@ -229,7 +230,7 @@ async def test_pings_go_on_while_many_threads_compute(client, pings, older_than_
 
     await execute(client, lambda run: run.call("compute", call))
     assert len(set(spent)) > 6, "there were too few pings in 4 s of computing"
-    assert max(map(spent.count, set(spent))) < 2000, "there was no ping in 2 s of computing"
+    assert max(map(spent.count, set(spent))) < longest_ms, "the threads have computed for too long without a ping"
 
 
 async def test_pings_go_on_while_many_calls_compute(client, pings):
