@@ -959,3 +959,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UD1](UD1-a-restore-of-format-13-released-new-keys.md) | After a restore of a backup of format 13, keyed requests charged twice. |
 | [UD2](UD2-the-raise-ended-calls-that-checkpoint.md) | The raise told live calls that they had ended. |
 | [UD3](UD3-a-recovery-closed-the-way-back.md) | After a recovery before the raise, the last release could not read new backups. |
+| [UA3](UA3-a-terminate-forgot-dropped-compensations.md) | A terminate forgot the compensations that a continue-as-new had dropped. |
+| [UB3, UC1](UB3-UC1-surplus-watches-ended-as-truncated.md) | Surplus watches ended as truncated. |
+| [UC4](UC4-typescript-copies-of-two-releases.md) | Copies of the TypeScript SDK from two releases cannot share a client. |

@@ -32,6 +32,9 @@ type reads struct {
 	// These are for watches (watches.go). untold is as of the last look at the settings.
 	watches          state.Watches
 	forgetAt, untold time.Duration
+	// recentPosition was the present one less than untold before recentUntil.
+	recentPosition uint64
+	recentUntil    time.Duration
 
 	// browsing is that line: a parkingLot with one topic.
 	browsing *parkingLot
@@ -222,7 +225,7 @@ func (p *Partition) answerOrPark(r *Request, o *outcome, now time.Duration) {
 	if r.query.GetChanges() != nil {
 		r.deadline = r.nextLook(now, p.reads.untold)
 	}
-	if r.topic != 0 && now < r.deadline {
+	if r.topic != 0 && now < r.deadline && !p.reads.owesPosition(r, o.reply.GetChanges(), now) {
 		if r.surplus {
 			p.refuse(r, errTooManyWaiting)
 			return

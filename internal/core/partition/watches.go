@@ -63,3 +63,14 @@ func (r *Request) nextLook(now, untold time.Duration) time.Duration {
 	scatter := rand.NewPCG(r.tag, uint64(r.topic)).Uint64() % uint64(untold/2+1)
 	return min(r.waitsUntil, now+untold-time.Duration(scatter))
 }
+
+// owesPosition is nextLook for a watch that may not be parked. A refusal tells no position, so once in each untold it is answered instead.
+func (rs *reads) owesPosition(r *Request, found *api.ChangesResult, now time.Duration) bool {
+	if !r.surplus || found == nil {
+		return false
+	}
+	if now >= rs.recentUntil {
+		rs.recentPosition, rs.recentUntil = found.Position, now+rs.untold
+	}
+	return r.watchedFrom < min(rs.recentPosition, found.Position)
+}

@@ -171,3 +171,22 @@ func TestAWatchIsWokenAfterARaise(t *testing.T) {
 	changes := d.reply(tag).GetChanges().GetChanges()
 	want(t, "it has the change", len(changes) == 1 && changes[0].Key.Version == version, true)
 }
+
+func TestASurplusWatchIsToldItsPositionNowAndThen(t *testing.T) {
+	d := newDesk(t)
+	after, answers := d.put("first"), 0
+	const tries = 100
+	for range tries {
+		d.put("other")
+		q := &api.Query{Namespace: "test", SlotEnd: api.Slots, WaitMs: 1000, Kind: &api.Query_Changes{Changes: &api.Changes{Key: "a", Prefix: true, After: &after}}}
+		tag := d.submit(&api.Call{Query: api.Encode(q), Surplus: true})
+		d.commit()
+		if refusal := d.refusal(tag); refusal == nil {
+			after, answers = d.reply(tag).GetChanges().Position, answers+1
+		} else {
+			want(t, "the refusal", refusal.Code, api.Code_CODE_OVERLOADED)
+		}
+		d.pass(api.MaxWait / 10)
+	}
+	want(t, "its answers", answers, tries/10)
+}

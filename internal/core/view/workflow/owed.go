@@ -39,9 +39,10 @@ func (r *run) listOwedAtTerminate(events []*api.Event) (undecided bool) {
 	return undecided
 }
 
-// listBetweenSteps lists a run that has done something. So may a step that a loss has left in doubt.
+// listBetweenSteps lists a run that has done something, also in an earlier generation. So may a step that a loss has left in doubt.
 func (r *run) listBetweenSteps(events []*api.Event) {
-	if !slices.ContainsFunc(events, couldBeUndone) && all(r.Open, func(o *pb.Open) bool { return o.LostAt == 0 || !o.Doubtful }) {
+	hasDropped := r.DroppedCompensations > 0 && r.Heir == ""
+	if !hasDropped && !slices.ContainsFunc(events, couldBeUndone) && all(r.Open, func(o *pb.Open) bool { return o.LostAt == 0 || !o.Doubtful }) {
 		return
 	}
 	var input []byte

@@ -445,3 +445,13 @@ func TestATerminateBetweenStepsCopiesNoLargeInput(t *testing.T) {
 		want(t, "the bytes in its letter", len(c.lettersAtHome()[0].Payload), copied)
 	}
 }
+
+func TestATerminateBetweenStepsListsCompensationsThatAContinueHasDropped(t *testing.T) {
+	for dropped, letters := range map[bool]int{true: 1, false: 0} {
+		c, w, h := anotherStory(t)
+		c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("second")}, HasCompensations: dropped})
+		c.control(w.take().id(), terminate)
+		want(t, "its letters", len(c.lettersAtHome()), letters)
+		want(t, "it is in doubt", c.describe(h.id()).OwedCompensation == api.OwedCompensation_OWED_COMPENSATION_IN_DOUBT, dropped)
+	}
+}
