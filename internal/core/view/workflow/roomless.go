@@ -11,15 +11,15 @@ import (
 // A parent that has stood aside needs room to go on, and the child that has the room may be waiting to be stopped by it. The child
 // cannot hand the room over, since the limit may be what keeps their work apart. So a parent that stays held is claimed without room,
 // once for each piece of news. It may take the steps that do no work: decide a race that has begun, wait, signal its children, and end.
-// At any other step it leaves its worker again, unless that step can be put off for the sake of another branch. Any step
-// is too early for a while if another branch has just timed out, and so may be about to stop a child.
+// At any other step it leaves its worker again, unless another branch is between two steps, and so may be about to stop a child.
+// For that one's sake the step is put off, or else is too early for a while.
 
 const (
 	// untilRoom is the WakeAtMs of a call or a commit whose next attempt waits only for room. It is on no agenda.
 	untilRoom = heldBack - 1
 	whyNoRoom = "the step waits for room under a limit"
-	// spareTimeoutMs bounds that while, since a branch that has ended with its time-out looks just the same.
-	spareTimeoutMs = 5000
+	// spareMs bounds that while, since a branch that has ended looks just the same.
+	spareMs = 5000
 )
 
 func hasCode(kind api.StepKind) bool {
@@ -83,7 +83,7 @@ func (r *run) yieldIfNeedsRoom(cmd *api.Command) *api.StepOutcome {
 		o.Step.NotBegun = step.Retry.GetNotBegun() && r.tx.HasFormat(13) // Only such a worker opens the call again before its code starts.
 		return r.leaveOpen(step)
 	}
-	if r.tx.HasFormat(14) && r.hasTimeoutBeside(cmd.Step.Place.Branch) && r.sparesHold() {
+	if r.tx.HasFormat(14) && r.mayGoOnBeside(cmd.Step.Place.Branch) && r.sparesHold() {
 		return tooEarly
 	}
 	r.RoomlessNews = r.News + 1
@@ -100,30 +100,12 @@ func (r *run) canPutOff(step *api.Step) bool {
 
 // mayGoOnBeside tells whether another branch is between two steps, and so may be about to stop a child.
 func (r *run) mayGoOnBeside(branch string) bool {
-	return slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return r.isBetweenStepsBeside(b, branch) })
-}
-
-func (r *run) isBetweenStepsBeside(b *pb.Branch, other string) bool {
-	return areSideBySide(b.Name, other) && r.openAt(&api.Place{Branch: b.Name, Number: b.Next}) == nil
-}
-
-// hasTimeoutBeside tells whether another branch stands just behind a wait that has timed out, as a sleep does.
-func (r *run) hasTimeoutBeside(branch string) bool {
-	if !r.mayGoOnBeside(branch) {
-		return false
-	}
-	events := r.events()
-	r.tx.Spend(len(events) * eventWork)
-	return slices.ContainsFunc(events, func(e *api.Event) bool {
-		if e.Kind != api.StepKind_STEP_KIND_WAIT || e.Failure.GetKind() != api.Failure_KIND_TIMEOUT || e.Place.Branch == "" {
-			return false
-		}
-		b := r.branch(e.Place.Branch)
-		return b != nil && b.Next == e.Place.Number+1 && r.isBetweenStepsBeside(b, branch)
+	return slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool {
+		return areSideBySide(b.Name, branch) && r.openAt(&api.Place{Branch: b.Name, Number: b.Next}) == nil
 	})
 }
 
-// sparesHold is true for spareTimeoutMs from when it is first asked of a hold with its present news, so each time-out has that long.
+// sparesHold is true for spareMs from when it is first asked of a hold with its present news, so each piece of news has that long.
 // The note lasts longer, to tell that the time is over.
 func (r *run) sparesHold() bool {
 	const noteMs = 60_000
@@ -132,7 +114,7 @@ func (r *run) sparesHold() bool {
 		keepNote(r.tx, row, r.tx.Now+noteMs)
 		return true
 	}
-	return r.tx.Now < note.UntilMs-noteMs+spareTimeoutMs
+	return r.tx.Now < note.UntilMs-noteMs+spareMs
 }
 
 func (r *run) needsRoomFor(cmd *api.Command) bool {
