@@ -41,7 +41,7 @@ var doubtRules = []rule{
 		return r.StartsSinceRelease <= maxStartsSinceRelease && (!r.OutlivedLoss || r.Begun || r.StartsSinceRelease > 0)
 	}},
 	{"keys_may_be_new", "keys may be new only after a doubt, in this generation or an earlier one", func(r *run) bool {
-		return !r.KeysMayBeNew || r.StartedAgain || r.OutlivedLoss || r.Generation > 0
+		return !r.KeysMayBeNew || r.repeatsLostSteps() || r.OutlivedLoss || r.Generation > 0
 	}},
 	{"events_in_doubt", "the events that a doubt has covered are in the history", func(r *run) bool { return r.EventsInDoubt <= r.Steps }},
 }

@@ -43,7 +43,9 @@ func (r *run) noteOutcome(event *api.Event) {
 
 // pauseIfKeyInDoubt looks at a step that is about to be taken. The caller answers as after pauseIfPastLostStep.
 func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
-	r.obeyRelease()
+	if r.obeyRelease(); r.repeatsLostSteps() && usesKeys(cmd) {
+		r.noteStepsInTail()
+	}
 	// Only its own pause ends the doubt that a loop passes on to its jobs.
 	if r.KeysMayBeNew && r.Generation > 0 && pushesJob(cmd) && r.pauseIfKeyMayBeNew(cmd) {
 		return true
@@ -143,6 +145,7 @@ func (r *run) endPauseIfReleased() {
 
 // obeyRelease ends a doubt that an operator has decided. A release of one workflow says nothing of the runs that this one starts.
 func (r *run) obeyRelease() {
+	r.noteStartInTail()
 	switch inDoubt := r.repeatsLostSteps(); {
 	case (inDoubt || r.Released) && r.isReleasedFor(""):
 		r.Doubts, r.Released = nil, false

@@ -169,6 +169,7 @@ func (r *run) conclude() {
 // It drops the trace, which might otherwise never end.
 func (r *run) continueAsNew() {
 	r.rememberBeginning()
+	r.noteStepsInTail()
 	r.eraseHistory()
 	r.eraseTape(r.Input)
 	r.extendTape(r.Input, r.Ending.Result)

@@ -1,0 +1,97 @@
+package workflow_test
+
+import (
+	"fmt"
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+// eachTail has a test log some entries at home, and then lose what has followed those. inDoubt says that they are unconfirmed, in format 14.
+func eachTail(t *testing.T, test func(c *cluster, outlive func(log func()), inDoubt bool)) {
+	for _, loss := range []string{"a recovery", "a vouch", "two recoveries"} {
+		for _, how := range []string{"unconfirmed", "confirmed", "format 13"} {
+			t.Run(fmt.Sprint(loss, ", ", how), func(t *testing.T) {
+				c := newCluster(t)
+				if how == "format 13" {
+					c.at.Format = 13
+				}
+				test(c, func(log func()) {
+					c.pass(second)
+					c.advance(second)
+					c.partitions[home].cutOff = how != "confirmed"
+					log()
+					lose := c.survivor(home)
+					if loss == "a vouch" {
+						lose = c.oldDisk(home)
+					}
+					c.partitions[home].cutOff = false
+					c.advance(second)
+					if lose(); loss == "two recoveries" {
+						c.survivor(home)()
+					}
+				}, how == "unconfirmed")
+			})
+		}
+	}
+}
+
+func TestWhatUnconfirmedEntriesStartMayHaveNewKeys(t *testing.T) {
+	id := in(home, "new")
+	push := &api.Push{Queue: jobs, Route: routes[home]}
+	for name, start := range map[string]func(*cluster, *held){
+		"a push":                func(c *cluster, _ *held) { c.do(push) },
+		"a step's push":         func(_ *cluster, h *held) { h.step("0", commit("order", push)) },
+		"a push from an outbox": func(_ *cluster, h *held) { h.step("0", sending(commit("order"), push)) },
+		"a push with a run id":  func(c *cluster, _ *held) { c.do(&api.Push{Queue: jobs, RunId: id}) },
+		"a job that is claimed": func(c *cluster, _ *held) { c.do(push); w := c.worker(home, longLease); w.take(); w.giveUp() },
+		"a next generation":     func(_ *cluster, h *held) { h.continueAsNew("") },
+		"a start":               func(c *cluster, _ *held) { c.do(&api.Start{RunId: id, Workflow: flow}) },
+		"a signal's start": func(c *cluster, _ *held) {
+			c.do(&api.Signal{RunId: id, Name: "s", Start: &api.Start{RunId: id, Workflow: flow}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachTail(t, func(c *cluster, outlive func(func()), inDoubt bool) {
+				h := c.worker(home, longLease).begin("older")
+				outlive(func() {
+					if start(c, h); name != "a next generation" {
+						h.finish("")
+					}
+				})
+				c.releaseRuns("")
+				h = c.worker(home, longLease).take()
+				want(c.t, "the call may begin", h.step("0", opening("charge")).RetryNow, !inDoubt)
+				if c.wantNewKey(h.id(), inDoubt); inDoubt {
+					c.ok(h.handBack())
+					c.control(h.id(), resume)
+					want(c.t, "it is paused only once", c.takeAt(h.id()).step("0", opening("charge")).RetryNow, true)
+				}
+			})
+		})
+	}
+}
+
+func TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise(t *testing.T) {
+	for name, record := range map[string]func(*cluster, *held){
+		"a signal":   func(c *cluster, h *held) { h.step("0", signalOr("s", minute)); c.signal(h.id(), "s", "A") },
+		"a time-out": func(c *cluster, h *held) { h.step("0", signalOr("s", 5)); c.pass(10) },
+		"a commit":   func(_ *cluster, h *held) { h.step("0", commit("read")) },
+	} {
+		for _, continues := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", continues ", continues), func(t *testing.T) {
+				eachTail(t, func(c *cluster, outlive func(func()), inDoubt bool) {
+					w := c.worker(home, longLease)
+					h, place := w.begin("account"), "1"
+					outlive(func() { record(c, h); w.giveUp() })
+					if h = c.takeAt(h.id()); continues {
+						h.continueAsNew("")
+						h, place = c.takeAt(h.id()), "0"
+					}
+					want(c.t, "the call may begin", h.step(place, opening("charge")).RetryNow, !inDoubt)
+					c.wantNewKey(h.id(), inDoubt && continues)
+				})
+			})
+		}
+	}
+}

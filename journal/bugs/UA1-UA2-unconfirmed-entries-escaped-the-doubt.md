@@ -1,0 +1,26 @@
+# UA1, UA2: what an heir's unconfirmed entries had done was in no doubt
+
+Found by an independent record of clients' requests under recoveries (UA1), and by reading its cause (UA2). Both showed on real processes.
+
+A leader logs a request and is deposed. The next leader takes the retry, or another request, and a run charges. That majority is lost,
+and the old leader is the heir.
+
+| id | how it showed |
+|---|---|
+| UA1 | The kept push had another job number, so its run charged again under another key, with no pause. |
+| UA2 | The kept signal was another than the lost one, and was charged under that one's key, with no pause. |
+
+**Cause.** Doubt began at the loss, and the heir applies its unconfirmed entries before it.
+
+**Fix, in format 14.** Doubt begins where `Head.tails` says that the entries may have been replaced, as it does for [streams](W5-a-deposed-leaders-records-are-skipped.md).
+A job, a run or a generation that dates from there may have new keys. A step that was recorded there counts as new. Rows have those times already,
+so they are looked at when the run is claimed or comes to a call (`workflow/tail.go`). A vouch leaves a tail too.
+
+**Not chosen.**
+- To apply the unconfirmed entries as repeats. Entries must give the same result on every replica, and at a vouch they are applied long before.
+- To spare a start or a push that names its run. Its retry has the same origin, but another request may have taken the id first, and the row does not say what has started it.
+
+**Cost.** The tail goes by `Entry.confirmed_ms`, so it has what was in flight and at least the last two entries, even if they were committed.
+What those began is paused until it is resumed. A run in doubt reads its history before a call, until it is known to have diverged.
+
+**Tests.** `TestWhatUnconfirmedEntriesStartMayHaveNewKeys`, `TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise`. The views' other stories now mark their entries as confirmed.
