@@ -13,14 +13,18 @@ and the old leader is the heir.
 **Cause.** Doubt began at the loss, and the heir applies its unconfirmed entries before it.
 
 **Fix, in format 14.** Doubt begins where `Head.tails` says that the entries may have been replaced, as it does for [streams](W5-a-deposed-leaders-records-are-skipped.md).
-A job, a run or a generation that dates from there may have new keys. A step that was recorded there counts as new. Rows have those times already,
+What dates from there is treated as a repeat is. A job without a run id and a generation may have new keys. A run with a given id makes no call
+before the release, and meets rivals. A step counts as new. Rows have those times already,
 so they are looked at when the run is claimed or comes to a call (`workflow/tail.go`). A vouch leaves a tail too.
 
 **Not chosen.**
 - To apply the unconfirmed entries as repeats. Entries must give the same result on every replica, and at a vouch they are applied long before.
-- To spare a start or a push that names its run. Its retry has the same origin, but another request may have taken the id first, and the row does not say what has started it.
+- To say "may be new" of every run that the tail has started. That was built first. A retry has the same origin, so each recovery under load left
+  runs that no release freed, and `TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack` failed.
 
 **Cost.** The tail goes by `Entry.confirmed_ms`, so it has what was in flight and at least the last two entries, even if they were committed.
-What those began is paused until it is resumed. A run in doubt reads its history before a call, until it is known to have diverged.
+What those began is paused. A run in doubt reads its history before a call, until it is known to have diverged.
 
-**Tests.** `TestWhatUnconfirmedEntriesStartMayHaveNewKeys`, `TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise`. The views' other stories now mark their entries as confirmed.
+**Left.** After two losses, a run from the first one's tail meets no rival that is sent once it has been paused. That pause stands, but a release ends it.
+
+**Tests.** `TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs`, `TestWhatUnconfirmedEntriesStartMayHaveNewKeys`, `TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise`. The views' other stories now mark their entries as confirmed.

@@ -33,7 +33,7 @@ func noteRepeatedStart(tx *state.Tx, id string) {
 	} else if firstUID != "" && firstUID != uid {
 		tx.Put(row, nil)
 	}
-	if r := load(tx, id); r.CreatedAtMs >= tx.LastLossMs() || r.uid() == firstUID { // An older one had the id in the lost history too.
+	if r := load(tx, id); r.mayHaveHadRival() || r.uid() == firstUID {
 		r.meetRival(uid)
 	}
 }
@@ -50,7 +50,7 @@ func (r *run) noteLateStart(origin []byte, repetition *viewpb.Repetition) {
 
 // meetRival is given the uid that the id's run may have had in a lost history.
 func (r *run) meetRival(uid string) {
-	if r.uid() != uid && !r.endDecided() && (r.StartedAgain || r.OutlivedLoss) { // or it has had that pause
+	if r.uid() != uid && !r.endDecided() && (r.StartedAgain || r.OutlivedLoss || r.beganInTail()) { // or it has had that pause
 		r.KeysMayBeNew = true
 		r.save()
 	}

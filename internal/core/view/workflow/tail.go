@@ -10,14 +10,27 @@ import (
 // may have left this one before those entries, and what they have done is in the same doubt as what comes after the loss.
 // They were applied before anyone knew that, so their times are looked at later:
 //
-//   - A job that they have pushed, or a run or a generation that they have begun, may have had another number or origin. Its keys may be new.
+//   - A job that they have pushed may have had another number, and a generation may have begun elsewhere. Those keys may be new.
+//   - Any other run that they have started may have had another input, or a rival: see rival_starts.go.
 //   - A step that they have recorded may have ended otherwise.
 
 // noteStartInTail comes before anything that can end the run's doubt.
 func (r *run) noteStartInTail() {
-	if r.tx.InTail(r.LossSeen, r.CreatedAtMs) || r.Generation > 0 && r.tx.InTail(r.LossSeen, r.DueSinceMs) {
+	if r.beganInTail() {
+		r.MayHaveDiverged, r.KeysMayBeNew = true, r.KeysMayBeNew || isNamedByJob(r.id)
+	}
+	if r.Generation > 0 && r.tx.InTail(r.LossSeen, r.DueSinceMs) {
 		r.KeysMayBeNew = true
 	}
+}
+
+// beganInTail is false once the run's doubt has been decided.
+func (r *run) beganInTail() bool { return r.started() && r.tx.InTail(r.LossSeen, r.CreatedAtMs) }
+
+// mayHaveHadRival is false for a run that had its id in the lost history too.
+func (r *run) mayHaveHadRival() bool {
+	tx := r.tx
+	return r.CreatedAtMs >= tx.LastLossMs() || r.beganInTail() || tx.InTail(tx.EpochOf(tx.LastLoss()), r.CreatedAtMs)
 }
 
 // noteStepsInTail comes before anything that MayHaveDiverged decides. An event does not tell a sleep from another time-out.

@@ -2,7 +2,10 @@ package workflow_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 )
@@ -37,19 +40,13 @@ func eachTail(t *testing.T, test func(c *cluster, outlive func(log func()), inDo
 }
 
 func TestWhatUnconfirmedEntriesStartMayHaveNewKeys(t *testing.T) {
-	id := in(home, "new")
 	push := &api.Push{Queue: jobs, Route: routes[home]}
 	for name, start := range map[string]func(*cluster, *held){
 		"a push":                func(c *cluster, _ *held) { c.do(push) },
 		"a step's push":         func(_ *cluster, h *held) { h.step("0", commit("order", push)) },
 		"a push from an outbox": func(_ *cluster, h *held) { h.step("0", sending(commit("order"), push)) },
-		"a push with a run id":  func(c *cluster, _ *held) { c.do(&api.Push{Queue: jobs, RunId: id}) },
 		"a job that is claimed": func(c *cluster, _ *held) { c.do(push); w := c.worker(home, longLease); w.take(); w.giveUp() },
 		"a next generation":     func(_ *cluster, h *held) { h.continueAsNew("") },
-		"a start":               func(c *cluster, _ *held) { c.do(&api.Start{RunId: id, Workflow: flow}) },
-		"a signal's start": func(c *cluster, _ *held) {
-			c.do(&api.Signal{RunId: id, Name: "s", Start: &api.Start{RunId: id, Workflow: flow}})
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachTail(t, func(c *cluster, outlive func(func()), inDoubt bool) {
@@ -90,6 +87,40 @@ func TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise(t *testing.T) {
 					}
 					want(c.t, "the call may begin", h.step(place, opening("charge")).RetryNow, !inDoubt)
 					c.wantNewKey(h.id(), inDoubt && continues)
+				})
+			})
+		}
+	}
+}
+
+func TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs(t *testing.T) {
+	start := &api.Start{RunId: in(home, "new"), Workflow: flow}
+	signal := &api.Signal{RunId: start.RunId, Name: "s", Start: start}
+	for name, first := range map[string]proto.Message{"a start": start, "a signal": signal} {
+		for _, rival := range []string{"none", "before the claim", "after the pause"} {
+			t.Run(name+", rival "+rival, func(t *testing.T) {
+				eachTail(t, func(c *cluster, outlive func(func()), inDoubt bool) {
+					if rival == "after the pause" && strings.Contains(c.t.Name(), "two_recoveries") {
+						return // Once a run has been paused, only the rivals of the last loss count.
+					}
+					sendAgain := func(when string) {
+						if rival == when {
+							c.ok(c.try(&api.Command{IdempotencyKey: "lost", Effects: effects(signal)}))
+						}
+					}
+					outlive(func() { c.do(first) })
+					sendAgain("before the claim")
+					h := c.takeAt(start.RunId)
+					if want(c.t, "the call may begin", h.step("0", opening("charge")).RetryNow, !inDoubt); !inDoubt {
+						return
+					}
+					c.ok(h.handBack())
+					sendAgain("after the pause")
+					c.releaseRuns("")
+					if c.releaseListed(h.id()); rival != "before the claim" {
+						want(c.t, "it may begin after the release", c.takeAt(h.id()).step("0", opening("charge")).RetryNow, rival == "none")
+					}
+					c.wantNewKey(h.id(), rival != "none")
 				})
 			})
 		}
