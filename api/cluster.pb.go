@@ -98,6 +98,8 @@ type Layout struct {
 	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// The backup that the cluster was founded from, or 0.
 	RestoredFrom uint64 `protobuf:"fixed64,20,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	// The id of that backup's cluster. It is set from format 14 on.
+	RestoredFromCluster string `protobuf:"bytes,172,opt,name=restored_from_cluster,json=restoredFromCluster,proto3" json:"restored_from_cluster,omitempty"`
 	// The time of the newest whole backup, or 0 if there has been none.
 	BackedUpMs int64 `protobuf:"varint,21,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
 	// The format that its groups should have. A node whose build does not know it stops.
@@ -240,6 +242,13 @@ func (x *Layout) GetRestoredFrom() uint64 {
 		return x.RestoredFrom
 	}
 	return 0
+}
+
+func (x *Layout) GetRestoredFromCluster() string {
+	if x != nil {
+		return x.RestoredFromCluster
+	}
+	return ""
 }
 
 func (x *Layout) GetBackedUpMs() int64 {
@@ -2961,7 +2970,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xa2\a\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xd7\a\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2979,7 +2988,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x06tokens\x18\x0f \x03(\v2\x11.keelson.v1.TokenR\x06tokens\x12\x18\n" +
 	"\arevoked\x18\x10 \x01(\x04R\arevoked\x12\x1c\n" +
 	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12#\n" +
-	"\rrestored_from\x18\x14 \x01(\x06R\frestoredFrom\x12 \n" +
+	"\rrestored_from\x18\x14 \x01(\x06R\frestoredFrom\x123\n" +
+	"\x15restored_from_cluster\x18\xac\x01 \x01(\tR\x13restoredFromCluster\x12 \n" +
 	"\fbacked_up_ms\x18\x15 \x01(\x03R\n" +
 	"backedUpMs\x12\x16\n" +
 	"\x06format\x18\x1f \x01(\rR\x06format\x12\x1a\n" +

@@ -104,6 +104,28 @@ func TestAGivenBackStoreKeepsItsOwnersBackupsAndRemembersItsTrial(t *testing.T) 
 	replayed(t, store, time.Time{}).requireChain(length)
 }
 
+func TestAStoreThatPassesFromATrialToTheOwnersHeirKeepsTheOwnersBackup(t *testing.T) {
+	t.Parallel()
+	s, store := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())
+	own := s.takeTo(store).Number
+	trial := replayed(t, store, time.Time{})
+	trial.adopt(store)
+	trial.takeTo(store)
+	trial.takeTo(store)
+	heir, empty := startInMemory(t, emptyNode), startInMemory(t, emptyNode)
+	named := heir.replayJob(store, time.Time{})
+	named.Number = own
+	s.check(errorOf(named.Restore(t.Context(), heir.Addrs, 0)))
+	heir.adopt(store)
+	done, err := catalog.Pruning{Keep: catalog.MinKeep, Warn: func(err error) { t.Error(err) }}.Run(t.Context(), store)
+	if err != nil || done.Deleted != 0 {
+		t.Errorf("a prune beside the owner's only backup gives %+v and %v", done, err)
+	}
+	if _, err := empty.replayJob(store, time.Time{}).Restore(t.Context(), empty.Addrs, 0); !errors.Is(err, backup.ErrGivenBack) {
+		t.Errorf("before the heir's first backup, a plain restore gives %v", err)
+	}
+}
+
 func TestATrialsBasesDoNotPushTheOwnersOutOfAnArchive(t *testing.T) {
 	t.Parallel()
 	s, store := startInMemory(t, oneSmallNode), objects.Folder(t.TempDir())

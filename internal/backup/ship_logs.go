@@ -28,8 +28,6 @@ const (
 	logPatience = 6 * time.Second
 	// logTurn is how long a node may take over a read while another, which is not suspect, has yet to be asked.
 	logTurn = logPatience / 2
-	// suspectTime is how long a node that has not answered, or only slowly, is asked last.
-	suspectTime = time.Minute
 )
 
 var errSlow = errors.New("its turn is over")
@@ -228,8 +226,10 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 		ordered, trusted := sh.sources.order(wanted.Partition, addrs)
 		wasSlow := false
 		for i, addr := range ordered {
+			asked := time.Now()
 			read, err := readInTurn(ctx, j.telling(sh.progress.noteBeyond(&furthest)), addr, wanted, isFirstRound && i+1 < trusted)
 			if err == nil && len(read.Entries) > 0 {
+				sh.sources.note(addr, time.Since(asked))
 				return read, nil
 			}
 			wasSlow = wasSlow || errors.Is(err, errSlow)
@@ -268,34 +268,4 @@ func readInTurn(ctx context.Context, j Job, addr string, wanted *api.LogRange, h
 		err = &nodeError{addr, errSlow}
 	}
 	return read, err
-}
-
-// sources remembers which nodes have been silent or slow, so that a frozen one delays one read and not each.
-type sources struct {
-	mu       sync.Mutex
-	silentAt map[string]time.Time
-}
-
-func (s *sources) suspect(addr string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.silentAt == nil {
-		s.silentAt = map[string]time.Time{}
-	}
-	s.silentAt[addr] = time.Now()
-}
-
-// order spreads the partitions over their nodes, and tells how many come before the suspects.
-func (s *sources) order(partition uint32, addrs []string) ([]string, int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var trusted, suspects []string
-	for i := range addrs {
-		if addr := addrs[(i+int(partition))%len(addrs)]; time.Since(s.silentAt[addr]) < suspectTime {
-			suspects = append(suspects, addr)
-		} else {
-			trusted = append(trusted, addr)
-		}
-	}
-	return append(trusted, suspects...), len(trusted)
 }

@@ -34,6 +34,7 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	layout.LeapPastLost(wish.OperatorTimeMs)
 	layout.Configured = layout.Version
 	layout.RestoredFrom, layout.BackedUpMs = wish.Manifest.Backup, wish.Manifest.TimeMs
+	layout.RestoredFromCluster = old.ClusterId
 	for i, p := range layout.Partitions {
 		layout.Partitions[i] = &api.Partition{Id: p.Id, Slot: p.Slot, SlotEnd: p.SlotEnd}
 	}

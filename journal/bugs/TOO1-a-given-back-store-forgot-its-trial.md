@@ -8,7 +8,7 @@ Found by an independent test of the fixes to stores.
 
 **Fix.** Each head lists the store's former owners in order. A cluster is a trial if the store has since returned to one that had it before. Its instants are restored only by name, and its backups and bases do not count in a prune. Walking the heads would need no field, but there is one for each backup ever taken.
 
-**What is left.** While a trial has the store it is the owner, and a prune then may delete the real cluster's backups. If the store passes from a trial straight to an heir, nothing shows that it was a trial.
+**What is left.** While a trial has the store it is the owner, and a prune then may delete the real cluster's backups.
 
 **A changed test.** `TestTheMarksOfAClusterThatTookItsStoreBackOutrankADrillsBackup` ends by giving the store to the drill a second time. A plain restore is then refused, as after any giving back, and the named one still gives the marks.
 

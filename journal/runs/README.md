@@ -55,3 +55,5 @@
 | [tests-of-format-14](tests-of-format-14.md) | Independent tests of format 14's first fixes. |
 | [behind-at-full-size](behind-at-full-size.md) | A cluster that is behind, at full size. |
 | [promises-under-overload](promises-under-overload.md) | The record against the promises, under overload. |
+| [checks-that-no-longer-run](checks-that-no-longer-run.md) | The fifteen older checks that no longer run or hold. |
+| [older-leads](older-leads.md) | The state of five older leads. |

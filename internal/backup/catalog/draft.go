@@ -285,7 +285,7 @@ func (d *Draft) Finish(ctx context.Context, files []File, warn func(error)) erro
 	if d.mark != 0 {
 		own = append(own, Pin{d.mark, d.Number})
 	}
-	if _, err := writeHead(ctx, d.store, d.manifest.Layout.ClusterId, func(c contents) (bool, error) { return true, d.checkOwner(ctx, c) }, own...); err != nil {
+	if _, err := writeHead(ctx, d.store, d.manifest.Layout, func(c contents) (bool, error) { return true, d.checkOwner(ctx, c) }, own...); err != nil {
 		return err
 	}
 	d.mayBeWhole = true

@@ -221,7 +221,7 @@ func (c contents) checkOwner(ctx context.Context, store objects.Store, cluster s
 // Claim comes once, as a command begins to write. It makes a store that is nobody's the cluster's, and refuses one that is another's.
 // Only the cluster can tell a new folder from what a volume leaves when it is away.
 func Claim(ctx context.Context, store objects.Store, layout *api.Layout) (Head, error) {
-	return writeHead(ctx, store, layout.ClusterId, func(c contents) (bool, error) {
+	return writeHead(ctx, store, layout, func(c contents) (bool, error) {
 		if err := c.checkOwner(ctx, store, layout.ClusterId); err != nil {
 			return false, err
 		}
@@ -247,7 +247,7 @@ func hashOf(store objects.Store) uint64 { return xxhash.Sum64String(store.String
 // Adopt passes a store to a cluster, and gives its former owner. One that was never restored gets only a store that has backups of it,
 // or none at all. Otherwise an empty cluster that was founded by mistake could push out the backups of the real one.
 func Adopt(ctx context.Context, store objects.Store, layout *api.Layout) (former string, err error) {
-	_, err = writeHead(ctx, store, layout.ClusterId, func(c contents) (_ bool, err error) {
+	_, err = writeHead(ctx, store, layout, func(c contents) (_ bool, err error) {
 		if former, err = c.owner(ctx, store); err != nil && !errors.Is(err, errNoOwner) {
 			return false, err
 		} else if former == "" {
@@ -276,7 +276,8 @@ func ErrNothing(store objects.Store) error {
 }
 
 // writeHead adds a head for a cluster if that is wanted, and gives the newest. Its own pins come on top of the store's.
-func writeHead(ctx context.Context, store objects.Store, cluster string, isWanted func(contents) (bool, error), own ...Pin) (Head, error) {
+func writeHead(ctx context.Context, store objects.Store, layout *api.Layout, isWanted func(contents) (bool, error), own ...Pin) (Head, error) {
+	cluster := layout.ClusterId
 	for range maxHeadRaces {
 		c, err := readContents(ctx, store)
 		if err != nil {
@@ -289,6 +290,9 @@ func writeHead(ctx context.Context, store objects.Store, cluster string, isWante
 		owners, err := c.owners(ctx, store)
 		if err != nil {
 			return Head{}, err
+		}
+		if !slices.Contains(owners, cluster) && slices.Contains(owners, layout.RestoredFromCluster) {
+			owners = append(owners, layout.RestoredFromCluster) // The store goes to an heir by way of the cluster that it comes from.
 		}
 		owners = slices.Compact(append(owners, cluster))
 		next.Former = owners[:len(owners)-1]
