@@ -902,6 +902,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [TO1 to TO3](TO1-TO3-one-kind-of-work-kept-out-another.md) | On the fullest disks, one kind of work kept out another. |
 | [US28](US28-the-setup-ended-with-a-critical-alert.md) | The set-up ended with a critical alert. |
 | [WU1, WU2](WU1-WU2-watches-fell-behind-for-good.md) | Watches fell behind for good. |
+| [WU1, what is left](WU1-watches-that-come-one-after-another.md) | Watches that come one after another each read their gap. |
+| [KO48](KO48-a-drain-took-a-partition-along.md) | A test of recoveries lost a partition with its directory. |
 | [a-sound-node-was-said-to-be-replaced](a-sound-node-was-said-to-be-replaced.md) | A sound node was said to run twice. |
 | [KO41](KO41-the-front-of-a-workers-line.md) | Runs at the front of a Go worker's line could wait for over a minute. |
 | [OD3](OD3-a-hung-call-held-up-other-branches.md) | A hung call beside an abandoned one held up a Go or Python run for good. |

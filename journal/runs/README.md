@@ -55,3 +55,6 @@
 | [tests-of-format-14](tests-of-format-14.md) | Independent tests of format 14's first fixes. |
 | [behind-at-full-size](behind-at-full-size.md) | A cluster that is behind, at full size. |
 | [promises-under-overload](promises-under-overload.md) | The record against the promises, under overload. |
+| [tests-read-again](tests-read-again.md) | Changed tests that nobody else had read, and tests that were missing or failed now and then. |
+| [checks-that-no-longer-run](checks-that-no-longer-run.md) | The tests for the fifteen older checks. |
+| [older-leads](older-leads.md) | The state of five older leads. |
