@@ -108,7 +108,10 @@ func TestWhatIsRecoveredFromWhere(t *testing.T) {
 		"the old voters of a joint table are lost": {func(r *ruin) {
 			r.replica(4).Holding.Table, r.replica(4).Holding.Voters, r.replica(4).Holding.OldVoters = 2, []uint64{3, 4, 5}, []uint64{1, 2, 4}
 		}, "1 from 5,"},
-		"the directory's versions leap": {(*ruin).loseDirectory, "version 2592000000; 0 from 5, time 1, on [5]; 1 from 5,"},
+		"the directory's versions leap": {func(r *ruin) {
+			r.loseDirectory()
+			r.layout.Format = api.ClockLeapSince
+		}, "version 2592000000; 0 from 5, time 1, on [5]; 1 from 5,"},
 		"they leap by a million even if they are ahead of the clock": {func(r *ruin) {
 			r.loseDirectory()
 			r.layout.Version = 5_000_000_007
