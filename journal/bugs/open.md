@@ -37,6 +37,8 @@ These need 32 cores, and [have figures](../runs/behind-at-full-size.md#the-last-
 `make open-bugs` shows these, and [the known issues](../../docs/known-issues.md) name the tests. A test shows only the first
 sentence of its line.
 
+- TY15\*: [Older work that comes only after the release](TY15-older-work-overtakes-a-keyed-start.md) can have won a keyed start's id in the lost history
+- KN11\*: A lost history that had lengthened [the periods of keys](../design/keys-of-keyed-starts.md) gave other keys, and nothing shows that
 - EV1\*: Once a disk has only its reserve, messages that would make room still wait behind data that was already on its way. One full partition's runs also come to fill a limit for all, which `make open-checks` shows
 - Three remainders in stores: a full one cannot be adopted, marks outlast failing bases, and format 13's outages are not shown
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
