@@ -79,7 +79,7 @@ A third reader then restored what the product allows. Nobody else has read those
 | The expected failures for large parallel signals and for rival starts | Their successors demand something else: a failure, and that both starts are sent again. | Unchanged. The failure is [a documented limit](../../docs/limits.md), and the successor demands that the signal stays. One start alone [looks like any first start](../bugs/TP2-keyed-starts-in-another-order-charged-twice.md). |
 | `TestAClientsWaitsDoNotKeepOutItsWrites` | A put may take 15 s, where it had 3. | **Still weaker.** The bug held a put for the 30 s of a wait, which this catches. A bound of 3 s would time the machine. |
 | The test that replaced TC4's check | It passed if one put was stored. | Restored. Refused puts are sent again, and all must be stored. |
-| KN32's check with 512 partitions | It was deleted, since that shape is now refused. | Restored for an upgraded node, as the open check KN32U. KN32URESULT |
+| KN32's check with 512 partitions | It was deleted, since that shape is now refused. | Restored for an upgraded node, as the open check KN32U. **The product falls short:** it took 601 MiB of 512. With a third of that load it took 509 and 550. |
 | `TestOtherCachesGiveWayOnlyAfterTheGiver` | It lost its repeated shortages. | Restored, in `TestEachCycleThatIsShortOfRoomIsOneShortage`. |
 | `test_pings_go_on_while_many_threads_compute` | It no longer bounded the gap between pings. | **Restored in part.** The bound is 2 s of computing, where it was 1 s by the clock. In 21 runs on crowded cores the longest gap was 0.25 to 0.84 s, so 1 s would fail now and then. |
 | `TestANamespaceThatFillsTheWindowLeavesOthersTheirShare` | It expects less on full cores. | Unchanged, and as strict. It demands exactly half of the room in both cases, and the old number with cores to spare. On full cores the room is smaller by design. |

@@ -32,7 +32,7 @@ All runs shared four cores of a machine whose load was 60 to 280.
 |---|---|
 | `TestADirectoryWhoseOnlyNodeIsGoneIsMadeAnewOnAnother` | [Found and mended](../bugs/KO48-a-drain-took-a-partition-along.md). It then passed 180 times, in none of which it needed a second cluster. |
 | `TestABookingAllocatesLittle` | [Found earlier](../bugs/instruments-in-format-13.md). It passed 20 times. |
-| `TestAStopLetsWorkFinishForATimeAndCostsNoAttempt` | **Still not proven.** STOPRESULT |
+| `TestAStopLetsWorkFinishForATimeAndCostsNoAttempt` | **Still not proven.** It passed 10 times. [A stall of the disk](../design/flaky-tests.md#a-stopping-consumers-last-ack) remains the guess. |
 
 ## Tests that are skipped, or begin again (KN68, KN70)
 
