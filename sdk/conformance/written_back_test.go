@@ -17,10 +17,9 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 )
 
-// The ops edit and travel know a trip as {"done": [leg], "current": leg, "ahead": [leg], "limit": 0, "tolls": [0]}, and a leg as its n,
-// mode, at, rate and note. Their type has a fallback for each mode but "road", cuts times, trims notes, sorts tolls, and reads a null limit
-// as 0. Their "value" has the edits to make. The workflow of travel makes them at each signal and continues as new. In edition 0 it keeps
-// any mode.
+// The ops edit and travel know a trip as {"done": [leg], "current": leg, "ahead": [leg], "limit": 0}, and a leg as its n, mode, at, rate and
+// note. Their type has a fallback for each mode but "road", cuts times, trims notes, and reads a null limit as 0. Their "value" has the
+// edits to make. The workflow of travel makes them at each signal and continues as new. In edition 0 it keeps any mode.
 
 // A tripCase is a stored trip and some edits.
 type tripCase struct {
@@ -62,9 +61,6 @@ func drawTrip(seed uint64) tripCase {
 			c.edits = append(c.edits, edit)
 		}
 	}
-	if trip["tolls"] = []int{1, 2, 10}; c.converted == "" && dice.IntN(8) == 0 {
-		trip["tolls"], c.converted = json.RawMessage(oneOf("[1,10,2]", "[2,1]", "[1,0,1]")), "tolls"
-	}
 	stored, _ := json.MarshalIndent(trip, "", oneOf("", " "))
 	c.stored = string(stored)
 	return c
@@ -76,7 +72,6 @@ type (
 		Done, Ahead []plainLeg
 		Current     plainLeg
 		Limit       int
-		Tolls       []int
 	}
 	plainLeg struct {
 		N    int
@@ -167,7 +162,7 @@ func TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused(t *testing.T) {
 			field := trip.refusedFor(t)
 			isRight := field == "" && reflect.DeepEqual(plainlyEdited(t, got), plainlyEdited(t, []byte(trip.stored), trip.edits...))
 			if why, isRefused := refusal.(object); isRefused {
-				isNamed := strings.Contains(strings.ReplaceAll(why["message"].(string), "[]", ""), field+`"`)
+				isNamed := strings.Contains(why["message"].(string), field+`"`)
 				isRight = field != "" && string(got) == trip.stored && why["code"] == "invalid" && isNamed
 			}
 			if !isRight {
@@ -261,7 +256,7 @@ func TestAKeyedSwapGivesNoWholeNumberAPoint(t *testing.T) {
 
 func TestATextThatLooksLikeACutTimeIsRefused(t *testing.T) {
 	t.Parallel()
-	const fixed = `{"done":[],"current":{"n":0,"mode":"road","at":"2027-01-10T09:00:00.123456789+02:00","rate":1,"note":""},"ahead":[],"limit":1,"tolls":[1]}`
+	const fixed = `{"done":[],"current":{"n":0,"mode":"road","at":"2027-01-10T09:00:00.123456789+02:00","rate":1,"note":""},"ahead":[],"limit":1}`
 	trips := []tripCase{{stored: fixed}}
 	for seed := range uint64(150) {
 		if trip := drawTrip(seed); trip.converted == "" && !trip.crowded {

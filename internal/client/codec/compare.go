@@ -2,8 +2,10 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // A value may be written back only if its type, reading and writing it unchanged, gives what is stored. So this file compares the
@@ -17,8 +19,6 @@ type comparison struct {
 	mayVary bool
 	losses  []Loss
 	cuts    []cutTime
-	// reorders are apart from the other losses, since they do not count against a pairing of elements.
-	reorders []Loss
 	// wholes has each whole number to which the type adds a point, by its name and that spelling. Go could not read it into an integer.
 	wholes map[[2]string][]byte
 }
@@ -85,6 +85,83 @@ func (c *comparison) compareMembers(t reflect.Type, path string, stored, again *
 		}
 	}
 	c.losses = append(c.losses, gone...)
+}
+
+// compareElements pairs them in their order, or else in a sorted one, since a set has none.
+func (c *comparison) compareElements(t reflect.Type, path string, stored, again *node) {
+	t, _ = declaredType(t)
+	inner, at := partOf(t, path, '[', "")
+	if len(stored.parts) != len(again.parts) {
+		if !c.dropping.has(at) {
+			c.losses = append(c.losses, Loss{Path: path, how: resized, part: stored, again: again.raw})
+		}
+		return
+	}
+	paired := func(these, those []*node) comparison {
+		trial := comparison{dropping: c.dropping, mayVary: c.mayVary, wholes: c.wholes}
+		for i := range these {
+			trial.compare(inner, at, these[i], those[i])
+		}
+		return trial
+	}
+	best := paired(stored.parts, again.parts)
+	if len(best.losses)+len(best.cuts) > 0 && len(stored.parts) > 1 {
+		these, those := c.sortedAlike(at, stored.parts, again.parts)
+		if !pairAlike(stored.parts, again.parts, these, those) {
+			if sorted := paired(these, those); cmp.Or(len(sorted.losses)-len(best.losses), len(sorted.cuts)-len(best.cuts)) < 0 {
+				best = sorted
+			}
+		}
+	}
+	c.losses, c.cuts = append(c.losses, best.losses...), append(c.cuts, best.cuts...)
+}
+
+func pairAlike(stored, again, these, those []*node) bool {
+	partner := make(map[*node]*node, len(stored))
+	for i := range stored {
+		partner[stored[i]] = again[i]
+	}
+	for i := range these {
+		if partner[these[i]] != those[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// sortedAlike sorts two lists by the leaves at those paths that both have. Zeros tell nothing, since a type may add them.
+func (c *comparison) sortedAlike(path string, stored, again []*node) (these, those []*node) {
+	type leaf struct{ path, worth string }
+	leaves, sides := map[*node][]leaf{}, map[string]int{}
+	var collect func(side int, element, n *node, path string)
+	collect = func(side int, element, n *node, path string) {
+		if c.dropping.has(path) {
+			return
+		}
+		for _, part := range n.parts {
+			collect(side, element, part, n.pathTo(path, part))
+		}
+		if len(n.parts) == 0 && !n.isZero() {
+			path = strings.ToLower(path)
+			leaves[element], sides[path] = append(leaves[element], leaf{path, n.worth()}), sides[path]|1<<side
+		}
+	}
+	for side, list := range [][]*node{stored, again} {
+		for _, element := range list {
+			collect(side, element, element, path)
+		}
+	}
+	keys := map[*node][]string{}
+	for element, own := range leaves {
+		for _, each := range own {
+			if sides[each.path] == 0b11 {
+				keys[element] = append(keys[element], each.path+"="+each.worth)
+			}
+		}
+		slices.Sort(keys[element])
+	}
+	byKey := func(a, b *node) int { return slices.Compare(keys[a], keys[b]) }
+	return slices.SortedStableFunc(slices.Values(stored), byKey), slices.SortedStableFunc(slices.Values(again), byKey)
 }
 
 // declaredType is plainType for a type that may be nil.

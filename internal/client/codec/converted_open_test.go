@@ -2,7 +2,11 @@
 
 package codec
 
-import "testing"
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+)
 
 func TestATimeThatReplacesOneReadAsTheSameGetsNoneOfItsDigits(t *testing.T) {
 	type visit struct{ At inSeconds }
@@ -18,6 +22,20 @@ func TestACallersValueThatIsMovedAndChangedStaysGuarded(t *testing.T) {
 	given := ReadGiven(AllGiven.NamesIn([]byte(`{"Asked":"frozen"}`), second))
 	if kept, loss := NextInput[debt](second, []byte(`{"State":"open"}`), FieldSet{}, given); loss == nil {
 		t.Errorf("a higher version has made %s of it", kept)
+	}
+}
+
+type sorted []int
+
+func (s *sorted) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*[]int)(s))
+	slices.Sort(*s)
+	return err
+}
+
+func TestATypeThatSortsAListDoesNotReorderIt(t *testing.T) {
+	if kept, loss := WrittenOver[sorted]([]byte(`[2,1]`), []byte(`[1,2]`), FieldSet{}); loss == nil && string(kept) != `[2,1]` {
+		t.Errorf("an untouched list has become %s", kept)
 	}
 }
 

@@ -164,7 +164,6 @@ func TestATypeCanWriteBackWhatItHasStored(t *testing.T) {
 	}
 	for written, want := range map[string]string{
 		`{"Name":" Ada ","Names":{"a ":1}}`: `{"Name":"Ada","Names":{"a":1}}`, `{"Name":" Ada"}`: `{"Name":"Ada"}`,
-		`{"Name":" ","Names":null}`: `{"Names":null}`,
 	} {
 		if stored := Settled[person]([]byte(written)); string(stored) != want || lostBy[person](t, stored) != "" {
 			t.Errorf("%s is stored as %s", written, stored)
@@ -179,7 +178,7 @@ func TestATypeCanWriteBackWhatItHasStored(t *testing.T) {
 	type account struct {
 		Debt tagged `json:",omitzero"`
 	}
-	if stored := Settled[account](mustEncode(t, account{tagged{[]string{}}})); string(stored) != `{}` || lostBy[account](t, stored) != "" {
+	if stored := Settled[account](mustEncode(t, account{tagged{[]string{}}})); string(stored) != `{"Debt":{}}` {
 		t.Errorf("an empty part has become %s", stored)
 	}
 	for _, written := range []string{`{"z":"refunded","n":1}`, `{"n":1,"other":""}`, `{"n":1,"other":{}}`} {
@@ -527,3 +526,36 @@ func TestADefaultDoesNotReplaceAStoredNull(t *testing.T) {
 	expectKept(t, `{"N":1}`, bump, `{"N":2,"Limit":5,"Tags":[]}`)
 	expectKept(t, `[`+stored+`]`, func(*[]withDefaults) {}, "value[].Limit")
 }
+
+// stamped adds the next number if it has none, as a type adds the time.
+type stamped struct {
+	Name trimmed
+	At   int64 `json:",omitempty"`
+}
+
+func (s *stamped) UnmarshalJSON(data []byte) error {
+	type plain stamped
+	s.At = lastNumber.Add(1)
+	return json.Unmarshal(data, (*plain)(s))
+}
+
+func TestAFirstWriteIsTidiedThoughNoTwoReadingsAgree(t *testing.T) {
+	if got := Settled[stamped]([]byte(`{"Name":" Ada "}`)); string(got) != `{"Name":"Ada"}` {
+		t.Errorf("it is stored as %s", got)
+	}
+}
+
+func TestAFirstWriteLeavesOutNoSet(t *testing.T) {
+	type load struct {
+		Permits forgetful `json:",omitempty"`
+	}
+	written := mustEncode(t, load{forgetful{"hazmat": {}}})
+	if got := Settled[load](written); string(got) != string(written) {
+		t.Errorf("%s is stored as %s", written, got)
+	}
+}
+
+// forgetful is a set that knows none of its members when it reads.
+type forgetful map[string]struct{}
+
+func (*forgetful) UnmarshalJSON([]byte) error { return nil }

@@ -9,8 +9,6 @@ type Loss struct {
 	part *node
 	// again is what the type writes in its place, or why it cannot.
 	again []byte
-	// order has a list's stored elements as the type orders them.
-	order []*node
 }
 
 type howLost int
@@ -21,7 +19,6 @@ const (
 	changed                   // It writes another value.
 	renamed                   // It writes a map's key in another way.
 	resized                   // It writes a list of another length.
-	reordered                 // It writes a list in another order.
 	unreadable                // It cannot read the value, or not write what it has read.
 	varying                   // It does not write the same bytes each time.
 	ambiguous                 // It reads several stored times as one.
@@ -37,8 +34,6 @@ func (l *Loss) String() string {
 		fate = "the type leaves out: deploy code that writes it, as a pointer does, or a field without omitempty"
 	case changed, resized:
 		fate = "the type writes as " + excerpt(l.again) + ": deploy code that reads it as it is stored, as a json.Number does a long number"
-	case reordered:
-		fate = "the type reorders as " + excerpt(l.again) + ": deploy code that keeps a list's order, or holds a set in a map"
 	case renamed:
 		fate = fmt.Sprintf("the type writes under the name %q: deploy code whose map has strings for keys", l.again)
 	case unreadable:

@@ -28,8 +28,6 @@ type plan struct {
 	usualBytes atomic.Int32
 	// isSteady is set once the type's own encoding has been seen to put a map in order.
 	isSteady atomic.Bool
-	// sorts is set once the type has been seen to give a list an order of its own, and always the same.
-	sorts atomic.Bool
 }
 
 // noteSize takes the size of a value's JSON. It seldom writes to the plan, which all cores read.

@@ -84,8 +84,8 @@ func ReadsAs[T any](stored, own []byte) bool {
 	return err == nil && bytes.Equal(again, own)
 }
 
-// Settled gives a T's own JSON with the texts and lists that the T only tidies in their tidy form, so that it can write back what it has
-// stored. It changes nothing if the T could not write that back either.
+// Settled gives a T's own JSON with the texts that the T only tidies in their tidy form, so that it can write back what it has stored.
+// It changes nothing if the T could not write that back either.
 func Settled[T any](written []byte) []byte {
 	parts := &planOf(reflect.TypeFor[T]()).parts
 	if !parts.converts || parts.interfaces && hasFineNumber(written) {
@@ -101,14 +101,9 @@ func Settled[T any](written []byte) []byte {
 		}
 	}
 	for _, l := range r.losses {
-		switch l.how {
-		case renamed:
+		if l.how == renamed {
 			l.part.name = string(l.again)
-		case reordered:
-			l.part.parts = l.order
-		case omitted:
-			l.part.raw = nil
-		default:
+		} else {
 			l.part.raw = l.again
 		}
 	}
@@ -119,36 +114,19 @@ func Settled[T any](written []byte) []byte {
 	return settled
 }
 
-// spelled leaves out the members that have lost their form.
-func spelled(n *node) []byte {
-	if len(n.parts) > 0 {
-		if n.parts = slices.DeleteFunc(n.parts, func(part *node) bool { return part.raw == nil }); len(n.parts) == 0 {
-			return []byte(nothing)
-		}
-	}
-	return n.rebuilt(spelled)
-}
+func spelled(n *node) []byte { return n.rebuilt(spelled) }
 
-// isTidying tells whether the type changes only a list's order, a text's case or the space around it, or fills in a text that was left empty.
-// It may also leave out a blank text, or a struct that its own omitzero finds empty once it has been read.
+// isTidying tells whether the type changes only a text's case or the space around it, or fills in a text that was left empty.
 func (l Loss) isTidying() bool {
 	isAlike := func(one, other string) bool {
 		return strings.EqualFold(strings.TrimSpace(one), strings.TrimSpace(other))
 	}
-	var text, again string
-	isText := l.part.kind() == '"' && unmarshalJSON(l.part.raw, &text) == nil
-	switch l.how {
-	case reordered:
-		return true
-	case renamed:
+	if l.how == renamed {
 		return isAlike(l.part.name, string(l.again))
-	case omitted:
-		return text != "" && isAlike(text, "") || l.part.kind() == '{' && !l.part.anyLeaf(func(leaf *node) bool { return leaf.kind() != '{' })
-	case changed:
-		return isText && bytes.HasPrefix(l.again, []byte(`"`)) && unmarshalJSON(l.again, &again) == nil && (text == "" || isAlike(text, again))
-	default:
-		return false
 	}
+	var text, again string
+	return l.how == changed && l.part.kind() == '"' && bytes.HasPrefix(l.again, []byte(`"`)) &&
+		unmarshalJSON(l.part.raw, &text) == nil && unmarshalJSON(l.again, &again) == nil && (text == "" || isAlike(text, again))
 }
 
 // A rereading is what comes of reading a stored value and writing it unchanged.
@@ -186,9 +164,7 @@ func reread[T any](root string, stored []byte, dropping FieldSet) rereading {
 	switch before, after := treeOf(stored), treeOf(again); {
 	case before != nil && after != nil:
 		r.stored, r.tree, r.wholes = before, after, map[[2]string][]byte{}
-		if r.compare(t, root, before, after); len(r.reorders) > 0 && !shuffles[T](&r) {
-			r.losses = append(r.losses, r.reorders...)
-		}
+		r.compare(t, root, before, after)
 	case varies(t, stored):
 		return whole(varying, nil)
 	case !bytes.Equal(stored, again):

@@ -26,12 +26,10 @@ type (
 		Current leg[Mode]   `json:"current"`
 		Ahead   []leg[Mode] `json:"ahead"`
 		Limit   zeroIfNull  `json:"limit"`
-		Tolls   sorted      `json:"tolls"`
 	}
 	knownMode   string
 	trimmed     string
 	zeroIfNull  int
-	sorted      []int
 	millisecond struct{ at time.Time }
 )
 
@@ -48,12 +46,6 @@ func (s *trimmed) UnmarshalText(text []byte) error {
 }
 
 func (n *zeroIfNull) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*int)(n)) }
-
-func (s *sorted) UnmarshalJSON(data []byte) error {
-	err := json.Unmarshal(data, (*[]int)(s))
-	slices.Sort(*s)
-	return err
-}
 
 func (m millisecond) MarshalText() ([]byte, error) {
 	return m.at.UTC().Truncate(time.Millisecond).MarshalText()

@@ -27,7 +27,6 @@ def trip_type(keeps_modes):
         current: Leg
         ahead: legs
         limit: Annotated[int, BeforeValidator(lambda limit: limit or 0)] = 0
-        tolls: Annotated[list[int], BeforeValidator(lambda tolls: sorted(tolls or []))] = []
 
     return Trip
 

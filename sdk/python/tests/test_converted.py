@@ -6,7 +6,6 @@ import pickle
 from dataclasses import asdict, dataclass, make_dataclass
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
-from typing import Annotated
 from uuid import UUID
 
 import pydantic
@@ -252,25 +251,3 @@ def test_what_is_only_respelled_is_written_back(hint, part, want):
 @pytest.mark.parametrize("time", ["2027-01-10 09:00:00", "2027-01-10T09:00Z", "2027-01-10T09:00:00+0100"])
 def test_a_time_in_another_layout_is_refused(time):
     assert rewritten(model_of(datetime), {"part": time}, lambda _: None) == "part"
-
-
-@dataclass
-class Route:
-    tags: set[int]
-    stops: list[int]
-
-    def __post_init__(self):
-        self.stops = sorted(self.stops)
-
-
-class RouteModel(pydantic.BaseModel):
-    labels: frozenset[int] = pydantic.Field(alias="tags")
-    stops: Annotated[list[int], pydantic.AfterValidator(sorted)]
-
-
-@pytest.mark.parametrize("hint", [Route, RouteModel])
-def test_a_type_that_sorts_a_list_does_not_reorder_it_and_a_set_has_no_order(hint):
-    ordered, other = {"tags": [1, 2], "stops": [1, 2]}, {"tags": [2, 1], "stops": [2, 1]}
-    assert rewritten(hint, other, id) == rewritten(list[hint], [other], id) == "stops"
-    assert rewritten(hint, other, id, ["stops"]) == rewritten(hint, ordered | {"tags": [2, 1]}, id) == ordered
-    assert not Values(hint).unread_parts(json.dumps(other).encode())

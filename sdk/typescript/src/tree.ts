@@ -72,8 +72,3 @@ export function isCut(stored: Tree, again: Tree): boolean {
   if (!whole || !cut || !(whole[2] ?? "").startsWith(withoutLastZeros(cut[2]))) return false;
   return Date.parse(whole[1]! + whole[3]) === Date.parse(cut[1]! + cut[3]);
 }
-
-/** @internal Whether only a string's case or the space around it has changed. */
-export function isTidying(given: Tree, again?: Tree): again is string {
-  return typeof given === "string" && typeof again === "string" && given.trim().toLowerCase() === again.trim().toLowerCase();
-}

@@ -6,8 +6,7 @@ import { Comparison, excerpt, Origins, strayShortTime, type Loss } from "./conve
 import type { EffectInit } from "./driver/driver.js";
 import { invalid, messageOf } from "./errors.js";
 import type { Effect } from "./gen/api/command_pb.js";
-import { setsIn } from "./sets.js";
-import { isRecord, isTidying, jsonOf, treeOf, type Tree } from "./tree.js";
+import { isRecord, jsonOf, treeOf, type Tree } from "./tree.js";
 
 /** @internal Whether a codec is known to write back all that it reads. */
 export function keepsAll(codec: Codec<unknown>): boolean {
@@ -50,27 +49,32 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping?: rea
 }
 
 /**
- * @internal Encodes a value that may be written back. The strings and arrays that the codec only tidies or sorts get that form, so
- * that it can write back what it has stored. Nothing changes unless it could write that back.
+ * @internal Encodes a value that may be written back. The strings that the codec only tidies get their tidy form, so that it can write
+ * back what it has stored. Nothing changes unless it reads that as the same value, and could write it back.
  */
 export function encodeSettled<T>(codec: Codec<T>, value: T): Uint8Array {
   const written = encode(codec, value);
   if (!writesAsItIs(codec) && written[0] !== 0x7b && written[0] !== 0x5b) return written; // It is no object or array in JSON.
-  const { found, before = null, again } = reread(codec, written);
-  const isOnlyTidied = found.losses.every((loss) => "places" in loss || isTidying(loss.part, loss.again));
-  if (found.losses.length === 0 || again === undefined || !isOnlyTidied) return written;
-  const settled = Buffer.from(jsonOf(tidied(before, again, new Map(found.reorders.map(({ part, places }) => [part, places])))));
-  if (reread(codec, settled).found.losses.length > 0) return written;
+  const { found, again } = reread(codec, written);
+  if (found.losses.length === 0 || again === undefined || !found.losses.every((loss) => isTidying(loss.part, loss.again))) return written;
+  const settled = Buffer.from(jsonOf(tidied(treeOf(written)!, again)));
+  const check = reread(codec, settled);
+  if (check.found.losses.length > 0) return written;
+  // Items are tidied by position. Where that is their true pairing, two readings need not agree, as they do not if one adds the time.
+  if (found.isReordered && jsonOf(check.again ?? treeOf(settled)!) !== jsonOf(again)) return written;
   untidy.set(settled, written);
   return settled;
 }
 
-function tidied(given: Tree, again: Tree | undefined, orders: Map<Tree, number[]>): Tree {
-  if (again === undefined) return given;
-  if (Array.isArray(given) && Array.isArray(again))
-    return (orders.get(given) ?? [...given.keys()]).map((from, to) => tidied(given[from]!, again[to], orders));
+/** Whether only a string's case or the space around it has changed. */
+function isTidying(given: Tree, again?: Tree): again is string {
+  return typeof given === "string" && typeof again === "string" && given.trim().toLowerCase() === again.trim().toLowerCase();
+}
+
+function tidied(given: Tree, again: Tree = null): Tree {
+  if (Array.isArray(given) && Array.isArray(again)) return given.map((item, at) => tidied(item, again[at]));
   if (!isRecord(given) || !isRecord(again)) return isTidying(given, again) ? again : given;
-  return Object.fromEntries(Object.entries(given).map(([name, part]) => [name, tidied(part, again[name], orders)]));
+  return Object.fromEntries(Object.entries(given).map(([name, part]) => [name, tidied(part, again[name])]));
 }
 
 const untidy = new WeakMap<Uint8Array, Uint8Array>();
@@ -82,12 +86,12 @@ export function asGiven({ kind }: Effect): EffectInit | undefined {
   return given && kind.case === "start" ? { case: "start", value: { ...kind.value, input: given } } : undefined;
 }
 
-/** With JSON that had to be compared, it also gives that, and what the codec writes, without and with the digits that it cuts. */
+/** With JSON that had to be compared, it also gives what the codec writes, without and with the digits that it cuts. */
 function reread<T>(
   codec: Codec<T>,
   stored: Uint8Array,
   dropping: readonly string[] = [],
-): { found: Comparison; before?: Tree; again?: Tree; whole?: Tree } {
+): { found: Comparison; again?: Tree; whole?: Tree } {
   const patterns = dropping.map(patternOf);
   const found = new Comparison((path) => patterns.some((pattern) => pattern.test(path)));
   if (keepsAll(codec) || holdsNothing(stored) || dropping.includes("") || dropping.includes("*")) return { found };
@@ -105,12 +109,7 @@ function reread<T>(
   const [before, again] = [treeOf(stored), treeOf(data)];
   if (before === undefined || again === undefined)
     return lose(`the codec writes it as ${excerpt(shown(data))}: deploy code that writes the same bytes`);
-  const whole = found.compare(before, again);
-  if (found.reorders.length > 0) {
-    const mayBeSet = setsIn(codec.decode(stored));
-    found.losses = found.losses.concat(found.reorders.filter(({ name }) => !mayBeSet(name)));
-  }
-  return { found, before, again, whole };
+  return { found, again, whole: found.compare(before, again) };
 }
 
 const shown = (data: Uint8Array): string => Buffer.from(data.subarray(0, 64)).toString("latin1");

@@ -3,8 +3,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { bytes, checked, json, keys, workflow } from "keelson";
-import type { Loss } from "../src/converted.js";
-import { writtenOver } from "../src/write-back.js";
 import { open, serve } from "./fixture.js";
 
 const [NANOS, LATER] = ["2026-03-01T10:00:00.123456789+02:00", "2026-03-02T10:00:00.000000001Z"];
@@ -107,7 +105,7 @@ test("rows keep their times when they move, and when they are edited", async (t)
     /would erase its field "\[\].state"/,
   );
   const sorted = (list: any[]) => rows(list).sort((a, b) => a.n - b.n);
-  assert.deepEqual(await edited(t, sorted, [first, paid], (list) => (list[0].n = 3)), [paid, { ...first, n: 3 }]);
+  assert.deepEqual(await edited(t, sorted, [paid, first], (list) => list[1].n++), [first, { ...paid, n: 3 }]);
 });
 
 test("an edited row does not get the digits or the offset of another's time", async (t) => {
@@ -170,7 +168,7 @@ test("a default does not replace a stored null", async (t) => {
   );
 });
 
-test("a schema may neither sort a stored list nor leave out its nulls", async (t) => {
+test("a schema may sort by a field that can be null, and may not leave out a list's nulls", async (t) => {
   const dense = (list: any[]) => list.filter((each) => each !== null);
   await assert.rejects(
     edited(t, dense, [null, 1], () => {}),
@@ -178,21 +176,7 @@ test("a schema may neither sort a stored list nor leave out its nulls", async (t
   );
   const byDue = (list: any[]) => [...list].sort((a, b) => (a.due ?? 9) - (b.due ?? 9));
   const tasks = [null, 3].map((due) => ({ n: 1, due }));
-  await assert.rejects(
-    edited(t, byDue, tasks, () => {}),
-    /field "\[\]": it is stored as \[{"n":1,"due":null}.* reorders it as \[{"n":1,"due":3}/,
-  );
-  assert.deepEqual(await edited(t, byDue, tasks, (list) => list[0].n++, ["[]"]), [{ n: 2, due: 3 }, tasks[0]]);
-  assert.deepEqual(await edited(t, byDue, tasks.toReversed(), (list) => list[0].n++), [{ n: 2, due: 3 }, tasks[0]]);
-});
-
-test("a Set has no order to keep, and an array beside it has", () => {
-  const codec = {
-    encode: ({ labels, stops }: any) => json.encode({ tags: [...labels].sort(), stops }),
-    decode: (data: Uint8Array) => ({ labels: new Set(json.decode(data).tags), stops: json.decode(data).stops.sort() }),
-  };
-  const lost = (stored: object) => (writtenOver(codec, json.encode(stored), json.encode({})) as Loss).path;
-  assert.deepEqual([lost({ tags: [2, 1], stops: [1, 2] }), lost({ tags: [2, 1], stops: [2, 1] })], [undefined, "stops[]"]);
+  assert.deepEqual(await edited(t, byDue, tasks, (list) => list[0].n++), [{ n: 2, due: 3 }, tasks[0]]);
 });
 
 test("a first put stores no fallback, and strips nothing", async (t) => {
@@ -255,26 +239,18 @@ test("a first put fills in nothing, and the schema can write that back", async (
   assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada", at: "at 100" });
 });
 
-test("a first put sorts and tidies as its schema does, which can write that back", async (t) => {
+test("a first put changes no string of a list that its schema only sorts", async (t) => {
   const order = ({ legs, tags }: any) => ({
     legs: legs.toSorted((a: any, b: any) => a.n - b.n),
-    tags: tags.map((tag: string) => tag.trim().toLowerCase()).sort(),
+    tags: tags.map((tag: string) => tag.trim()),
   });
   const legs = [
     { n: 2, code: "aB" },
     { n: 1, code: "Ab" },
   ];
-  const [client, typed] = [await open(t), keys<any>("k/", checked(order))];
-  for (const tags of [
-    ["b ", "a"],
-    ["B", "A"],
-    [" b", "A"],
-    ["B", "a"],
-  ]) {
-    await typed.put(client, "a", { legs, tags });
-    assert.deepEqual(await keys("k/").get(client, "a"), { legs: legs.toReversed(), tags: ["a", "b"] });
-    await client.transact(async (tx) => typed.put(tx, "a", await typed.get(tx, "a")));
-  }
+  const client = await open(t);
+  await keys<any>("k/", checked(order)).put(client, "a", { legs, tags: ["b ", "a"] });
+  assert.deepEqual(await keys("k/").get(client, "a"), { legs, tags: ["b ", "a"] });
 });
 
 test("a first put tidies only one of two equal strings if its schema does", async (t) => {

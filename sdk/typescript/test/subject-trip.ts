@@ -10,12 +10,11 @@ const legOf = ({ n, mode, at, rate, note }: any) => ({
   note: (note as string).trim(),
 });
 
-const tripOf = ({ done, current, ahead, limit, tolls }: any) => ({
+const tripOf = ({ done, current, ahead, limit }: any) => ({
   done: ((done ?? []) as unknown[]).map(legOf),
   current: legOf(current),
   ahead: ((ahead ?? []) as unknown[]).map(legOf),
   limit: (limit ?? 0) as number,
-  tolls: ((tolls ?? []) as number[]).sort((a, b) => a - b),
 });
 
 type Trip = ReturnType<typeof tripOf>;
