@@ -559,3 +559,23 @@ func TestAFirstWriteLeavesOutNoSet(t *testing.T) {
 type forgetful map[string]struct{}
 
 func (*forgetful) UnmarshalJSON([]byte) error { return nil }
+
+func TestAFirstWriteIsTidiedWhateverDigitsAreBesideIt(t *testing.T) {
+	type load struct {
+		Name trimmed
+		ID   string
+		N    int64
+		Meta map[string]any
+	}
+	for _, given := range []load{{ID: "3e"}, {ID: "1234567890123456"}, {N: 1<<62 + 1}, {Meta: map[string]any{"n": 1e300}}} {
+		given.Name = " Ada "
+		stored := Settled[load](mustEncode(t, given))
+		if given.Name = "Ada"; string(stored) != string(mustEncode(t, given)) || lostBy[load](t, stored) != "" {
+			t.Errorf("%v is stored as %s", given, stored)
+		}
+	}
+	const long = `{"Name":" Ada ","Meta":{"n":4611686018427387905}}`
+	if got := Settled[load]([]byte(long)); !strings.Contains(string(got), `{"n":4611686018427387905}`) {
+		t.Errorf("a number that an any would round has become %s", got)
+	}
+}

@@ -87,8 +87,7 @@ func ReadsAs[T any](stored, own []byte) bool {
 // Settled gives a T's own JSON with the texts that the T only tidies in their tidy form, so that it can write back what it has stored.
 // It changes nothing if the T could not write that back either.
 func Settled[T any](written []byte) []byte {
-	parts := &planOf(reflect.TypeFor[T]()).parts
-	if !parts.converts || parts.interfaces && hasFineNumber(written) {
+	if !planOf(reflect.TypeFor[T]()).parts.converts {
 		return written
 	}
 	r := reread[T](valueRoot, written, FieldSet{})
