@@ -6,4 +6,6 @@ An independent test of the clients had a branch of `run.parallel` spend 7 s betw
 
 **Fix.** Each port knows its run, and no live branch jams its own run. Abandoned code still does, so that the run can leave it.
 
+**UG8.** A test of that fix found the loop again for a branch that computes and then ends: its port was gone when the last ping was judged. A ping's branch is now traced to its run as the ping is read.
+
 **Test.** `TestNoLiveBranchOfARunJamsThatRun`.

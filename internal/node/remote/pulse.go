@@ -52,6 +52,8 @@ type ping struct {
 	readAt time.Time
 	// leastUs is a time that the process's clock had reached by readAt. An earlier ping may tell a later one, if this was held up.
 	leastUs int64
+	// blockedByRun is the main line of the branch that it names. That branch may end before the next ping.
+	blockedByRun uint64
 }
 
 // leastClockUs is a time that the process's clock has reached, unless that is over a hundredth slower than this node's.
@@ -62,21 +64,23 @@ func (p *ping) leastClockUs(now time.Time) int64 {
 // next gives the ping that follows p, which may be nil.
 func (p *ping) next(message *api.RemotePing, now time.Time) *ping {
 	if p == nil {
-		return &ping{message, now, message.ClockUs}
+		return &ping{RemotePing: message, readAt: now, leastUs: message.ClockUs}
 	}
-	return &ping{message, now, max(message.ClockUs, p.leastClockUs(now))}
+	return &ping{RemotePing: message, readAt: now, leastUs: max(message.ClockUs, p.leastClockUs(now))}
 }
 
-func (p *pulse) notePing(message *api.RemotePing) {
+func (w *Worker) notePing(message *api.RemotePing) {
 	now := time.Now()
-	before := p.last.Swap(p.last.Load().next(message, now))
+	next := w.last.Load().next(message, now)
+	next.blockedByRun = w.mainOf(message.BlockedBy)
+	before := w.last.Swap(next)
 	if before != nil {
 		if lag := now.Sub(before.readAt).Microseconds() - (message.ClockUs - before.ClockUs); lag > leastLag.Microseconds() {
-			p.lagUs.Add(lag)
+			w.lagUs.Add(lag)
 		}
 	}
-	if message.BlockedMs > 0 || p.hasBacklog() || before != nil && before.BlockedMs > 0 {
-		close(*p.jam.Swap(new(make(chan struct{}))))
+	if message.BlockedMs > 0 || w.hasBacklog() || before != nil && before.BlockedMs > 0 {
+		close(*w.jam.Swap(new(make(chan struct{}))))
 	}
 }
 
@@ -90,11 +94,11 @@ func (p *pulse) hasBacklog() bool {
 }
 
 // jammedFor is for how long other code than a run's own has kept that from its thread.
-func (w *Worker) jammedFor(main uint64) time.Duration {
-	if last := w.last.Load(); last.BlockedMs == 0 || last.BlockedBy == main || w.mainOf(last.BlockedBy) == main {
+func (p *pulse) jammedFor(main uint64) time.Duration {
+	if last := p.last.Load(); last.BlockedBy == main || last.blockedByRun == main {
 		return 0
 	}
-	return w.blockedFor()
+	return p.blockedFor()
 }
 
 // waitsForThread tells whether other code than the branch's own blocks its thread, be that a sibling's.

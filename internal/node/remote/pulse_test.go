@@ -127,4 +127,8 @@ func TestNoLiveBranchOfARunJamsThatRun(t *testing.T) {
 			t.Errorf("whether branch %d jams the run must be %v", blocker.tag, jams)
 		}
 	}
+	w.notePing(&api.RemotePing{BlockedMs: 6000, BlockedBy: arm.tag})
+	if arm.forget(); w.jammedFor(main.tag) > 0 {
+		t.Error("a branch that has ended since the ping jams its run")
+	}
 }
