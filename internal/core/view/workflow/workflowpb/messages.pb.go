@@ -711,7 +711,9 @@ type Notice struct {
 	// With a cancel: the follower's predecessors, whose children it may cancel too.
 	Predecessors [][]byte `protobuf:"bytes,60,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// With a start.
-	Repetition    *viewpb.Repetition `protobuf:"bytes,70,opt,name=repetition,proto3" json:"repetition,omitempty"`
+	Repetition *viewpb.Repetition `protobuf:"bytes,70,opt,name=repetition,proto3" json:"repetition,omitempty"`
+	// Since format 14, with the start of a job: it has no run id of its own.
+	NamedByJob    bool `protobuf:"varint,131,opt,name=named_by_job,json=namedByJob,proto3" json:"named_by_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +987,13 @@ func (x *Notice) GetRepetition() *viewpb.Repetition {
 		return x.Repetition
 	}
 	return nil
+}
+
+func (x *Notice) GetNamedByJob() bool {
+	if x != nil {
+		return x.NamedByJob
+	}
+	return false
 }
 
 type isNotice_Kind interface {
@@ -1668,7 +1677,7 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12%\n" +
-	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xd6\t\n" +
+	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xf9\t\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1704,7 +1713,9 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\fpredecessors\x18< \x03(\fR\fpredecessors\x128\n" +
 	"\n" +
 	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
-	"repetitionB\x06\n" +
+	"repetition\x12!\n" +
+	"\fnamed_by_job\x18\x83\x01 \x01(\bR\n" +
+	"namedByJobB\x06\n" +
 	"\x04kind\"\x98\x03\n" +
 	"\x04Held\x12/\n" +
 	"\x04room\x18\x01 \x01(\v2\x1b.keelson.view.workflow.RoomR\x04room\x12\x15\n" +
