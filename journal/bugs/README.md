@@ -952,7 +952,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-branch-did-not-stay-beside-its-code](a-branch-did-not-stay-beside-its-code.md) | A branch no longer stayed beside its abandoned code. |
 | [TP5](TP5-the-advice-after-a-keyed-swap-failed.md) | The advice after a keyed swap's refusal failed. |
 | [TW5](TW5-a-busy-link-blocked-sound-python-runs.md) | A backlog on a thin link blocked sound Python runs. |
-| [a-type-that-sorts-reordered-a-list](a-type-that-sorts-reordered-a-list.md) | A type that sorts reordered a stored list, and TSX4. |
+| [a-type-that-sorts-reordered-a-list](a-type-that-sorts-reordered-a-list.md) | A type that sorts reorders a stored list. A fix was taken back for UG1 to UG5 and UG7. |
+| [UG2](UG2-digits-kept-a-put-from-being-tidied.md) | Digits kept a Go put from being tidied. |
+| [UG5](UG5-a-default-upset-the-pairing-of-a-set.md) | A default upset the pairing of a Python set. |
+| [UG6](UG6-a-pydantic-set-makes-a-repeat-another-request.md) | A set in a pydantic model makes a repeat another request. |
 | [three-values-that-look-alike](three-values-that-look-alike.md) | Three changes of values that no SDK can see. |
 | [TY15](TY15-older-work-overtakes-a-keyed-start.md) | A job from the backup overtook a keyed start, and charged twice. |
 | [TY16](TY16-a-repeat-over-http-passes-for-new.md) | A repeat over HTTP that waited until after the release passed for new. |

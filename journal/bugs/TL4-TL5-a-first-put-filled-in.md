@@ -6,10 +6,10 @@ Found by an independent test of the mended rule for writing back. A 0 got a fall
 
 **Fix.** Only the tidied texts are put into the value as it was given. A type that changes an empty part can no longer write back its own value, as in TL3.
 
-That went too far in Go: a plain struct under `omitzero` that held an empty list was stored as `{}`, which its own type then refused to write back. So was a blank text that is trimmed under
-`omitempty`. A first put leaves out those two again, and still no zero, `false`, empty text or unknown member (`TestATypeCanWriteBackWhatItHasStored`).
+So in Go, a plain struct under `omitzero` that holds an empty list is stored as `{}`, which its own type refuses to write back. So is a blank text that is trimmed under
+`omitempty`. To leave those two out of a first put lost a set (UG1), and [was taken back](a-type-that-sorts-reordered-a-list.md).
 
 TL5 came back by chance with TP7's fix, which tidied only if two readings agreed: a TypeScript schema that trims and stamps had 2 of 10 repeats refused, whenever a millisecond passed
-between those. Items are now tidied by their true pairing, so that check is gone. Go keeps it only where it fills in a text.
+between those. TypeScript now asks that only if the schema has reordered a list, and Go only where it fills in a text. So a schema that trims, stamps and also sorts is still tidied by chance.
 
-**Test.** `TestAFirstWriteIsOnlyTidied` and `converted.test.ts`.
+**Test.** `TestAFirstWriteIsOnlyTidied`, `TestAFirstWriteIsTidiedThoughNoTwoReadingsAgree` and `converted.test.ts`.

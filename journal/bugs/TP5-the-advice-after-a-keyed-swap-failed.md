@@ -12,4 +12,4 @@ The key is still used up, as by any conflict. No request asks about a key withou
 but each repeat would need a third form, no other SDK would know it, and a swap that would erase a field would still have to ask. That was not built.
 
 **Tests.** `test_a_keyed_swap_that_is_refused_for_its_spelling_gives_advice_that_works` and `spellings.test.ts` follow the advice. They replace the find's check, which
-always sent the old key again, though its report took this error for a right result. Nobody else has confirmed that yet.
+always sent the old key again, though its report took this error for a right result. A second reader has confirmed that.

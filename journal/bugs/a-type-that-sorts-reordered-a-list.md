@@ -1,27 +1,34 @@
-# A type that sorts reordered a stored list, and TSX4
+# A type that sorts reorders a stored list, and TSX4
 
-**Found by** the author of [the rule for writing back](../design/writing-back.md), as one of its remainders. An independent test (TSX4) found that a schema which tidies and sorts could not write back its own list.
+**Found by** the author of [the rule for writing back](../design/writing-back.md), as one of its remainders. An independent test (TSX4) found that a schema which tidies and sorts cannot write back its own list. Both are open.
 
-**It showed** as `[2,1]` that became `[1,2]` in an edit of another field, in all three SDKs.
+**It shows** as `[2,1]` that becomes `[1,2]` in an edit of another field, in all three SDKs.
 
-**Cause.** The comparison let any list change its order, since a set has none and JSON spells both alike.
+**Cause.** The comparison lets any list change its order, since a set has none and JSON spells both alike.
 
-**Fix.** Another order is refused like any other change, unless the type reads a set.
+## The fix that was taken back
 
-| SDK | a set is |
+[The attempt](../alternatives/guess-which-lists-are-sets.patch) refused another order unless the type seemed to read a set.
+
+| SDK | it took for a set |
 |---|---|
-| Go | a type that is no slice or array, and holds a map or no slice at all. So is a list whose order varies within 256 readings, as it does after a pass through a map. Its verdict would otherwise be chance. |
-| Python | a `set` or a `frozenset` in the value that was read |
-| TypeScript | a `Set` or a `Map` in that value |
+| Go | a type that is no slice or array, and holds a map or no slice at all. Also a list whose order varied within 256 readings. |
+| Python | a `set` or a `frozenset` of that name in the value that was read |
+| TypeScript | a `Set` or a `Map` of that name |
 
-A refusal alone would have stopped each program that appends to a list which its own type sorts. So Go and TypeScript store such a list sorted, as they store a text trimmed. Python has always refused that put.
-Items are now paired without regard to case and space first, which ends TSX4.
+A refusal alone would have stopped each program that appends to a list which its own type sorts. So a first put in Go and TypeScript sorted too, which ended TSX4. Go's also left out a blank text or an empty struct.
+An independent test on real processes found:
 
-**Costs.** An unsorted list that is already stored needs `dropping`, or a type that keeps its order. That includes Python's `list(set(items))`, whose order differs between processes:
-its puts were already refused in 340 of 1,000 trials with four texts. A sorted first put shares [TL9](TL2-TL3-TL6-TL9-open-refusals-of-values.md). A Go type that sorts pays for the 256 readings once in each process.
-Nothing was timed. Beyond the pairing, a value whose lists keep their order takes no new path.
+| id | what it showed | cause |
+|---|---|---|
+| UG1 | A confirmed Go put silently lost a set of which its type read no member. | A `map[string]struct{}` passed for an empty struct. |
+| UG2 | Go could not edit about two thirds of the values that it had put with a UUID. | [An older gap](UG2-digits-kept-a-put-from-being-tidied.md) left them unsorted, which had done no harm. |
+| UG3 | After one put of another key, one in eight equal edits was refused. | One value's verdict on shuffling was kept for the whole type. |
+| UG4 | Five ordinary types still reordered a list. Two had no set at all. | Go looked for maps within the items too. The others went by a field's last name. |
+| UG5 | Python refused a declared set for its order. | A wrong pairing of its items looked like a reordering within them. [Its second case](UG5-a-default-upset-the-pairing-of-a-set.md) was older. |
+| UG7 | A new process's first 32 puts of 380 kB took a minute. | Each read its value 256 times. |
 
-**Left.** Python and TypeScript find a set by its field's name. In a value that holds one, a sorted list still passes if it has that name too, or is stored under another name than its field's.
-In Go, so does one beside a shuffled slice, or in an undeclared part of a type that holds a map.
+So the guess did not end the bug, and brought five others, of which one lost data. Each repair would have been another guess at what a user's decoder means.
+A plain rule would refuse every change of order, and have users name their sets in `dropping`. That would stop ordinary programs with sets, and was not built.
 
-**Tests.** `TestAnEditThroughATypeIsThatOfThePlainJSONOrIsRefused` has unsorted tolls for all SDKs. Sets and first puts are in `lists_test.go`, `converted.test.ts` and `test_converted.py`.
+**Tests.** `TestATypeThatSortsAListDoesNotReorderIt` is expected to fail, and `make open-checks` shows UG4 and TSX4. `TestAFirstWriteLeavesOutNoSet` guards against UG1.

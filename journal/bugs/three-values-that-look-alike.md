@@ -1,7 +1,7 @@
 # Three changes of values that no SDK can see
 
 **Found by** the author of [the rule for writing back](../design/writing-back.md), as its remainders. All three are open, with expected failures in `converted_open_test.go`.
-For each there are two programs that hand the SDK the same input and need different results. So each cure below only moves the harm.
+For each there are two programs that hand the SDK the same input and need different results. So each cure below has a price. For new writes of the last, that is only compatibility.
 
 ## A time that replaces one read as the same
 
@@ -16,7 +16,7 @@ The stored bytes, the type and the written value are equal, and in both the time
 Only a refusal of both is never wrong, and that refuses every edit through a `Date` or a pydantic `datetime` of what Go has stamped. Those are ordinary values.
 To mark the objects that were read fails at the copy, which then loses its digits without a word, as in [SD13](SD13-a-deep-copy.md).
 
-The harm is bounded: the type reads the stored time as exactly the one that the code has set.
+The harm is bounded only for the type that writes, which reads the stored time as exactly the one that its code has set. Other readers see the wrong digits or offset.
 
 ## A caller's value that is moved and changed
 
@@ -38,7 +38,7 @@ To guard only new names would pass the expected failure, and not the case above.
 | puts the text "null", from any SDK or the command line | `null` | "null" |
 | puts a nil `*string`, a `None` or a `null` | `null` | an error |
 
-A value has no type in the cluster, so for all that is stored no reader is right for both. For later writes, one of the two would need other bytes:
+A value has no type in the cluster, so for all that is stored no reader is right for both. For new writes a fix is possible, and is a trade-off with compatibility. One of the two would need other bytes, or a refusal:
 
 - To quote the text helps only once readers refuse the bare one. That makes a stored text unreadable, and one from the command line or from an older SDK.
 - To respell the nil, as with a space behind it, gives a false conflict to each keyed swap by value between an older SDK and a newer one, since Go compares those very bytes. It would help no nil that is already stored.

@@ -12,9 +12,9 @@ The prototype kept the search for unknown fields beside it, with its own pairing
 
 | question | answer, and what was rejected |
 |---|---|
-| Which lists may change their order? | Only [sets](../bugs/a-type-that-sorts-reordered-a-list.md). At first all could. |
+| Which lists may change their order? | All, which is wrong for a list that a type sorts. [A guess at which are sets](../bugs/a-type-that-sorts-reordered-a-list.md) was taken back. |
 | How are a set's items paired? | In their order, or else sorted by the leaves that both sides have and that are not zero. The prototype asked for equal items, so a set in a map's order whose items had gained a field passed by chance. A full matching would be quadratic. |
-| What does a first put store? | What the code has given, unless the type only tidies it: the space around a text, its case, or a list's order. Only those parts change, and a further read must lose nothing. Empty parts were tidied too, which changed zeros and stored the clock (TL4, TL5). Go leaves out a blank text or a struct without any value if its own type would, and still fills in an empty text, since an enum that was left unset could otherwise not be written back. If that text is a coarse clock's, a repeat can be refused. So a schema that trims can write back its own value. At first any stable conversion was stored, which put an enum's fallback in place of a new value (TG6). Nothing tells that from a clamp or a rounding, so those are stored as given too, and a later write-back is refused. To refuse the first put, as Python does, would stop a gateway that reads nothing. Only keys and inputs are treated so. |
+| What does a first put store? | What the code has given, unless the type only tidies it: the space around a text, or its case. Only those texts change, and a further read must lose nothing. Empty parts were tidied too, which changed zeros and stored the clock (TL4, TL5). Go still fills in an empty text, since an enum that was left unset could otherwise not be written back. If that text is a coarse clock's, a repeat can be refused. So a schema that trims can write back its own value. At first any stable conversion was stored, which put an enum's fallback in place of a new value (TG6). Nothing tells that from a clamp or a rounding, so those are stored as given too, and a later write-back is refused. To refuse the first put, as Python does, would stop a gateway that reads nothing. Only keys and inputs are treated so. |
 | A value that does not decode? | Refused, of whatever kind it is. Go still lets a write mend a missing required field, since it can compare the rest. A handle for one text, truth or whole number reads nothing before a swap, and nor does TypeScript's plain JSON. |
 | `5`, which pydantic writes as `5.0`? | Each such whole number loses its point again. A swap with an idempotency key sends Go's spelling then, which its repeat tries too. Go does the same for a type that writes `5.00`, but its keyed swap is refused (TL8). |
 | A float32 that is stored with a float64's digits? | Refused, where it used to pass. A reader with a float64 would get another number. |
@@ -50,6 +50,7 @@ These are silent, and each has a test in `converted_open_test.go` and [a reason 
 - Code that replaces a time with another that its type reads as the same leaves no trace, and the first one's last digits stay. So it is if an edit makes a record
   equal to another as that was read. Only a refusal of all values with two such times would end that, and Go often writes two within a millisecond.
 - A caller's value that is moved and changed, or copied and changed later, counts as made by the code.
+- A type that sorts a list [cannot be told from a set](../bugs/a-type-that-sorts-reordered-a-list.md).
 - A `string` reads the `null` of a nil `*string` as a text. The text "null" has always been stored so.
 
 ## Speed

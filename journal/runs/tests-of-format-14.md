@@ -32,7 +32,7 @@ Three more guesses were taken back: rebuilds in a line (TQ1, TQ3), Python's thro
 
 Second readers found these tests weaker than they had been:
 
-- `TestATypeCanWriteBackWhatItHasStored` no longer demanded a write-back in two cases. The conformance suite's random edits allowed a refusal of any crowded trip, and had one fixed stamp. Both cases are back, a model says which trips must be refused, and stamps follow random edits. Nobody else has read that.
+- `TestATypeCanWriteBackWhatItHasStored` no longer demanded a write-back in two cases. The conformance suite's random edits allowed a refusal of any crowded trip, and had one fixed stamp. Those cases came back with a fix that lost data (UG1), and went with it. A model now says which trips must be refused, and stamps follow random edits. Nobody else has read that.
 - `room_test.go` bounded no bulk cancel or termination. The tests of lowerings had lost their ties, and TN4's did not check that the lowering ends. All three are back: `TestABulkCancelOrTerminationKeepsToTheReservesPaceAndEnds`, `TestNeitherALoweringNorNewZonesTakeAReplicaWhileTheyDisagree`, and TN4's own, which also demands that the rotten replica may be rebuilt.
 
 ## Not yet tested by anyone else

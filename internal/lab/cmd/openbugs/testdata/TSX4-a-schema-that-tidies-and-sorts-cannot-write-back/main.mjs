@@ -13,4 +13,9 @@ async function putAndEdit(key, schema, value) {
 // The schema lowers and sorts tags. The control's are in order.
 const tagged = ({ n, tags }) => ({ n, tags: tags.map((tag) => tag.toLowerCase()).sort() });
 await putAndEdit("sorted", tagged, { n: 1, tags: isControl ? ["A", "B"] : ["B", "A"] });
+
+// This one sorts items, and gives them a default. The control's have it already.
+const filled = ({ n, items }) => ({ n, items: items.map((item) => ({ qty: 1, ...item })).sort((a, b) => a.sku.localeCompare(b.sku)) });
+const items = [{ sku: "c", qty: 3 }, isControl ? { sku: "b", qty: 1 } : { sku: "b" }, { sku: "a", qty: 2 }];
+await putAndEdit("filled", filled, { n: 1, items });
 await client.close();
