@@ -31,4 +31,4 @@ An independent test on real processes found:
 So the guess did not end the bug, and brought five others, of which one lost data. Each repair would have been another guess at what a user's decoder means.
 A plain rule would refuse every change of order, and have users name their sets in `dropping`. That would stop ordinary programs with sets, and was not built.
 
-**Tests.** `TestATypeThatSortsAListDoesNotReorderIt` is expected to fail, and `make open-checks` shows UG4 and TSX4. `TestAFirstWriteLeavesOutNoSet` guards against UG1.
+**Tests.** `TestATypeThatSortsAListDoesNotReorderIt` is expected to fail, and `make open-checks` shows TSX4. `TestAFirstWriteLeavesOutNoSet` guards against UG1.

@@ -21,7 +21,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TY16 [answers wrongly after a loss](TY16-a-repeat-over-http-passes-for-new.md), behind a proxy
 - TY19: Among a hundred workers that panic, [a mended one takes minutes](KO27-a-mended-worker-was-turned-away.md) to free the blocked runs
 - TP6: [stalls and refusals that repairs have brought](TO1-TO4-TP5-TP6-open-finds-in-repairs.md)
-- UG4 and TSX4: [A type that sorts](a-type-that-sorts-reordered-a-list.md) reorders a stored list, or cannot write back its own
+- TSX4: [A TypeScript schema that sorts](a-type-that-sorts-reordered-a-list.md) and also tidies or fills in cannot write back its own list
 - UG6: [A set in a pydantic model](UG6-a-pydantic-set-makes-a-repeat-another-request.md) makes a repeat another request
 - TG4, TL2, TL3, TL6 and TL9: [needless refusals of values](TL2-TL3-TL6-TL9-open-refusals-of-values.md)
 
@@ -45,7 +45,7 @@ sentence of its line.
 - Three remainders in stores: a full one cannot be adopted, marks outlast failing bases, and format 13's outages are not shown
 - KN26\*: Under a full limit, a parent that waits for a signal of its held child hangs. No fix is possible, since a wait names no sender
 - Three silent changes of values: [no fix is possible](three-values-that-look-alike.md) within the rule for writing back, except for new writes of a nil `*string`, at a cost in compatibility
-- A type that sorts a list reorders it. [A fix was taken back](a-type-that-sorts-reordered-a-list.md)
+- UG4: A type that sorts a list reorders it. [A fix was taken back](a-type-that-sorts-reordered-a-list.md)
 - KN29: A transaction on a busy key can lose without end to plain puts and adds. A slow one can lose to any rival. Two fixes were taken back
 - KN30: A crowd of swapping steps on one key takes minutes
 - KN35: After a lopsided split, one entry steps over all of the other half's runs

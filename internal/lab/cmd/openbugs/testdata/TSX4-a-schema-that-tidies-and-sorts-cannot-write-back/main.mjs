@@ -18,4 +18,8 @@ await putAndEdit("sorted", tagged, { n: 1, tags: isControl ? ["A", "B"] : ["B", 
 const filled = ({ n, items }) => ({ n, items: items.map((item) => ({ qty: 1, ...item })).sort((a, b) => a.sku.localeCompare(b.sku)) });
 const items = [{ sku: "c", qty: 3 }, isControl ? { sku: "b", qty: 1 } : { sku: "b" }, { sku: "a", qty: 2 }];
 await putAndEdit("filled", filled, { n: 1, items });
+
+// This one sorts, trims, and adds the time, so that no two readings agree. The control's list is in order.
+const stamped = ({ n, name, stops, at = String(process.hrtime.bigint()) }) => ({ n, name: name.trim(), stops: stops.sort(), at });
+await putAndEdit("stamped", stamped, { n: 1, name: " Ada", stops: isControl ? [1, 2] : [2, 1] });
 await client.close();
