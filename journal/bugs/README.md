@@ -967,7 +967,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UA3](UA3-a-terminate-forgot-dropped-compensations.md) | A terminate forgot the compensations that a continue-as-new had dropped. |
 | [UB3, UC1](UB3-UC1-surplus-watches-ended-as-truncated.md) | Surplus watches ended as truncated. |
 | [UC4](UC4-typescript-copies-of-two-releases.md) | Copies of the TypeScript SDK from two releases cannot share a client. |
-| [KO48](KO48-a-drain-took-a-partition-along.md) | A test of recoveries lost a partition with its directory. |
 | [UB2](UB2-a-node-at-4-mbit-held-up-the-archive.md) | A node with a link of 4 Mbit/s held up the archive. |
 | [UB4](UB4-a-trial-outlived-the-owner.md) | A store that passed from a trial to an heir forgot the trial. |
-| [WU1-watches-that-come-one-after-another](WU1-watches-that-come-one-after-another.md) | Watches that come one after another each read their gap (open). |
+| [UA1, UA2](UA1-UA2-unconfirmed-entries-escaped-the-doubt.md) | What an heir's unconfirmed entries had done was in no doubt. |
+| [UB1](UB1-only-a-time-out-could-win-without-room.md) | Under a full limit, a signal or an inner race could not decide a parent's race. |

@@ -6,4 +6,7 @@ An independent test of the upgrade recovered an upgraded cluster of format 13, t
 
 **Fix.** It is set from format 14 on. Before that no vouch leaps by the clock, so a recovery needs no lead.
 
+**Cost.** If the heir had missed the raise, and the nodes that were given up come back and are vouched for, their layout's version can pass the recovery's. The runbook has those switched off.
+`TestWhatIsRecoveredFromWhere` expected the lead in a layout without a format. It now has format 14, and the same value.
+
 **Test.** `TestARecoveryBeforeTheRaiseGivesTheLayoutNoLead`.
