@@ -29,13 +29,9 @@ func mayHaveBeenRepeated(ctx context.Context, cmd *api.Command) bool {
 const maxUnread = api.RetryWindow / 2
 
 // unreadFor is by how much a remote caller may have sent a command before now, where that matters: the run that a keyed
-// signal starts is paused if the signal is older than the release which follows a loss.
+// request starts may be paused if the request is older than the release which follows a loss.
 func (d *Driver) unreadFor(ctx context.Context, cmd *api.Command) time.Duration {
-	isKeyedStart := func(e *api.Effect) bool {
-		s := e.GetSignal()
-		return s.GetStart() != nil && (s.Key != "" || s.UpdateId != "" || cmd.IdempotencyKey != "")
-	}
-	if d.opts.Arrival == nil || ctx.Value(hangUpKey{}) == nil || !slices.ContainsFunc(cmd.Effects, isKeyedStart) {
+	if d.opts.Arrival == nil || ctx.Value(hangUpKey{}) == nil || !cmd.IsKeyedStart() {
 		return 0
 	}
 	return min(time.Since(d.opts.Arrival(ctx)), maxUnread)

@@ -320,9 +320,9 @@ func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinis
 			return nil
 		}
 		if err != nil {
-			if workflow.NoteRefusal(tx, cmd, err); cmd.Step == nil && !m.refusing {
+			if workflow.NoteRefusal(tx, cmd, err); !m.refusing {
 				_ = guarded(tx, func() *api.Error { // It saves runs, and a bug in that must stop no replica.
-					workflow.KeyedOf(tx, cmd).NoteRefused(tx, cmd.Effects)
+					workflow.NoteRefusedStarts(tx, cmd)
 					return nil
 				})
 			}

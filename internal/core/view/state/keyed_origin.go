@@ -54,7 +54,7 @@ func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, inLostPeriod bool) 
 	return append(append(tx.Scratch(len(NamedPrefix)+keyedOriginBytes), NamedPrefix...), sum[:keyedOriginBytes]...), inLostPeriod
 }
 
-// keyedOriginBytes is fewer than any other origin has, so JobOrigin can be told by its length.
+// keyedOriginBytes is fewer than a request or a step has, so JobOrigin can be told by its length.
 const keyedOriginBytes = 16
 
 // JobOrigin is for a push without a run id, among the effects of a request with a KeyedOrigin. A repeat gives the job another
@@ -67,4 +67,26 @@ func (tx *Tx) JobOrigin(keyed []byte, pushesBefore int) []byte {
 func IsJobOrigin(origin []byte) bool {
 	bare, named := CutNamed(origin)
 	return named && len(bare) == keyedOriginBytes+2
+}
+
+// onceOriginBytes is the length of no other origin.
+const onceOriginBytes = keyedOriginBytes - 1
+
+// OnceOrigin marks the origin of a request that applies once by a key of its own. Each repeat of that has another.
+func (tx *Tx) OnceOrigin(origin []byte) []byte {
+	sum := sha256.Sum256(origin)
+	return append(append(tx.Scratch(len(NamedPrefix)+onceOriginBytes), NamedPrefix...), sum[:onceOriginBytes]...)
+}
+
+// IsOnceOrigin tells whether OnceOrigin has made one.
+func IsOnceOrigin(origin []byte) bool {
+	bare, named := CutNamed(origin)
+	return named && len(bare) == onceOriginBytes
+}
+
+// Starter is something that has named a run id.
+type Starter struct {
+	RunID      string
+	Origin     []byte
+	Repetition *viewpb.Repetition
 }

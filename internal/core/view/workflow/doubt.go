@@ -190,7 +190,4 @@ func (r *run) inheritDoubt(start *viewpb.Repetition) {
 	}
 	r.StartedAgain, r.MayHaveDiverged, r.Doubts = start != nil, start.GetMayDiffer(), start.GetLosses()
 	r.KeysMayBeNew = start.GetMayHaveMoved()
-	if start != nil && r.tx.HasFormat(14) && !isNamedByJob(r.id) { // See rival_starts.go.
-		r.MayHaveDiverged, r.KeysMayBeNew = true, r.KeysMayBeNew || r.hasRival()
-	}
 }

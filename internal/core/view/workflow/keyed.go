@@ -1,9 +1,6 @@
 package workflow
 
 import (
-	"slices"
-	"strings"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/session"
 	"keelson.dev/keelson/internal/core/view/state"
@@ -14,28 +11,23 @@ import (
 type Keyed struct {
 	origin       []byte
 	inLostPeriod bool
-	repetition   *viewpb.Repetition
-}
-
-func mayLeadToRun(effect *api.Effect) bool { return mayStartRun(effect) || effect.GetPush() != nil }
-
-// hasOwnKey tells of the keys by which a transaction or a signal applies once. Users can delete those at any time, and use them
-// again, so they cannot be an origin.
-func hasOwnKey(effect *api.Effect) bool {
-	return strings.HasPrefix(effect.GetPut().GetKey(), api.OncePrefix) || effect.GetSignal().GetStart() != nil && isKeyed(effect.GetSignal())
+	// hasOwnKey is for a transaction or a signal that applies once by a key of its own. Users can delete those at any time,
+	// and use them again, so they cannot be an origin.
+	hasOwnKey  bool
+	repetition *viewpb.Repetition
 }
 
 // KeyedOf takes a request with any key for a repeat of a lost one if it was first sent before its namespace was released.
 // One from before the loss may be a client's own retry, or a repeat that has waited through the outage.
 func KeyedOf(tx *state.Tx, cmd *api.Command) (k Keyed) {
-	if !tx.HasFormat(14) || !slices.ContainsFunc(cmd.Effects, mayLeadToRun) {
+	if !tx.HasFormat(14) || !cmd.IsKeyedStart() {
 		return k
 	}
 	if cmd.IdempotencyKey != "" {
 		route, _ := cmd.Site() // The command has passed its check.
 		k.origin, k.inLostPeriod = tx.KeyedOrigin(route, cmd.IdempotencyKey)
-	} else if !slices.ContainsFunc(cmd.Effects, hasOwnKey) {
-		return k
+	} else {
+		k.hasOwnKey = true
 	}
 	if k.repetition = tx.Repetition; k.repetition == nil {
 		k.repetition = tx.RepeatedIf(tx.MaySendAgain() && !isSentAfterRelease(tx, cmd.Id))
@@ -48,18 +40,27 @@ func isSentAfterRelease(tx *state.Tx, id *api.RequestId) bool {
 	return release != nil && session.EarliestSending(tx, id) >= release.AtMs
 }
 
-// Enter sets the origin of the next of a request's effects, if that is one of Keyed's.
+// Enter comes before each of the effects of a request or a step. A job names its run id at once, since it may be taken only after the release.
+func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
+	k.setOrigin(tx, effects, i)
+	if id := effects[i].GetPush().GetRunId(); id != "" && tx.HasFormat(14) && mayHaveBeenLost(tx, tx.Repetition) {
+		load(tx, id).noteStarter(tx.Origin, tx.Repetition)
+	}
+}
+
+// setOrigin sets that of the next of a request's effects, if that is one of Keyed's.
 //
 // A signal is one of many that can start its run, and nothing tells which has done so in the lost history. So that run's keys may be new.
-func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
-	if k.origin == nil && k.repetition == nil || !mayLeadToRun(effects[i]) {
+func (k Keyed) setOrigin(tx *state.Tx, effects []*api.Effect, i int) {
+	if k.origin == nil && !k.hasOwnKey || !effects[i].MayLeadToRun() {
 		return
 	}
 	if tx.Repetition = k.repetition; k.repetition != nil && (effects[i].GetSignal() != nil || !k.inLostPeriod) {
 		tx.Repetition = moved(k.repetition)
 	}
 	switch {
-	case k.origin == nil:
+	case k.hasOwnKey:
+		tx.Origin = tx.OnceOrigin(tx.Origin)
 	case mayStartRun(effects[i]):
 		tx.Origin = OriginOf(k.origin, nil, effects, i)
 	default:
@@ -71,20 +72,4 @@ func (k Keyed) Enter(tx *state.Tx, effects []*api.Effect, i int) {
 		}
 		tx.Origin = tx.JobOrigin(k.origin, pushes)
 	}
-	if id := idToStart(effects[i]); id != "" && k.repetition != nil {
-		noteRepeatedStart(tx, id)
-	}
-}
-
-// NoteRefused counts a repeat among the rivals for its run ids even so, since it may have come first in the lost history.
-func (k Keyed) NoteRefused(tx *state.Tx, effects []*api.Effect) {
-	if k.repetition == nil {
-		return
-	}
-	origin := tx.Origin
-	for i := range effects {
-		tx.Origin = OriginOf(origin, tx.StartedBefore, effects, i)
-		k.Enter(tx, effects, i)
-	}
-	tx.Origin = origin
 }

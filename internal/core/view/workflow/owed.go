@@ -12,7 +12,13 @@ import (
 // A terminate runs no code, so whatever a run was undoing stays as it is. Home knows of a compensation only once its step has
 // been sent. So it lists as failed what it has seen begin and knows to have stopped, and as in doubt whatever else a
 // failure, a cancel or a lost race may have left to undo. A run that stands at a step on its way forward owes nothing: its operator has said so.
-// It does not stand at one that is out in another partition, since its worker goes on from that partition's answer.
+
+// standsAt tells whether an open step keeps the run's code from going on. A join only waits for other steps. A commit does so only
+// before a retry: otherwise it is open for another partition's answer, and its worker goes on from that before home records anything.
+func standsAt(o *pb.Open) bool {
+	kind := o.Step.Kind
+	return !o.Step.Remote && o.Refusal == nil && kind != api.StepKind_STEP_KIND_JOIN && (kind != api.StepKind_STEP_KIND_COMMIT || o.Step.Attempts > 0)
+}
 
 // listOwedAtTerminate is for a run that is about to be terminated, and still has its holder and its open steps.
 // The events are those that no fork has copied. If it is undecided, listBetweenSteps must follow once the steps that are out are back.
@@ -30,7 +36,7 @@ func (r *run) listOwedAtTerminate(events []*api.Event) (undecided bool) {
 		r.listCompensation(owedFailed, "", fmt.Sprintf("run %q was terminated while its compensations waited for its children", r.id))
 	case !r.hasUnreportedFailure(events) && r.mayHaveMoreToUndo(events): // With a failed step, its end lists it.
 		r.listCompensation(owedInDoubt, "", r.mayNotHaveUndone("after a failure, a bug, a cancel or a lost race"))
-	case r.tx.HasFormat(14) && !r.hasUnreportedFailure(events) && all(r.Open, func(o *pb.Open) bool { return o.Step.Remote }):
+	case r.tx.HasFormat(14) && !r.hasUnreportedFailure(events) && !slices.ContainsFunc(r.Open, standsAt):
 		if undecided = r.hasRemoteStep(); !undecided {
 			r.listBetweenSteps(events)
 		}

@@ -162,6 +162,7 @@ func attemptRequest(tx *state.Tx, request *pb.Request, execute Executor) *pb.Out
 		outcome.Event, outcome.ExcessBytes, err = applyAtSite(tx, request, execute)
 		return err
 	})
+	noteRefusedStarts(tx)
 	if bindRefusal(tx, outcome.Refusal); outcome.Refusal == nil {
 		step.Sent, outcome.StartMarks = request.Step.Sent, marksAtSite(tx, request)
 	} else if current := outcome.Refusal.Current; current != nil {

@@ -8,11 +8,12 @@ import (
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
-// A run's keys come from whatever has started it. If a request with a key and anything else name one run id, nothing tells which has
-// come first in a lost history. So a run that a repeat starts under a given id makes no call before the release, by which all
-// repeats have come. If its id has had such rivals by then, its keys may be new.
+// A run's keys come from whatever has started it. If two origins name one run id, nothing tells which has come first in a lost history.
+// So a run that a repeat starts under a given id makes no call before the release, by which all repeats have come. And the keys of
+// a run whose start is in doubt may be new once another origin, that the lost history may have had, has named its id.
+// Every start goes through noteStarter for that, whether it creates a run, finds one or is refused.
 //
-// A row has the uid that the first keyed repeat for an id would give its run. After a second it is empty, for a job that is still to start the run.
+// A row has the uid that the first such origin for an id would give its run. After a second it is empty, for a job that is still to start the run.
 
 // contestedMs is how long such a job may wait.
 const contestedMs = 365 * 24 * 60 * 60 * 1000
@@ -22,44 +23,83 @@ func repeatedStartRow(tx *state.Tx, id string) state.Key {
 	return tx.Key(RepeatedStarts).Uint(binary.BigEndian.Uint64(sum)).In(api.NameSlot(tx.Namespace, id))
 }
 
-// noteRepeatedStart is for a keyed request's effect that may start a run from tx.Origin, and that a lost history may have had.
-func noteRepeatedStart(tx *state.Tx, id string) {
-	row, uid := repeatedStartRow(tx, id), uidFor(tx.Origin, id)
-	first, found := tx.Get(row)
-	firstUID := string(first)
-	if !found {
-		tx.Put(row, []byte(uid))
-		tx.Reschedule(state.Chores, row, 0, tx.Aged(tx.Settings().GetIdempotencyRetentionMs()))
-	} else if firstUID != "" && firstUID != uid {
-		tx.Put(row, nil)
-	}
-	if r := load(tx, id); r.mayHaveHadRival() || r.uid() == firstUID {
-		r.meetRival(uid)
-	}
+// mayHaveBeenLost tells whether a start may have come first here in a lost history. The steps of a released run stop counting when
+// requests do, since that run may live for ever.
+func mayHaveBeenLost(tx *state.Tx, start *viewpb.Repetition) bool {
+	return start != nil && tx.LastLoss() != 0 && (start.StartsSinceRelease == 0 || tx.MaySendAgain())
 }
 
-// noteLateStart is for a job or a message that has found its id taken.
-func (r *run) noteLateStart(origin []byte, repetition *viewpb.Repetition) {
-	if repetition == nil || !r.tx.HasFormat(14) {
+// noteStarter comes before a start is judged. It saves the run if it changes that.
+func (r *run) noteStarter(origin []byte, repetition *viewpb.Repetition) {
+	isRepeat, isLive := mayHaveBeenLost(r.tx, repetition), r.started() && !r.endDecided()
+	if !r.tx.HasFormat(14) || !isRepeat && (!isLive || r.KeysByChance) {
 		return
 	}
-	if first, _ := r.tx.Get(repeatedStartRow(r.tx, r.id)); string(first) == r.uid() {
-		r.meetRival(uidFor(origin, r.id))
+	uid, first := uidFor(origin, r.id), ""
+	if isRepeat {
+		first = keepRepeatedStart(r.tx, r.id, uid)
 	}
-}
-
-// meetRival is given the uid that the id's run may have had in a lost history.
-func (r *run) meetRival(uid string) {
-	if r.uid() != uid && !r.endDecided() && (r.StartedAgain || r.OutlivedLoss || r.beganInTail()) { // or it has had that pause
-		r.KeysMayBeNew = true
+	if !isLive || uid == r.uid() {
+		return
+	}
+	mayBeNew := isRepeat && (r.StartedAgain || r.beganInTail() || r.OutlivedLoss && (first == r.uid() || r.mayHaveHadRival()))
+	if !r.KeysByChance || mayBeNew && !r.KeysMayBeNew {
+		r.KeysByChance, r.KeysMayBeNew = true, r.KeysMayBeNew || mayBeNew
 		r.save()
 	}
 }
 
-// hasRival is for a run that a repeat has just started.
-func (r *run) hasRival() bool {
-	first, found := r.tx.Get(repeatedStartRow(r.tx, r.id))
-	return found && string(first) != r.uid()
+// keepRepeatedStart gives what the id's row has had before.
+func keepRepeatedStart(tx *state.Tx, id, uid string) (first string) {
+	row := repeatedStartRow(tx, id)
+	value, found := tx.Get(row)
+	if first = string(value); !found {
+		tx.Put(row, []byte(uid))
+		tx.Reschedule(state.Chores, row, 0, tx.Aged(tx.Settings().GetIdempotencyRetentionMs()))
+	} else if first != "" && first != uid {
+		tx.Put(row, nil)
+	}
+	return first
+}
+
+// keepRefusedStarts is for effects that are being undone. Their starts may have come first in a lost history all the same.
+func (k Keyed) keepRefusedStarts(tx *state.Tx, effects []*api.Effect) {
+	if !tx.HasFormat(14) {
+		return
+	}
+	origin := tx.Origin
+	for i, effect := range effects {
+		if id := idToStart(effect); id != "" {
+			tx.Origin = OriginOf(origin, tx.StartedBefore, effects, i)
+			k.setOrigin(tx, effects, i)
+			tx.RefusedStarts = append(tx.RefusedStarts, state.Starter{RunID: id, Origin: tx.Origin, Repetition: tx.Repetition})
+		}
+	}
+	tx.Origin = origin
+}
+
+// NoteRefusedStarts comes once a command's writes are undone.
+func NoteRefusedStarts(tx *state.Tx, cmd *api.Command) {
+	if cmd.Step == nil {
+		KeyedOf(tx, cmd).keepRefusedStarts(tx, cmd.Effects)
+	}
+	noteRefusedStarts(tx)
+}
+
+func noteRefusedStarts(tx *state.Tx) {
+	starts := tx.RefusedStarts
+	tx.RefusedStarts = nil
+	for _, s := range starts {
+		load(tx, s.RunID).noteStarter(s.Origin, s.Repetition)
+	}
+}
+
+// awaitRivals is for a run that has just started under a given id.
+func (r *run) awaitRivals() {
+	if r.tx.HasFormat(14) && (r.StartedAgain || r.OutlivedLoss) {
+		first, found := r.tx.Get(repeatedStartRow(r.tx, r.id))
+		r.MayHaveDiverged, r.KeysMayBeNew = r.StartedAgain, r.KeysMayBeNew || found && string(first) != r.uid()
+	}
 }
 
 func repeatedStartDue(tx *state.Tx, row state.Key) {
