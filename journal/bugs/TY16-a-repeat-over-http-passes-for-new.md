@@ -19,4 +19,4 @@ within the last 3 s. That goes back five minutes at most, which leaves half of t
 **A clock that is ahead.** The same test suspected that a client 1 to 10 s ahead has such runs paused for ten minutes after a release. A partition takes a command from the future
 for one of any age, and clients kept that lead. They now take off as much of it as no late greeting explains. A lead of 10 s to an hour is still kept, since the partition's time may be what is wrong.
 
-**Tests.** `TestARequestThatIsReadJustAfterAStallMayBeAsOldAsThat`, `TestAKeyedSignalWithAStartIsAsOldAsItsRequest`, `TestAClientTakesOffASmallLeadOfItsClock` and its twin in TypeScript.
+**Tests.** `TestARequestThatIsReadJustAfterAStallMayBeAsOldAsThat`, `TestAKeyedStartIsAsOldAsItsRequest`, `TestAClientTakesOffASmallLeadOfItsClock` and its twin in TypeScript.

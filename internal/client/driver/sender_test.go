@@ -22,7 +22,7 @@ func TestAKeyedSignalIsNotSentForACallerWhoHasHungUp(t *testing.T) {
 	}
 }
 
-func TestAKeyedSignalWithAStartIsAsOldAsItsRequest(t *testing.T) {
+func TestAKeyedStartIsAsOldAsItsRequest(t *testing.T) {
 	t.Parallel()
 	var sentMs int64
 	p := &tap{onCall: func(r *request) *api.Error {
@@ -38,17 +38,31 @@ func TestAKeyedSignalWithAStartIsAsOldAsItsRequest(t *testing.T) {
 	}
 	defer d.Close()
 	c := client{d, t, driver.WithRemoteCaller(t.Context(), func(context.Context) bool { return false })}
+	start := &api.Start{RunId: "{r}", Workflow: "w"}
+	starting, push := &api.Effect{Kind: &api.Effect_Start{Start: start}}, &api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q"}}}
+	signal := func(key string) *api.Command {
+		return command(&api.Effect{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: start.RunId, Name: "tip", Key: key, Start: start}}})
+	}
+	put := func(key string) *api.Effect { return &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key}}} }
 	for _, tc := range []struct {
-		key   string
+		cmd   *api.Command
 		age   time.Duration
 		isOld bool
-	}{{"k", 2 * time.Minute, true}, {"past the retry window", time.Hour, true}, {"", 2 * time.Minute, false}} {
+	}{
+		{signal("k"), 2 * time.Minute, true},
+		{signal("past the retry window"), time.Hour, true},
+		{signal(""), 2 * time.Minute, false},
+		{&api.Command{IdempotencyKey: "a", Effects: []*api.Effect{starting}}, 2 * time.Minute, true},
+		{&api.Command{IdempotencyKey: "b", Effects: []*api.Effect{push}}, 2 * time.Minute, true},
+		{&api.Command{Effects: []*api.Effect{put(api.OncePrefix + "{r}"), starting}}, 2 * time.Minute, true},
+		{&api.Command{IdempotencyKey: "c", Effects: []*api.Effect{put("k")}}, 2 * time.Minute, false},
+	} {
 		began := time.Now()
 		arrival = began.Add(-tc.age)
-		c.do(command(&api.Effect{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: "r", Name: "tip", Key: tc.key, Start: &api.Start{RunId: "r", Workflow: "w"}}}}))
+		c.do(tc.cmd)
 		p.locked(func() {
 			if age := began.Sub(time.UnixMilli(sentMs)); age > time.Minute != tc.isOld {
-				t.Errorf("with the key %q, it says that it is %v old", tc.key, age)
+				t.Errorf("%v says that it is %v old", tc.cmd, age)
 			}
 		})
 	}

@@ -150,8 +150,9 @@ func (c *cluster) mayHaveLostItsOutcome(s *step) bool {
 	return (c.vouched || c.layout.Recovered != 0) && s.kind == reserve && s.began != 0 && s.event == nil
 }
 
+// A commit is no excuse, since no planned one is retried: a run does not stand at it, whatever its site has answered.
 func (r *run) mayHaveMetTheTerminate(s *step) bool {
-	return s.began != 0 && (s.event == nil || s.seenAt >= r.terminatedAt)
+	return s.began != 0 && (s.kind != reserve || s.event != nil) && (s.event == nil || s.seenAt >= r.terminatedAt)
 }
 
 func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {

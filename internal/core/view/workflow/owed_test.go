@@ -402,6 +402,20 @@ func TestATerminateJustAfterAStepElsewhereListsTheRefund(t *testing.T) {
 			h.step("0.0/0", sleep(minute))
 			charge(h, "0.1/0")
 		}, ""},
+		"a refusal that home has, after a charge": {func(c *cluster, h *held) {
+			charge(h, "0")
+			c.settle()
+			refused(h, "1")
+			c.settle()
+		}, "in_doubt"},
+		"a refusal that waits for the next holder": {func(c *cluster, h *held) {
+			charge(h, "0")
+			c.settle()
+			h.step("1", commit("signal", &api.Signal{RunId: in(site, "nobody"), Name: "s"}))
+			c.settle()
+			c.ok(h.handBack())
+			c.takeAt(h.id())
+		}, "in_doubt"},
 		"a first step that is refused": {func(_ *cluster, h *held) { refused(h, "0") }, ""},
 		"in format 13": {func(c *cluster, h *held) {
 			c.at.Format = 13

@@ -116,7 +116,7 @@ func TestARunIsHeldIfTheLostHistoryMayHaveHadItsStart(t *testing.T) {
 	}
 }
 
-// Whoever resumes one run cannot know what the runs that it starts are going to read.
+// Whoever resumes one run cannot know what else is going to name the ids of the runs that it starts.
 func TestTheChildOfAResumedRunIsHeldUntilTheRelease(t *testing.T) {
 	c, w, h := afterLoss(t)
 	h.step("0", commit("read"))
@@ -125,9 +125,9 @@ func TestTheChildOfAResumedRunIsHeldUntilTheRelease(t *testing.T) {
 	c.control(h.id(), resume)
 	h = w.take()
 	h.step("1", child(in(site, "first")))
-	want(t, "held after a signal", c.isHeld(site, true), true)
+	want(t, "the child of the step that was paused is held", c.isHeld(site, false), true)
 	h.step("2", child(in(site, "second")))
-	want(t, "held at once", c.isHeld(site, false), true)
+	want(t, "a later one is held", c.isHeld(site, false), true)
 
 	h.continueAsNew("")
 	h = w.take()
@@ -137,7 +137,7 @@ func TestTheChildOfAResumedRunIsHeldUntilTheRelease(t *testing.T) {
 	c.control(h.id(), resume)
 	h = w.take()
 	h.step("0", child(in(site, "third")))
-	want(t, "held in the next generation", c.isHeld(site, true), true)
+	want(t, "held in the next generation", c.isHeld(site, false), true)
 
 	c.releaseRuns("")
 	h.step("1", child(in(site, "fourth")))

@@ -96,7 +96,7 @@ func TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise(t *testing.T) {
 func TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs(t *testing.T) {
 	start := &api.Start{RunId: in(home, "new"), Workflow: flow}
 	signal := &api.Signal{RunId: start.RunId, Name: "s", Start: start}
-	for name, first := range map[string]proto.Message{"a start": start, "a signal": signal} {
+	for name, first := range map[string]proto.Message{"a start": start, "a signal": signal, "a push with a run id": &api.Push{Queue: jobs, RunId: start.RunId}} {
 		for _, rival := range []string{"none", "before the claim", "after the pause"} {
 			t.Run(name+", rival "+rival, func(t *testing.T) {
 				eachTail(t, func(c *cluster, outlive func(func()), inDoubt bool) {
@@ -111,6 +111,9 @@ func TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs(t *testing.T) {
 					outlive(func() { c.do(first) })
 					sendAgain("before the claim")
 					h := c.takeAt(start.RunId)
+					if name == "a push with a run id" { // A job is in doubt if it waits through a loss, wherever it was in the log.
+						inDoubt = inDoubt || c.at.Format >= 14
+					}
 					if want(c.t, "the call may begin", h.step("0", opening("charge")).RetryNow, !inDoubt); !inDoubt {
 						return
 					}
