@@ -5,7 +5,7 @@ Found by an independent test of the fix of TP2, on real processes. A keyed start
 **Cause.** Only keyed requests were held until the release, and only they counted as rivals for an id.
 
 **Fix.** Every run that is started again makes no call before the release, unless a job without a run id has named it. Its keys may be new if a keyed repeat and anything
-else that the lost history may have had name its id, in either order: a job, a message, a step or a schedule. Two jobs are no rivals, since their queue has kept their order.
+else that the lost history may have had name its id, in either order: a job, a message, a step or a schedule. That two jobs are no rivals was a wrong guess: see UE3.
 
 **Cost.** Between a loss and its release, such runs stop at their first call and not at their second. So do the children of a run that was resumed by name.
 An older job that meets a keyed repeat's live run pauses it once, even if that job was not yet due in the lost history.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
@@ -56,6 +57,18 @@ func (tx *Tx) KeyedOrigin(route, key string) (origin []byte, inLostPeriod bool) 
 
 // keyedOriginBytes is fewer than a request or a step has, so JobOrigin can be told by its length.
 const keyedOriginBytes = 16
+
+// IsKeyedOrigin tells whether one has come from KeyedOrigin, with whatever tells apart the effects of its request.
+func IsKeyedOrigin(origin []byte) bool {
+	bare, named := CutNamed(origin)
+	return named && len(bare) >= keyedOriginBytes && len(bare) < api.SessionBytes+8
+}
+
+// PeriodEndedBeforeLoss tells whether a lost history may have given a keyed request another origin than it got at a time.
+func (tx *Tx) PeriodEndedBeforeLoss(ms int64) bool {
+	period := tx.periodAt(ms)
+	return period.FromMs+period.LengthMs <= tx.head.LastLossMs
+}
 
 // JobOrigin is for a push without a run id, among the effects of a request with a KeyedOrigin. A repeat gives the job another
 // number, so its run is named by this origin, which is the job's alone.

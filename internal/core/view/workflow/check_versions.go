@@ -43,8 +43,8 @@ var doubtRules = []rule{
 	{"keys_may_be_new", "keys may be new only after a doubt, in this generation or an earlier one", func(r *run) bool {
 		return !r.KeysMayBeNew || r.repeatsLostSteps() || r.OutlivedLoss || r.Generation > 0
 	}},
-	{"keys_by_chance", "only a run that has started in format 14, or has met another start there, has keys by chance", func(r *run) bool {
-		return !r.KeysByChance || r.started() && r.tx.HasFormat(14)
+	{"keys_by_chance keys_by_period", "only a run that has started knows what its keys depend on, and only from format 14 on", func(r *run) bool {
+		return !r.KeysByChance && !r.KeysByPeriod || r.started() && r.tx.HasFormat(14)
 	}},
 	{"events_in_doubt", "the events that a doubt has covered are in the history", func(r *run) bool { return r.EventsInDoubt <= r.Steps }},
 }

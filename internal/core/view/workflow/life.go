@@ -15,7 +15,7 @@ func (r *run) start(s *api.Start, origin []byte) {
 	r.CreatedAtMs, r.ExpiresAtMs = r.tx.Now, 0
 	r.Wanted, r.Trace = true, r.tx.Trace
 	_, r.NamedOrigins = state.CutNamed(origin)
-	r.KeysByChance = state.IsOnceOrigin(origin)
+	r.KeysByChance, r.KeysByPeriod = state.IsOnceOrigin(origin), state.IsKeyedOrigin(origin)
 	r.endDoubt()
 	r.tx.Tally.Started++
 	r.extendTape(r.Input, s.Input)

@@ -72,8 +72,15 @@ func byStep(step func(*api.Start) *api.Command) starter {
 func byMessage(step func(*api.Start) *api.Command) starter {
 	return starter{leave: func(c *cluster, n int, s *api.Start) func() {
 		from := []int{home, third}[n]
-		c.worker(from, longLease).begin("sender").step("0", step(s))
-		return func() { c.carry(from, site) }
+		h := c.worker(from, longLease).begin("sender")
+		h.step("0", step(s))
+		return func() {
+			for range 3 { // A site that has lost entries has the step tried again.
+				c.carry(from, site)
+				c.carry(site, from)
+				h.try("0", step(s))
+			}
+		}
 	}}
 }
 

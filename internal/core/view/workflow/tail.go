@@ -11,14 +11,15 @@ import (
 // They were applied before anyone knew that, so their times are looked at later:
 //
 //   - A job that they have pushed may have had another number, and a generation may have begun elsewhere. A request with a key of its own
-//     may have been sent again with another origin, and two starts of one id may have changed places. Those keys may be new.
+//     may have been sent again with another origin, and so may one with an idempotency key if its period has ended.
+//     Two starts of one id may have changed places. All those keys may be new.
 //   - Any other run that they have started may have had another input, or a rival: see rival_starts.go.
 //   - A step that they have recorded may have ended otherwise.
 
 // noteStartInTail comes before anything that can end the run's doubt.
 func (r *run) noteStartInTail() {
 	if r.beganInTail() {
-		r.MayHaveDiverged, r.KeysMayBeNew = true, r.KeysMayBeNew || r.KeysByChance
+		r.MayHaveDiverged, r.KeysMayBeNew = true, r.KeysMayBeNew || r.KeysByChance || r.KeysByPeriod && r.tx.PeriodEndedBeforeLoss(r.CreatedAtMs)
 	}
 	if r.Generation > 0 && r.tx.InTail(r.LossSeen, r.DueSinceMs) {
 		r.KeysMayBeNew = true

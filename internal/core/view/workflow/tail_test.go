@@ -69,6 +69,29 @@ func TestWhatUnconfirmedEntriesStartMayHaveNewKeys(t *testing.T) {
 	}
 }
 
+func TestAKeptUnconfirmedKeyedStartMayHaveNewKeysOnceItsPeriodHasEnded(t *testing.T) {
+	for _, kind := range []string{"a start", "a push"} {
+		for _, wait := range []int64{second, 2 * minute} {
+			t.Run(fmt.Sprint(kind, ", lost after ", wait), func(t *testing.T) {
+				c, id := newCluster(t), in(site, "booking")
+				c.retain(day)
+				c.pass(day - c.at.Now%day - minute)
+				c.advance(second)
+				c.partitions[site].cutOff = true
+				c.ok(c.try(&api.Command{IdempotencyKey: "a", Effects: effects(keyedStarts[kind].kinds...)}))
+				c.partitions[site].cutOff = false
+				c.advance(wait)
+				c.term++
+				c.partitions[site].machine.Leap(1<<40, 0, c.at.Now)
+				c.hearOfRecovery()
+				c.releaseRuns("")
+				want(t, "the call may begin", c.takeAt(id).step("0", opening("charge")).RetryNow, wait < minute)
+				c.wantNewKey(id, wait > minute)
+			})
+		}
+	}
+}
+
 func TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise(t *testing.T) {
 	for name, record := range map[string]func(*cluster, *held){
 		"a signal":   func(c *cluster, h *held) { h.step("0", signalOr("s", minute)); c.signal(h.id(), "s", "A") },
