@@ -11,7 +11,8 @@ Three repairs in the directory each bred the next bug ([TE1](../bugs/TE1-a-lower
 | The move goes on, and the folder is kept. | The alarm ends, and the right state can never lead again. |
 
 **The rule** is at the one step where a voter loses its seat, in the leader (`replica/tie.go`). It logs a comparison first. A voter that differs and is not outvoted stays, and while any differ, so do all that answer and are not outvoted.
-Each replica keeps its disputes in its state and sends them with its digests, which covers restarts, silent nodes and a leader that missed the comparison. A disputed voter gets no snapshot either, which would overwrite it just as well.
+Each replica keeps its disputes in its state and sends them with its digests, which covers restarts, silent nodes and a leader that missed the comparison.
+A side that the log has left behind gets its snapshot, and first sets its state aside, with an alarm. Refusing the snapshot was tried, and [stopped the group](../bugs/UF1-a-side-without-a-snapshot-stopped-its-group.md).
 The operator ends a dispute by emptying a disk, or by removing a node that is lost.
 
 **What followed from it.**
@@ -21,4 +22,4 @@ The operator ends a dispute by emptying a disk, or by removing a node that is lo
 
 **Costs.** A sound move logs one more entry, and waits a round trip for it. A voter that is heard from but does not apply delays the move by 5 s. A group whose lost node is a side stays at two working replicas until an operator acts.
 
-**What no rule can know.** A node that dies before any comparison has shown its difference is replaced. While a node of the last release leads, the group goes by that release's rules.
+**What no rule can know.** A node that dies before any comparison has shown its difference is replaced. While a node of the last release leads, the group goes by that release's rules, and such a node sets nothing aside.

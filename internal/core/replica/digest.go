@@ -130,7 +130,7 @@ func (r *Replica) outvotes(c comparison, sum uint64, loser NodeID) bool {
 			continue
 		}
 		voters++
-		if other, ok := c.sums[nodeOf(m.Id)]; ok && other.Sum == sum && r.countsAgainst(loser, nodeOf(m.Id), other) {
+		if other, ok := c.sums[nodeOf(m.Id)]; ok && other.Sum == sum && r.countsAgainst(c, loser, nodeOf(m.Id)) {
 			votes++
 		}
 	}
@@ -139,8 +139,11 @@ func (r *Replica) outvotes(c comparison, sum uint64, loser NodeID) bool {
 
 // countsAgainst tells whether a digest is a vote against a node that differs. One that came with a third's rows only repeats what that
 // third says, unless its sender too had to execute the entries at which this replica went its own way. A snapshot spares it that.
-func (r *Replica) countsAgainst(loser, sender NodeID, other *replicapb.Digest) bool {
-	copiesThird := slices.ContainsFunc(other.Givers, func(giver NodeID) bool { return giver != loser && giver != sender })
+// A giver whose own state may since have come from a snapshot is a third too: its copies repeat what it said before.
+func (r *Replica) countsAgainst(c comparison, loser, sender NodeID) bool {
+	other := c.sums[sender]
+	sameGiver := c.sums[loser] != nil && !slices.Contains(c.sums[loser].Givers, loser)
+	copiesThird := slices.ContainsFunc(other.Givers, func(giver NodeID) bool { return giver != sender && (giver != loser || !sameGiver) })
 	return !copiesThird || loser == r.cfg.Node && r.digests.failedCheck && !slices.Contains(other.Givers, sender)
 }
 

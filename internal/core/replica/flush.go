@@ -69,7 +69,7 @@ func (r *Replica) startFlush() {
 		return
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick && !r.putsOffFlush() || r.store.Dirty() > min(f.dueBytes, r.limits.FlushAt)
-	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due}
+	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due, side: r.takeSideCopy()}
 	if !due && wanted.isEmpty() && r.raised.from == 0 && !r.ties.unsaved {
 		return
 	}
@@ -121,16 +121,22 @@ func (r *Replica) finishFlush(flush *store.Flush, state *replicapb.State, made c
 type checkpoints struct {
 	snapshots []*outgoing // for peers
 	backup    *stateCopy
+	side      func(*store.Flush) error // for an operator
 }
 
 func (c checkpoints) isEmpty() bool {
-	return len(c.snapshots) == 0 && c.backup == nil
+	return len(c.snapshots) == 0 && c.backup == nil && c.side == nil
 }
 
 // make runs off the loop, once the flush is written.
 func (c checkpoints) make(flush *store.Flush) error {
 	for _, s := range c.snapshots {
 		if err := flush.Checkpoint(s.dir); err != nil {
+			return err
+		}
+	}
+	if c.side != nil {
+		if err := c.side(flush); err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ import (
 //	member-ID-DISK/state-N/  the store, which began at index N; the highest N is in use
 //	damaged-member-ID-DISK/  set aside until the replica is whole again, as are lower IDs
 //	diverged-member-ID-DISK/ may have writes that its group lacks; only an operator deletes it
+//	diverged-tie-N-MARK/     a side of a tie, unless Config.KeepSide has another place for it
 //	roster                   the members' incarnations, and who is fenced
 //	incoming/                a snapshot on its way here, or what came of the last
 //	scratch/                 snapshots for others, copies for backups, and drafts; emptied at each start

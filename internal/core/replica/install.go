@@ -23,6 +23,11 @@ func (r *Replica) startInstall() {
 	if !r.syncLog() || r.flusher.running || r.forks.unsettled || !r.roster.isSaved() {
 		return
 	}
+	if !in.sideKept && r.holdsSide(in.offer) {
+		in.sideKept, r.ties.keepSide = true, true
+		r.startFlush()
+		return
+	}
 	h, joining := r.home, in.offer.To != r.home.member
 	if joining {
 		h = home{in.offer.To, r.rand.Uint64()}

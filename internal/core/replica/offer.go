@@ -132,15 +132,15 @@ func describeFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
 // offerSnapshots sees to it that each follower which is behind the start of the log is offered one.
 func (r *Replica) offerSnapshots(progress []progress) {
 	for _, p := range progress {
-		if !p.learner && r.isDisputed(nodeOf(p.id)) {
-			r.withdrawSnapshot(p.peer)
-		} else if p.next < r.firstIndex() && r.ticks-p.heardAt < electionTicks {
+		if p.next < r.firstIndex() && r.ticks-p.heardAt < electionTicks {
 			r.wantSnapshot(p.peer)
 		}
 		switch s := p.snapshot; {
 		case s == nil || s.state == nil: // none is ready
 		case p.match >= s.state.Applied.Index || s.state.Applied.Index+1 < r.firstIndex():
 			r.withdrawSnapshot(p.peer)
+		case !p.learner && r.isDisputed(nodeOf(p.id)) && !slices.Contains(s.state.Disputed, nodeOf(p.id)):
+			r.withdrawSnapshot(p.peer) // The next tells it to keep its side.
 		case r.ticks >= s.nextOffer:
 			s.putOffOffer(r.ticks)
 			r.sendOffer(p.peer, 0)

@@ -1,19 +1,25 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/internal/core/replica/replicapb"
+	"keelson.dev/keelson/internal/storage/durable"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // Voters that differ, with no majority against either, are in a tie, and any side may be the only right one. So no side of a tie
-// is given up: its voter keeps its seat whatever the placement says, and gets no snapshot. The leader sees to that at the step
-// that would do it, so it does not matter why or when a move began (journal/design/ties.md).
+// is given up: its voter keeps its seat whatever the placement says. The leader sees to that at the step
+// that would take it, so it does not matter why or when a move began (journal/design/ties.md).
 //
 // It compares afresh before that step, which covers all that answer. For a silent voter it goes by the last comparison, which
 // each replica keeps in its state. A silent voter that was never seen to differ may go, or no dead node could be replaced.
 //
-// Only an operator ends a tie, by emptying the disks of a side or by removing its lost nodes.
+// A voter that the log has left behind needs a snapshot, or the group would have one failure less to spare, for good. It first
+// sets its own state aside.
+//
+// Otherwise only an operator ends a tie, by emptying the disks of a side or by removing its lost nodes.
 
 // verdict is how a peer's state stands to this replica's.
 type verdict int
@@ -33,6 +39,8 @@ type ties struct {
 	loaded position
 	// unsaved calls for a flush, since a dispute has begun or ended.
 	unsaved bool
+	// keepSide calls for a flush that leaves a copy of the state to an operator.
+	keepSide bool
 }
 
 type finding struct {
@@ -68,6 +76,32 @@ func (r *Replica) listDisputed() (nodes []NodeID) {
 		}
 	}
 	return nodes
+}
+
+// holdsSide tells whether a snapshot would replace a side of a tie. It may be that only the sender knows, or only this replica.
+func (r *Replica) holdsSide(offer *replicapb.Offer) bool {
+	return r.log != nil && r.isVoter() && (len(r.listDisputed()) > 0 || slices.Contains(offer.State.Disputed, r.cfg.Node))
+}
+
+// takeSideCopy gives what the flush that starts now must do to keep this side, or nil.
+func (r *Replica) takeSideCopy() func(*store.Flush) error {
+	if !r.ties.keepSide {
+		return nil
+	}
+	r.ties.keepSide = false
+	f, keep, logger := r.folder(), r.cfg.KeepSide, r.logger
+	name, state := fmt.Sprintf("tie-%d-%08x", r.applied.index, r.rand.Uint32()), stateName(r.applied.index)
+	return func(flush *store.Flush) error {
+		draft := f.path(scratchName, name)
+		if err := flush.Checkpoint(f.fs.PathJoin(draft, state)); err != nil {
+			return err
+		}
+		logger.Error("a snapshot replaces a side of a tie, which is kept until you delete it", "folder", name)
+		if keep != nil {
+			return keep(draft)
+		}
+		return durable.Rename(f.fs, draft, f.path(divergedPrefix+name))
+	}
 }
 
 // judgePeers takes a comparison that has this replica's own digest, and is called again as each other one arrives.

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // tiedGroup has a wrong leader, one right follower, and copies of the leader. No digest gets through until Net.Drop is cleared.
@@ -57,6 +59,49 @@ func (g *group) requireKept(right uint32) {
 	}
 }
 
+// outrun kills a node, and writes until no log reaches it. That needs a small log.
+func (g *group) outrun(id uint32) {
+	g.t.Helper()
+	had := g.status(id).LastIndex
+	g.kill(id)
+	g.Run(20 * time.Second)
+	g.await("the logs to leave it behind", func() bool {
+		g.write(100)
+		return !slices.ContainsFunc(g.voters(g.awaitLeader(g.running()...)), func(other uint32) bool {
+			return other != id && g.status(other).FirstIndex <= had+1
+		})
+	})
+}
+
+func (g *group) requireCommitsWithoutAnyOne(voters []uint32) {
+	g.t.Helper()
+	for _, id := range voters {
+		g.Run(3 * time.Second)
+		g.kill(id)
+		g.write(1)
+		g.start(id)
+	}
+	g.Run(3 * time.Second)
+}
+
+// requireSideOnDisk finds a state that the node has set aside, with the first writes and without the wrong row.
+func (g *group) requireSideOnDisk(right uint32) {
+	g.t.Helper()
+	kept := g.files(right, "diverged-tie-")
+	if len(kept) == 0 {
+		g.t.Fatalf("node %d has lost its state", right)
+	}
+	s, err := store.Open(g.procs[right].FS, path.Dir(kept[0]), store.Options{Repeatable: true})
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	_, hasSixth := s.Get(rowKey(5)) // the write that the others got wrong
+	_, isWrong := s.Get(wrongKey)
+	if err := s.Close(); err != nil || !hasSixth || isWrong {
+		g.t.Fatalf("the kept state has the sixth write: %v, and the wrong row: %v (%v)", hasSixth, isWrong, err)
+	}
+}
+
 // settleTie follows the runbook.
 func (g *group) settleTie(right uint32) {
 	g.t.Helper()
@@ -99,11 +144,15 @@ func (g *group) requireAgreement(wrong bool) {
 
 // Drains, removals and the replacement of a lost node are all placements.
 func TestNoSideOfATieIsGivenUpAndTheRunbookSettlesIt(t *testing.T) {
-	for seed := uint64(1); seed <= 24; seed++ {
+	for seed := uint64(1); seed <= 42; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			size := []int{3, 3, 5}[seed%3]
-			g, right := tiedGroup(t, seed, size)
+			var tune []func(*replica.Config)
+			if seed > 24 {
+				tune = append(tune, func(cfg *replica.Config) { cfg.FlushBytes, cfg.KeepLogBytes = 16<<10, 32<<10<<(seed%2*3) })
+			}
+			g, right := tiedGroup(t, seed, size, tune...)
 			founders, spare := g.ids, uint32(size+1)
 			other := g.others(right)[random.IntN(size-1)]
 			goal := [][]uint32{
@@ -134,10 +183,27 @@ func TestNoSideOfATieIsGivenUpAndTheRunbookSettlesIt(t *testing.T) {
 				g.write(1)
 				g.requireKept(right)
 				g.start(right)
+				if tune != nil && g.RunUntil(3*time.Second, func() bool { return g.status(right).Snapshots > 0 }) {
+					g.requireSideOnDisk(right)
+					g.requireAgreement(true)
+					return
+				}
 			}
 			g.requireKept(right)
 			if len(goal) < size {
 				g.place(founders...)
+			}
+			voters := g.voters(g.awaitLeader(g.running()...))
+			if tune != nil {
+				behind := voters[random.IntN(len(voters))]
+				g.outrun(behind)
+				g.start(behind)
+			}
+			g.requireCommitsWithoutAnyOne(voters)
+			if tune != nil && g.hasWrongRow(right) {
+				g.requireSideOnDisk(right)
+				g.requireAgreement(true)
+				return
 			}
 			g.settleTie(right)
 			g.requireAgreement(false)
@@ -164,18 +230,57 @@ func TestALostSideOfATieGoesOnlyOnceItIsAbandoned(t *testing.T) {
 	g.requireAgreement(true)
 }
 
-func TestASideOfATieGetsNoSnapshot(t *testing.T) {
-	g, right := tiedGroup(t, 1, 3, smallLog)
-	g.awaitTie(right)
-	had := g.status(right).LastIndex
-	g.kill(right)
-	g.Run(20 * time.Second)
-	g.write(600)
-	if first := g.status(g.awaitLeader(g.running()...)).FirstIndex; first <= had+1 {
-		t.Fatalf("the story needs a log that begins after %d, and it begins at %d", had, first)
+func TestASideOfATieIsSetAsideBeforeASnapshotReplacesIt(t *testing.T) {
+	for _, knows := range []string{"both", "only the sender", "only the receiver"} {
+		t.Run(knows, func(t *testing.T) {
+			g, right := tiedGroup(t, 1, 3, smallLog)
+			g.watch(func(from, to uint32, m *replicapb.Message) bool {
+				return m.Digest != nil && (knows == "only the sender" && to == right || knows == "only the receiver" && from == right)
+			})
+			g.write(1)
+			g.Run(12 * time.Second)
+			g.outrun(right)
+			g.start(right)
+			g.await("the snapshot", func() bool { return g.status(right).Snapshots > 0 })
+			g.powerCut(right)
+			g.start(right)
+			g.requireSideOnDisk(right)
+			g.Net.Drop = nil
+			g.requireCommitsWithoutAnyOne(g.ids)
+		})
 	}
-	g.start(right)
-	g.requireKept(right)
+}
+
+func TestASnapshotOutsideATieSetsNothingAside(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.write(1)
+	behind := g.others(g.awaitLeader(g.ids...))[0]
+	g.outrun(behind)
+	g.start(behind)
+	g.settle()
+	if kept := g.files(behind, "diverged-"); len(kept) > 0 {
+		t.Fatalf("it has kept %v", kept)
+	}
+}
+
+func TestARebuiltGiverIsNotOutvotedByItsFormerCopies(t *testing.T) {
+	g, right := tiedGroup(t, 1, 5)
+	giver := g.awaitLeader(g.ids...)
+	g.awaitTie(right)
+	g.await("the right one to lead", func() bool {
+		g.procs[giver].Do(func() { g.procs[giver].r.HandOverTo(right) })
+		g.Run(time.Second)
+		return g.leading(right) != 0
+	})
+	g.Node(giver).SwapDisk(nil)
+	g.start(giver)
+	g.await("the rebuild", func() bool { return g.status(giver).Serving })
+	rebuilt := g.status(giver).Member
+	g.write(1)
+	g.Run(20 * time.Second)
+	if s := g.status(giver); s.Member != rebuilt || !s.Serving || g.hasWrongRow(giver) {
+		t.Fatalf("member %d had the right state, and now its node has %+v", rebuilt, s)
+	}
 }
 
 func TestALeaderThatMissedTheComparisonHearsOfTheTie(t *testing.T) {

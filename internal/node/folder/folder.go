@@ -123,7 +123,12 @@ func (f Folder) SetAside(partition uint32, mark uint64) error {
 	return syncUpward(f.FS, f.Dir)
 }
 
-// FirstSetAside names one of the folders that SetAside has left, or is empty.
+// KeepSide takes over a replica's copy of its side of a tie, and leaves it to an operator.
+func (f Folder) KeepSide(partition uint32, dir string) error {
+	return durable.Rename(f.FS, dir, f.path(fmt.Sprint(keptPrefix, partition, "-", f.FS.PathBase(dir))))
+}
+
+// FirstSetAside names one of the folders that SetAside or KeepSide has left, or is empty.
 func (f Folder) FirstSetAside() (string, error) {
 	names, err := f.FS.List(f.Dir)
 	slices.Sort(names)

@@ -197,7 +197,7 @@ func (m *Member) Divergence() string {
 	}
 	var kept string
 	if name := m.Replicas.SetAside(); name != "" {
-		kept = fmt.Sprintf("the cluster has had two histories, and this node's folder %s has what the other wrote after a vouch; %s", name, runbook)
+		kept = fmt.Sprintf("the cluster has had two histories, and this node's folder %s has the other, from a vouch or a tie of digests; %s", name, runbook)
 	}
 	return cmp.Or(*m.halted.Load(), others, kept)
 }

@@ -43,9 +43,20 @@ func (s *Set) Keep(ctx context.Context) {
 		select {
 		case <-outdated:
 		case <-again:
+		case <-s.sideKept:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// keepSide is replica.Config.KeepSide.
+func (s *Set) keepSide(partition uint32, dir string) error {
+	err := s.cfg.Folder.KeepSide(partition, dir)
+	select {
+	case s.sideKept <- struct{}{}:
+	default:
+	}
+	return err
 }
 
 // SetAside names a folder in the data folder that has writes of another history, or is empty.
