@@ -965,6 +965,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UD2](UD2-the-raise-ended-calls-that-checkpoint.md) | The raise told live calls that they had ended. |
 | [UD3](UD3-a-recovery-closed-the-way-back.md) | After a recovery before the raise, the last release could not read new backups. |
 | [UA3](UA3-a-terminate-forgot-dropped-compensations.md) | A terminate forgot the compensations that a continue-as-new had dropped. |
+| [UE1, UE2, UE3, UE5](UE1-UE2-UE3-UE5-rival-starts-were-noted-starter-by-starter.md) | After a loss, a run that another starter had won charged twice. |
+| [UE4](UE4-a-terminate-after-a-refused-step-elsewhere.md) | A terminate just after another partition had refused a step listed nothing. |
+| [UE6](UE6-only-a-keyed-signal-was-dated-back.md) | A keyed start that waited in a frozen node passed for new. |
 | [UB3, UC1](UB3-UC1-surplus-watches-ended-as-truncated.md) | Surplus watches ended as truncated. |
 | [UC4](UC4-typescript-copies-of-two-releases.md) | Copies of the TypeScript SDK from two releases cannot share a client. |
 | [UB2](UB2-a-node-at-4-mbit-held-up-the-archive.md) | A node with a link of 4 Mbit/s held up the archive. |
