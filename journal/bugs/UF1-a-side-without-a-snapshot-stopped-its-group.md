@@ -13,4 +13,4 @@ Joining as a new member would have kept the whole folder with no new code, but n
 A node of the last release keeps nothing.
 
 **Tests.** `TestNoSideOfATieIsGivenUpAndTheRunbookSettlesIt` has further seeds with a short log, and now demands commits with any one voter dead before the runbook.
-`TestASideOfATieIsSetAsideBeforeASnapshotReplacesIt` replaces `TestASideOfATieGetsNoSnapshot`, which demanded the bug.
+`TestASideOfATieIsSetAsideBeforeASnapshotReplacesIt` replaces a test that demanded the bug.

@@ -58,3 +58,32 @@ func TestAStartThatFailedIsRepeatedThoughADeletionHasSucceeded(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeptSideOfATieIsReportedUntilItIsDeleted(t *testing.T) {
+	disk := folder.Folder{FS: vfs.NewMem(), Dir: "/data"}
+	if err := disk.FS.MkdirAll("/data/draft/tie-7", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	set := replicas.New(replicas.Config{Machine: replicas.Machine{Folder: disk, Logger: slog.New(slog.DiscardHandler)}, Node: 1,
+		Layouts: unsaved{layout: new(api.Layout)}, Gateway: new(gateway.Gateway)})
+	var keeping sync.WaitGroup
+	t.Cleanup(set.Close)
+	t.Cleanup(keeping.Wait)
+	keeping.Go(func() { set.Keep(t.Context()) })
+	await := func(what string, done func() bool) {
+		for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("still waiting for ", what)
+			}
+		}
+	}
+	await("the first look", set.HasLookedForSetAside)
+	if err := set.KeepSide(3, "/data/draft/tie-7"); err != nil {
+		t.Fatal(err)
+	}
+	await("the report", func() bool { return set.SetAside() == "diverged-partition-3-tie-7" })
+	if err := disk.FS.RemoveAll("/data/diverged-partition-3-tie-7"); err != nil {
+		t.Fatal(err)
+	}
+	await("its end", func() bool { return set.SetAside() == "" })
+}
