@@ -964,6 +964,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UD1](UD1-a-restore-of-format-13-released-new-keys.md) | After a restore of a backup of format 13, keyed requests charged twice. |
 | [UD2](UD2-the-raise-ended-calls-that-checkpoint.md) | The raise told live calls that they had ended. |
 | [UD3](UD3-a-recovery-closed-the-way-back.md) | After a recovery before the raise, the last release could not read new backups. |
+| [UF1](UF1-a-side-without-a-snapshot-stopped-its-group.md) | A side of a tie got no snapshot, and its group stopped. |
+| [UF2](UF2-a-rebuilt-giver-was-outvoted-by-its-copies.md) | A rebuilt giver was outvoted by its former copies. |
 | [UA3](UA3-a-terminate-forgot-dropped-compensations.md) | A terminate forgot the compensations that a continue-as-new had dropped. |
 | [UE1, UE2, UE3, UE5](UE1-UE2-UE3-UE5-rival-starts-were-noted-starter-by-starter.md) | After a loss, a run that another starter had won charged twice. |
 | [UE4](UE4-a-terminate-after-a-refused-step-elsewhere.md) | A terminate just after another partition had refused a step listed nothing. |
