@@ -19,6 +19,15 @@ func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
 	return data
 }
 
+// EncodeSized is Encode for a reply whose SizeVT is known.
+func EncodeSized(reply *Reply, size int) []byte {
+	data := make([]byte, size)
+	if _, err := reply.MarshalToSizedBufferVT(data); err != nil {
+		panic(err)
+	}
+	return data
+}
+
 // DecodeJSON reads a request. It refuses a field that it does not know, and one that is null. Protobuf's JSON takes null
 // for a field that was left out, so a condition whose value a script has failed to work out would be no condition at all.
 func DecodeJSON(data []byte, m proto.Message) error {

@@ -16,7 +16,6 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - TNN2\*: [Thousands of watches gain slowly](TNN2-watches-fell-behind-after-a-break.md) after a break of minutes
 - TE3\*, TN2, TJ6 and SD17 are in the known issues.
 - UC4: [Copies of the TypeScript SDK from two releases](UC4-typescript-copies-of-two-releases.md) cannot share a client
-- TMM6: [Large gets from many partitions](TMM6-large-gets-pass-the-memory.md) pass a node's memory
 - TOO3: [A copied archive shares its hold](TOO3-a-copied-archive-shares-its-hold.md) with the original
 - TY16 [answers wrongly after a loss](TY16-a-repeat-over-http-passes-for-new.md), behind a proxy
 - TY19: Among a hundred workers that panic, [a mended one takes minutes](KO27-a-mended-worker-was-turned-away.md) to free the blocked runs

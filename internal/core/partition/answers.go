@@ -12,6 +12,16 @@ type Caller interface {
 	Answer([]*api.Answer)
 }
 
+// ReplyRoom bounds the large replies to reads that all of a node's partitions are making, and that no gateway counts yet.
+type ReplyRoom interface {
+	// Take does not wait. If it succeeds, Give must follow.
+	Take(bytes int) bool
+	Give(bytes int)
+}
+
+// LimitRepliesWith sets the ReplyRoom. Without one, only each round of reads is bounded.
+func (p *Partition) LimitRepliesWith(room ReplyRoom) { p.replyRoom = room }
+
 // answers gathers answers, so that each caller gets them in one write.
 type answers struct {
 	partition uint32
@@ -96,6 +106,8 @@ func (p *Partition) refuse(r *Request, err *api.Error) {
 var (
 	errNotLeader  = api.Errorf(api.Code_CODE_UNAVAILABLE, "the replica does not lead its partition")
 	errOverloaded = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more requests than it can queue: try again")
+	// errNoRoomForRead is for a query.
+	errNoRoomForRead = api.Errorf(api.Code_CODE_OVERLOADED, "the node has too many large replies to make at once: try again")
 	// errNoRoomForReply is for a command that was applied. Its next copy gets the stored reply.
 	errNoRoomForReply = &api.Error{
 		Code: api.Code_CODE_OVERLOADED, Message: "the partition has too many large replies to make at once: try again", OutcomeUnknown: true,

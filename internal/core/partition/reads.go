@@ -243,12 +243,29 @@ func (p *Partition) answerOrPark(r *Request, o *outcome, now time.Duration) {
 		if r.hidesLeases {
 			o.reply.HideLeases()
 		}
-		o.encoded = api.Encode(o.reply)
+		size := o.reply.SizeVT()
+		if size > keptReplyBytes && p.replyRoom != nil {
+			if !p.replyRoom.Take(size) {
+				p.refuse(r, errNoRoomForRead)
+				p.letGo(size)
+				*o = outcome{} // No other query may share what was let go.
+				return
+			}
+			// The room is held only while the reply is made and handed over, so a disk that hangs keeps none.
+			defer p.replyRoom.Give(size)
+			defer p.out.flush()
+		}
+		o.encoded = api.EncodeSized(o.reply, size)
 	}
 	p.out.add(r, &api.Answer{Reply: o.encoded, Index: p.ShownIndex()})
 	p.reads.countAnswer(r.query.Namespace, len(o.encoded))
-	if views, ok := p.views.(*view.Machine); ok && len(o.encoded) > keptReplyBytes {
-		views.LetGo(len(o.encoded))
+	p.letGo(len(o.encoded))
+}
+
+// letGo frees the rows of the last reply, if that was large.
+func (p *Partition) letGo(replyBytes int) {
+	if views, ok := p.views.(*view.Machine); ok && replyBytes > keptReplyBytes {
+		views.LetGo(replyBytes)
 	}
 }
 

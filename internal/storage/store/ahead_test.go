@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestAFetchedRowCostsTheLoopNoRead(t *testing.T) {
@@ -270,5 +272,38 @@ func TestLargeFetchedRowsKeepToABudget(t *testing.T) {
 	}
 	if held < leastAheadBytes || held > leastAheadBytes+rowBytes {
 		t.Errorf("it holds %d bytes", held)
+	}
+}
+
+func TestManyStoresLargeFetchedRowsKeepToOneBudget(t *testing.T) {
+	const stores, rows, budget = 16, 8, 4 << 20
+	for _, rowBytes := range []int{100 << 10, 700 << 10} {
+		cache, held := NewRowCache(budget), 0
+		var all []*Store
+		for range stores {
+			s, err := Open(vfs.NewMem(), "store", Options{RowCache: cache, Strict: true})
+			must(err)
+			t.Cleanup(func() { must(s.Close()) })
+			all = append(all, s)
+		}
+		for _, s := range all {
+			for i := range rows {
+				s.Put(numbered(i), make([]byte, rowBytes))
+			}
+			mustFlush(t, s)
+			for i := range rows {
+				s.Want(numbered(i))
+			}
+			finishFetches(s)
+			for i := range rows {
+				held += len(s.ahead.find(numbered(i)).value)
+			}
+			if value, _ := s.Get(numbered(rows - 1)); len(value) != rowBytes {
+				t.Fatalf("a row of %d bytes has %d", rowBytes, len(value))
+			}
+		}
+		if held > 2*budget {
+			t.Errorf("they hold %d bytes in rows of %d", held, rowBytes)
+		}
 	}
 }
