@@ -22,3 +22,6 @@ with a given id would have to be paused, a booking's too. The steps of released 
 
 **Tests.** `TestWhicheverStarterWinsAfterALossItsRunHasTheLostKeysOrIsPaused` plays each pair of twelve starters, in each order, through five kinds of loss. It has no schedule.
 `TestAKeptUnconfirmedKeyedStartMayHaveNewKeysOnceItsPeriodHasEnded`. `TestTheChildOfAResumedRunIsHeldUntilTheRelease` no longer speaks of a signal, since the child is held without one.
+
+**A trial was changed.** The load of `TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack` calls starts again without a key, and each call has another origin.
+In 7 of 10 runs, one to three runs were therefore paused as "may be new". Its operator now resumes a run once if the load's record has two calls of its start, and no other.

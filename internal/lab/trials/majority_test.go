@@ -46,6 +46,27 @@ func (t *trial) keepReleasing(addrs []string) {
 	})
 }
 
+// keepResumingRivals resumes, once each, the runs whose keys may be new because the load has called their start again without a key.
+// A recovery cannot know which call has come first. Any other run must go on by a release.
+func (t *trial) keepResumingRivals(client *keelson.Client, load *clients.Load) {
+	resumed := map[string]bool{}
+	t.keepDoing(func(ctx context.Context) {
+		for run, err := range client.Runs(ctx, keelson.RunFilter{Status: keelson.RunPaused}) {
+			if err != nil || resumed[run.ID] || run.Err == nil || !strings.Contains(run.Err.Error(), "may be new") {
+				continue
+			}
+			starts := 0
+			for _, op := range load.Ops() {
+				if op.Kind == history.Start && op.Name == run.ID {
+					starts++
+				}
+			}
+			t.Logf("the keys of %s may be new, after %d calls of its start", run.ID, starts)
+			resumed[run.ID] = starts > 1 && client.ResumeRun(ctx, run.ID) == nil
+		}
+	})
+}
+
 // keepDoing repeats an operator's chore, which may fail while nodes are down. A run that stays paused fails the trial.
 func (t *trial) keepDoing(chore func(context.Context)) {
 	ctx, stop := context.WithCancel(t.ctx)
@@ -78,6 +99,7 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 	}
 	t.recoverWithout(first, second)
 	t.keepReleasing(t.Addrs())
+	t.keepResumingRivals(t.connect(survivor), load)
 	t.progress(load)
 	t.check(texts.Put(t.ctx, t.connect(survivor), "k", "new"))
 
