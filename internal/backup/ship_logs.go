@@ -229,7 +229,7 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 			asked := time.Now()
 			read, err := readInTurn(ctx, j.telling(sh.progress.noteBeyond(&furthest)), addr, wanted, isFirstRound && i+1 < trusted)
 			if err == nil && len(read.Entries) > 0 {
-				sh.sources.note(addr, time.Since(asked))
+				sh.sources.noteRead(logSource{wanted.Partition, addr}, time.Since(asked))
 				return read, nil
 			}
 			wasSlow = wasSlow || errors.Is(err, errSlow)
@@ -237,7 +237,7 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 			case ctx.Err() != nil:
 				return nil, ctx.Err()
 			case refusal == nil:
-				sh.sources.suspect(addr)
+				sh.sources.noteFailure(addr, time.Since(asked))
 			case refusal.Code == api.Code_CODE_NOT_FOUND, refusal.Code == api.Code_CODE_CONFLICT:
 				gone, addrs = err, slices.DeleteFunc(addrs, func(other string) bool { return other == addr })
 			}

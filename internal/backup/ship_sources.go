@@ -9,16 +9,25 @@ import (
 )
 
 const (
-	// suspectTime is how long a node that has not answered, or only slowly, is asked last.
+	// suspectTime is how long a node that has not answered, or only slowly, is asked later than others.
 	suspectTime = time.Minute
 	// quickRead is a read of a log that keeps up with any partition. Slower ones are told apart by powers of two.
 	quickRead = 100 * time.Millisecond
+	// suspectSlowness is above that of any read that has ended.
+	suspectSlowness = 64
 )
 
 // sources remembers which nodes have been silent or slow, so that such a node delays one read and not each.
 type sources struct {
-	mu   sync.Mutex
-	last map[string]lastRead
+	mu       sync.Mutex
+	silentAt map[string]time.Time
+	// Each partition goes by its own reads. By those of all, they would all choose one node, and fill its link.
+	last map[logSource]lastRead
+}
+
+type logSource struct {
+	partition uint32
+	addr      string
 }
 
 type lastRead struct {
@@ -27,29 +36,33 @@ type lastRead struct {
 	slowness int
 }
 
-// suspectSlowness is above that of any read that has ended.
-const suspectSlowness = 64
-
-func (s *sources) suspect(addr string) { s.set(addr, suspectSlowness) }
-
-// note is for a read that has succeeded. A suspect stays one, since only a node that is asked last gets all the time that it needs.
-func (s *sources) note(addr string, took time.Duration) {
-	s.set(addr, bits.Len64(uint64(took/quickRead)))
+// noteFailure suspects no node that has failed at once, as one does while it restarts. It costs nothing to ask that again.
+func (s *sources) noteFailure(addr string, took time.Duration) {
+	if took < logTurn/2 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.silentAt == nil {
+		s.silentAt = map[string]time.Time{}
+	}
+	s.silentAt[addr] = time.Now()
 }
 
-func (s *sources) set(addr string, slowness int) {
+func (s *sources) noteRead(of logSource, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.last == nil {
-		s.last = map[string]lastRead{}
+		s.last = map[logSource]lastRead{}
 	}
-	if slowness == suspectSlowness || s.slowness(addr) != suspectSlowness {
-		s.last[addr] = lastRead{time.Now(), slowness}
-	}
+	s.last[of] = lastRead{time.Now(), bits.Len64(uint64(took / quickRead))}
 }
 
-func (s *sources) slowness(addr string) int {
-	if last := s.last[addr]; time.Since(last.at) < suspectTime {
+func (s *sources) slowness(of logSource) int {
+	if time.Since(s.silentAt[of.addr]) < suspectTime {
+		return suspectSlowness
+	}
+	if last := s.last[of]; time.Since(last.at) < suspectTime {
 		return last.slowness
 	}
 	return 0
@@ -62,7 +75,7 @@ func (s *sources) order(partition uint32, addrs []string) (ordered []string, tru
 	slowness := map[string]int{}
 	for i := range addrs {
 		addr := addrs[(i+int(partition))%len(addrs)]
-		if ordered, slowness[addr] = append(ordered, addr), s.slowness(addr); slowness[addr] != suspectSlowness {
+		if ordered, slowness[addr] = append(ordered, addr), s.slowness(logSource{partition, addr}); slowness[addr] != suspectSlowness {
 			trusted++
 		}
 	}
