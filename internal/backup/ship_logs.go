@@ -229,7 +229,6 @@ func (sh *shipment) readLog(ctx context.Context, wanted *api.LogRange) (*api.Log
 			asked := time.Now()
 			read, err := readInTurn(ctx, j.telling(sh.progress.noteBeyond(&furthest)), addr, wanted, isFirstRound && i+1 < trusted)
 			if err == nil && len(read.Entries) > 0 {
-				sh.sources.noteRead(logSource{wanted.Partition, addr}, time.Since(asked))
 				return read, nil
 			}
 			wasSlow = wasSlow || errors.Is(err, errSlow)

@@ -1,14 +1,20 @@
-# UB2: a node with a link of 4 Mbit/s held up the archive
+# UB2: a node with a link of 4 Mbit/s holds up the archive
 
-An independent test of the stores gave one node of three 500 KB/s to the shipper, beside 2 MB/s of writes. After 70 s the newest instant was 65 s old. The last release did that too.
+An independent test of the stores gave one node of three 500 KB/s to the shipper, beside 2 MB/s of writes. After 70 s the newest instant was 65 s old. The last release does that too. It is open, and `make open-checks` shows it.
 
-**Cause.** A node was left only after a read of over 3 s, and each partition was always read from the same one. Nothing compared the nodes.
+**Cause.** A node is left only after a read of over 3 s, and each partition is always read from the same one. Nothing compares the nodes.
 
-**Fix.** A log is read from the node whose last read of that log was quickest, in powers of two from 100 ms on. A measure lasts a minute, so a slow node delays about one read in that time.
-To suspect a node after 3 s of reading for one mark was rejected: while catching up, all would be suspects, and the slowest would get unbounded turns.
+**Two fixes were taken back.** Both read a log from the node whose last read was quickest, in powers of two from 100 ms on, and both made this check hold.
+A test of the first (UH1) gave three nodes equal links of 16 Mbit/s, with 12 partitions, 3 MB/s of writes and no fault.
 
-**UH1.** The first fix kept one measure for each node. A test of it found that all partitions then chose one node and filled its link: with three equal links of 16 Mbit/s and no fault, the archive fell 43 s behind. Each partition now goes by its own reads.
+| the measure | the newest instant's age there |
+|---|---|
+| none, as before and now | under 6 s |
+| one for each node | 39 to 43 s, since all partitions chose one node |
+| one for each node and partition ([the patch](../alternatives/quickest-source.patch)) | 40 s, in one run |
 
-**UH2.** That test also restarted the two quick nodes in turn. They stayed suspects for a minute, so the slow one had all the time that it needed. A node that fails at once is no longer suspected, since it costs nothing to ask it again.
+My guess for the second is that any uneven spread takes some read past 3 s, which makes a suspect, and so a more uneven spread. A stall with no fault is worse than one that needs a slow link.
+A fix would have to weigh how far the mark is behind, and not single reads.
 
-**Test.** `TestALogIsReadFromItsQuickestNodes`.
+**UH2 is fixed.** The same test restarted the two quick nodes in turn. They stayed suspects for a minute, so a very slow one had all the time that it needed. A node that fails at once is no longer suspected.
+`TestOnlyANodeWhoseFailureHasCostTimeIsAskedLast` shows that.
