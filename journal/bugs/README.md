@@ -976,3 +976,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UB4](UB4-a-trial-outlived-the-owner.md) | A store that passed from a trial to an heir forgot the trial. |
 | [UA1, UA2](UA1-UA2-unconfirmed-entries-escaped-the-doubt.md) | What an heir's unconfirmed entries had done was in no doubt. |
 | [UB1](UB1-only-a-time-out-could-win-without-room.md) | Under a full limit, a signal or an inner race could not decide a parent's race. |
+| [UH3](UH3-parents-without-room-fill-their-workers.md) | Parents without room fill their workers. |
