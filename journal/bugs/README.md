@@ -977,3 +977,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UA1, UA2](UA1-UA2-unconfirmed-entries-escaped-the-doubt.md) | What an heir's unconfirmed entries had done was in no doubt. |
 | [UB1](UB1-only-a-time-out-could-win-without-room.md) | Under a full limit, a signal or an inner race could not decide a parent's race. |
 | [UH3](UH3-parents-without-room-fill-their-workers.md) | Parents without room fill their workers. |
+| [UI1](UI1-a-dead-client-ended-all-large-scans.md) | A client that died in a scan ended all large scans. |
+| [UJ1, UJ2, UJ4, UJ5](UJ1-UJ5-finds-in-the-rule-for-rivals.md) | Finds in the rule for rival starts. |

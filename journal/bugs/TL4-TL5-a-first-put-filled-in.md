@@ -10,6 +10,7 @@ So in Go, a plain struct under `omitzero` that holds an empty list is stored as 
 `omitempty`. To leave those two out of a first put lost a set (UG1), and [was taken back](a-type-that-sorts-reordered-a-list.md).
 
 TL5 came back by chance with TP7's fix, which tidied only if two readings agreed: a TypeScript schema that trims and stamps had 2 of 10 repeats refused, whenever a millisecond passed
-between those. TypeScript now asks that only if the schema has reordered a list, and Go only where it fills in a text. So a schema that trims, stamps and also sorts is still tidied by chance. TSX4's open check has one whose clock always moves.
+between those. Go now asks that only where it fills in a text. TypeScript was changed to ask it only for a reordered list, and that was taken back (UI2):
+a schema that derives a missing field from the untidy text then lost that spelling silently. So TL5 is open in TypeScript, where a refusal is the lesser evil. TSX4's open check has a schema whose clock always moves.
 
 **Test.** `TestAFirstWriteIsOnlyTidied`, `TestAFirstWriteIsTidiedThoughNoTwoReadingsAgree` and `converted.test.ts`.

@@ -127,8 +127,8 @@ type Request struct {
 	// awaiting is held by the one call of Await that is reserving, and changed tells that of each Admit and Drop.
 	// They are made when they are first needed.
 	awaiting, changed chan struct{}
-	// finishing is set while it has the lobby's token of that name.
-	finishing bool
+	// finishing is set while it has the lobby's token of that name, and is closed as it gives that back.
+	finishing chan struct{}
 	// waits is set by Waits, and forWaits is what has been counted for that.
 	waits    bool
 	forWaits int

@@ -110,7 +110,7 @@ func (r *Request) tryToExpect(reply int, othersAreLate bool) (done bool, lacking
 	case r.forReplies == 0:
 		r.expected += reply
 		return false, lacking, nil
-	case !r.finishing:
+	case r.finishing == nil:
 		return false, 0, r.guest.lobby.finishing
 	case r.expected > 0:
 		return false, 0, nil
@@ -123,19 +123,32 @@ func (r *Request) tryToExpect(reply int, othersAreLate bool) (done bool, lacking
 }
 
 // beginFinishing is given the lobby's token, and reports false if the request has ended meanwhile.
+// A guest that leaves need not end its requests, so the token goes back then too.
 func (r *Request) beginFinishing() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.finishing = true; r.ended {
+	finished := make(chan struct{})
+	if r.finishing = finished; r.ended {
 		r.endFinishing()
+		return false
 	}
-	return !r.ended
+	go func() {
+		select {
+		case <-finished:
+		case <-r.guest.left:
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.endFinishing()
+		}
+	}()
+	return true
 }
 
 // endFinishing is for a caller who holds mu.
 func (r *Request) endFinishing() {
-	if r.finishing {
-		r.finishing = false
+	if r.finishing != nil {
+		close(r.finishing)
+		r.finishing = nil
 		<-r.guest.lobby.finishing
 	}
 }

@@ -59,9 +59,7 @@ export function encodeSettled<T>(codec: Codec<T>, value: T): Uint8Array {
   if (found.losses.length === 0 || again === undefined || !found.losses.every((loss) => isTidying(loss.part, loss.again))) return written;
   const settled = Buffer.from(jsonOf(tidied(treeOf(written)!, again)));
   const check = reread(codec, settled);
-  if (check.found.losses.length > 0) return written;
-  // Items are tidied by position. Where that is their true pairing, two readings need not agree, as they do not if one adds the time.
-  if (found.isReordered && jsonOf(check.again ?? treeOf(settled)!) !== jsonOf(again)) return written;
+  if (check.found.losses.length > 0 || jsonOf(check.again ?? treeOf(settled)!) !== jsonOf(again)) return written;
   untidy.set(settled, written);
   return settled;
 }

@@ -229,14 +229,12 @@ test("a string that looks like a cut time takes nothing from that, and gets noth
 });
 
 test("a first put fills in nothing, and the schema can write that back", async (t) => {
-  let clock = 0;
-  const person = ({ name, at = `at ${clock++}` }: any) => ({ name: name.trim(), at });
+  const person = ({ name, at = "now" }: any) => ({ name: name.trim(), at });
   const [client, typed] = [await open(t), keys<any>("k/", checked(person))];
   await typed.put(client, "a", { name: " Ada " });
   assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada" });
-  clock = 100;
   await client.transact(async (tx) => typed.put(tx, "a", await typed.get(tx, "a")));
-  assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada", at: "at 100" });
+  assert.deepEqual(await keys("k/").get(client, "a"), { name: "Ada", at: "now" });
 });
 
 test("a first put changes no string of a list that its schema only sorts", async (t) => {
