@@ -1438,6 +1438,8 @@ type NodeStatus struct {
 	LayoutTimeline uint64 `protobuf:"fixed64,80,opt,name=layout_timeline,json=layoutTimeline,proto3" json:"layout_timeline,omitempty"`
 	// If the cluster has two histories, what this node knows of that.
 	Divergence string `protobuf:"bytes,81,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	// The first of its folders that keep another history, if it has one. It is not removed meanwhile, which would end the alarm.
+	SetAside string `protobuf:"bytes,182,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The nodes that it has found it cannot reach directly, though they are up.
 	Detours []*Detour `protobuf:"bytes,100,rep,name=detours,proto3" json:"detours,omitempty"`
 	// A hash of the public key in its certificate, if it has one.
@@ -1563,6 +1565,13 @@ func (x *NodeStatus) GetLayoutTimeline() uint64 {
 func (x *NodeStatus) GetDivergence() string {
 	if x != nil {
 		return x.Divergence
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSetAside() string {
+	if x != nil {
+		return x.SetAside
 	}
 	return ""
 }
@@ -3116,7 +3125,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\btotal_us\x18\x03 \x01(\x04R\atotalUs\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd1\x04\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xef\x04\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -3134,7 +3143,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0flayout_timeline\x18P \x01(\x06R\x0elayoutTimeline\x12\x1e\n" +
 	"\n" +
 	"divergence\x18Q \x01(\tR\n" +
-	"divergence\x12,\n" +
+	"divergence\x12\x1c\n" +
+	"\tset_aside\x18\xb6\x01 \x01(\tR\bsetAside\x12,\n" +
 	"\adetours\x18d \x03(\v2\x12.keelson.v1.DetourR\adetours\x12\x10\n" +
 	"\x03key\x18e \x01(\tR\x03keyB\x13\n" +
 	"\x11_disk_spare_bytes\"*\n" +

@@ -979,3 +979,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UH3](UH3-parents-without-room-fill-their-workers.md) | Parents without room fill their workers. |
 | [UI1](UI1-a-dead-client-ended-all-large-scans.md) | A client that died in a scan ended all large scans. |
 | [UJ1, UJ2, UJ4, UJ5](UJ1-UJ5-finds-in-the-rule-for-rivals.md) | Finds in the rule for rival starts. |
+| [UK1, UK2](UK1-UK2-a-kept-side-left-with-its-node.md) | A side of a tie that was set aside could still be lost. |

@@ -247,12 +247,13 @@ func (r *round) move(g *group, why string, from, to []*node) {
 	r.change("%v moves %s: %s", g, g.course(), why)
 }
 
-// retire takes the nodes that are being removed out of the layout, once no partition names them or counts on their votes.
+// retire takes the nodes that are being removed out of the layout, once no partition names them or counts on their votes,
+// and they keep no other history.
 func (r *round) retire() {
 	held := r.holdings()
 	var keys []string
 	r.removeNodes(func(n *api.Node) bool {
-		gone := n.Duty == api.Duty_DUTY_REMOVE && len(held[n.Id]) == 0 && r.countingOn(n.Id) == nil
+		gone := n.Duty == api.Duty_DUTY_REMOVE && len(held[n.Id]) == 0 && r.countingOn(n.Id) == nil && r.nodes[n.Id].status.GetSetAside() == ""
 		if gone {
 			r.change("node %d is removed", n.Id)
 			keys = append(keys, n.Keys...)

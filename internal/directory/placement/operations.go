@@ -51,6 +51,8 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 			if len(groups) == 0 {
 				if g := s.countingOn(n.Id); g != nil {
 					waiting = fmt.Sprintf("%v to do without its vote, as after a vouch that gave up a move: keep the node running", g)
+				} else if name := s.nodes[n.Id].status.GetSetAside(); name != "" {
+					waiting = fmt.Sprintf("you to take away its folder %s, which has another history", name)
 				}
 			}
 			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), waiting)

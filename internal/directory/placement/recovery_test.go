@@ -222,6 +222,20 @@ func TestANodeIsNotRemovedWhileAVouchedGroupNeedsItsVote(t *testing.T) {
 	}
 }
 
+func TestANodeIsNotRemovedWhileItKeepsAnotherHistory(t *testing.T) {
+	r := newRuin()
+	r.layout.Replicas, r.layout.Settings, r.layout.Partitions[0].Nodes = 3, new(api.Settings), []uint32{2, 4, 5}
+	r.layout.Nodes[2].Duty = api.Duty_DUTY_REMOVE
+	r.replica(4).Holding.Voters, r.replica(5).Holding.Voters = []uint64{2, 4, 5}, []uint64{2, 4, 5}
+	for _, folder := range []string{"diverged-partition-1-tie-7", ""} {
+		r.statuses[3] = &api.NodeStatus{SetAside: folder}
+		next := new(placement.Planner).Decide(r.layout, r.statuses, time.Second).Layout
+		if wait := placement.Operations(r.layout, r.statuses)[0].Waiting; (next != nil && next.Removed(3)) != (folder == "") || !strings.Contains(wait, folder) {
+			t.Errorf("beside the folder %q the removal waits for %q, and the layout becomes %v", folder, wait, next)
+		}
+	}
+}
+
 // The last release reads a backup's layout strictly.
 func TestARecoveryBeforeTheRaiseGivesTheLayoutNoLead(t *testing.T) {
 	for format, hasLead := range map[uint32]bool{api.ClockLeapSince - 1: false, api.ClockLeapSince: true} {

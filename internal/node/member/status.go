@@ -24,6 +24,7 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	status, layout := m.cfg.Describe(), m.Layout()
 	status.Node.Id, status.ClusterId, status.LayoutVersion = m.ID, layout.ClusterId, layout.Version
 	status.LayoutTimeline, status.Divergence = layout.Timeline, m.Divergence()
+	status.SetAside = m.Replicas.SetAside()
 	status.SavedLayoutVersion = m.savedVersion.Load()
 	status.Error = m.Halted() // so that nobody counts on the node, or takes it to have no copies
 	// They are asked side by side, or one that hangs would use up the time of the others.
