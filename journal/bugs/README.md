@@ -980,3 +980,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UI1](UI1-a-dead-client-ended-all-large-scans.md) | A client that died in a scan ended all large scans. |
 | [UJ1, UJ2, UJ4, UJ5](UJ1-UJ5-finds-in-the-rule-for-rivals.md) | Finds in the rule for rival starts. |
 | [UK1, UK2](UK1-UK2-a-kept-side-left-with-its-node.md) | A side of a tie that was set aside could still be lost. |
+| [UI3](UI3-a-lowered-go-set-is-no-repeat.md) | In Go, a keyed put whose type lowers a set is no repeat of itself, by chance. |

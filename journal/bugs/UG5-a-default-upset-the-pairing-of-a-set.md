@@ -6,10 +6,7 @@
 
 **Cause.** Items are paired in a sorted order. The added default was sorted by on one side only.
 
-**Fix.** The leaves that both sides have equally often decide first. The former order breaks ties.
+**A fix was taken back, so this is open.** It let the leaves that both sides have equally often decide first (`d81ee204`). Sorted lists with such items, which had been refused by this accident, were then reordered silently.
+An independent test also generated 40,000 cases. In 13 that had been refused, two times that are cut to one value now paired with the wrong items. A refusal is the lesser evil.
 
-**Cost.** A list with such items that a type sorts was refused by this accident, and is now reordered like any other.
-
-**Left.** Go and TypeScript pair as Python did. The fix was not carried over, since it would chiefly let more sorted lists pass there. TSX4's open check has TypeScript's case. Go's is from reading, and needs a set with its own decoder.
-
-**Test.** `test_a_set_passes_in_any_order_though_only_some_of_its_items_gain_a_default`.
+`make open-checks` shows it. TSX4's open check has TypeScript's case. Go's is from reading, and needs a set with its own decoder.

@@ -6,7 +6,6 @@ import pickle
 from dataclasses import asdict, dataclass, make_dataclass
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
-from itertools import permutations
 from uuid import UUID
 
 import pydantic
@@ -252,16 +251,3 @@ def test_what_is_only_respelled_is_written_back(hint, part, want):
 @pytest.mark.parametrize("time", ["2027-01-10 09:00:00", "2027-01-10T09:00Z", "2027-01-10T09:00:00+0100"])
 def test_a_time_in_another_layout_is_refused(time):
     assert rewritten(model_of(datetime), {"part": time}, lambda _: None) == "part"
-
-
-@dataclass(frozen=True)
-class Item:
-    sku: str
-    qty: int = 1
-
-
-def test_a_set_passes_in_any_order_though_only_some_of_its_items_gain_a_default():
-    items = [{"sku": "c", "qty": 3}, {"sku": "b"}, {"sku": "a", "qty": 2}, {"sku": "a", "qty": 1}, {"sku": "a", "qty": 0}]
-    want = json.loads(Values(set[Item]).encode({Item(**item) for item in items}))
-    for stored in permutations(items):
-        assert rewritten(set[Item], stored, id) == want
