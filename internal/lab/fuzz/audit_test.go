@@ -9,6 +9,7 @@ import (
 	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/core/view/workflow"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 )
@@ -40,9 +41,10 @@ func (w *trial) drain() {
 		return
 	}
 	w.endTurns()
+	contested := w.checkContestedIDs()
 	w.checkLeft(func(table state.Table) bool {
 		ofRuns := state.WorkflowTables <= table && table < state.LimitTables || table >= state.MoreWorkflowTables
-		return (!ofRuns || table == rows.Table("releases")) && table != state.Deadlines && table != state.Outbox && table != state.Backlogs
+		return (!ofRuns || table == rows.Table("releases") || contested(table)) && table != state.Deadlines && table != state.Outbox && table != state.Backlogs
 	})
 	w.auditEffects()
 	w.endJobs()
@@ -57,10 +59,28 @@ func (w *trial) drain() {
 	}
 	schemas := view.Schemas()
 	isLasting := func(table state.Table) bool { return slices.Contains(lasting, schemas[table].Name) }
-	w.checkLeft(func(table state.Table) bool { return isLasting(table) || table == queue.LapsedLeases })
+	w.checkLeft(func(table state.Table) bool { return isLasting(table) || table == queue.LapsedLeases || contested(table) })
 	w.pass(queue.LapseRetention.Milliseconds())
 	w.settle()
-	w.checkLeft(isLasting)
+	w.checkLeft(func(table state.Table) bool { return isLasting(table) || contested(table) })
+	if contested(workflow.RepeatedStarts) {
+		w.pass(workflow.ContestedMs)
+		w.settle()
+		w.checkLeft(isLasting)
+	}
+}
+
+// checkContestedIDs tells whether a table has the marks of run ids that have had rivals after a loss. Only those outlast the keys' retention.
+func (w *trial) checkContestedIDs() (has func(state.Table) bool) {
+	marks := 0
+	for _, p := range w.parts {
+		p.Each("repeated-starts", func(key state.Key, first []byte) {
+			if marks++; len(first) > 0 || w.recovered == 0 {
+				w.fail("left", "the table repeated-starts has the row %q, with %q", key, first)
+			}
+		})
+	}
+	return func(table state.Table) bool { return marks > 0 && table == workflow.RepeatedStarts }
 }
 
 func (w *trial) checkLeft(mayHaveRows func(state.Table) bool) {

@@ -15,8 +15,8 @@ import (
 //
 // A row has the uid that the first such origin for an id would give its run. After a second it is empty, for a job that is still to start the run.
 
-// contestedMs is how long such a job may wait.
-const contestedMs = 365 * 24 * 60 * 60 * 1000
+// ContestedMs is how long such a job may wait.
+const ContestedMs = 365 * 24 * 60 * 60 * 1000
 
 func repeatedStartRow(tx *state.Tx, id string) state.Key {
 	sum := hash(nil, id) // An erased run's id does not stay.
@@ -104,7 +104,7 @@ func (r *run) awaitRivals() {
 
 func repeatedStartDue(tx *state.Tx, row state.Key) {
 	first, _ := tx.Get(row)
-	if tx.MaySendAgain() || len(first) == 0 && tx.Now < tx.LastLossMs()+contestedMs {
+	if tx.MaySendAgain() || len(first) == 0 && tx.Now < tx.LastLossMs()+ContestedMs {
 		tx.Reschedule(state.Chores, row, 0, tx.Aged(max(tx.Settings().GetIdempotencyRetentionMs(), keyCopiesCheckMs)))
 	} else {
 		tx.Delete(row)

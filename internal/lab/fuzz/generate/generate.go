@@ -86,6 +86,9 @@ func (g *Generator) Command(p *rows.Partition) *api.Command {
 		default:
 			c = g.wildCommand()
 		}
+		if len(c.Effects) == 1 && c.Effects[0].GetStart() != nil && c.Step == nil && c.IdempotencyKey == "" && g.requests%2 == 0 {
+			c.IdempotencyKey = fmt.Sprint("start ", g.requests) // Its run's origin then comes from the key.
+		}
 		if !g.Prepare(p, c) || !p.Owns(c.Slot) && !c.Step.GetAtSite() {
 			continue
 		}
