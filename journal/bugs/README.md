@@ -981,3 +981,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UJ1, UJ2, UJ4, UJ5](UJ1-UJ5-finds-in-the-rule-for-rivals.md) | Finds in the rule for rival starts. |
 | [UK1, UK2](UK1-UK2-a-kept-side-left-with-its-node.md) | A side of a tie that was set aside could still be lost. |
 | [UI3](UI3-a-lowered-go-set-is-no-repeat.md) | In Go, a keyed put whose type lowers a set is no repeat of itself, by chance. |
+| [UM1, UM2](UM1-UM2-remainders-of-kept-sides.md) | Remainders of a side that is set aside. |

@@ -25,6 +25,7 @@ so they are looked at when the run is claimed or comes to a call (`workflow/tail
 **Cost.** The tail goes by `Entry.confirmed_ms`, so it has what was in flight and at least the last two entries, even if they were committed.
 What those began is paused. A run in doubt reads its history before a call, until it is known to have diverged.
 
-**Left.** After two losses, a run from the first one's tail meets no rival that is sent once it has been paused. That pause stands, but a release ends it.
+**UL1.** After two losses, a run from the first one's tail met no rival that was sent once it had been paused, and the release let it charge twice. The last independent record showed that on real processes.
+Any tail since the lost period of keys began now counts, and the first test below no longer skips that case. Two losses on either side of a period's end keep the earlier period, so they count too.
 
 **Tests.** `TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs`, `TestWhatUnconfirmedEntriesStartMayHaveNewKeys`, `TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise`. The views' other stories now mark their entries as confirmed.

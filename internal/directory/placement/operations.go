@@ -21,6 +21,11 @@ const (
 func Concerned(layout *api.Layout) []uint32 {
 	concerned := map[uint32]bool{}
 	s := newSurvey(layout, nil)
+	for _, n := range layout.Nodes {
+		if n.Duty == api.Duty_DUTY_REMOVE {
+			concerned[n.Id] = true
+		}
+	}
 	for _, g := range s.groups {
 		if g.unsettled(layout.Replicas) || s.strays(g) {
 			for _, id := range g.Hosts() {

@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -227,6 +228,9 @@ func TestANodeIsNotRemovedWhileItKeepsAnotherHistory(t *testing.T) {
 	r.layout.Replicas, r.layout.Settings, r.layout.Partitions[0].Nodes = 3, new(api.Settings), []uint32{2, 4, 5}
 	r.layout.Nodes[2].Duty = api.Duty_DUTY_REMOVE
 	r.replica(4).Holding.Voters, r.replica(5).Holding.Voters = []uint64{2, 4, 5}, []uint64{2, 4, 5}
+	if asked := placement.Concerned(r.layout); !slices.Contains(asked, 3) {
+		t.Errorf("only the nodes %v are asked", asked)
+	}
 	for _, folder := range []string{"diverged-partition-1-tie-7", ""} {
 		r.statuses[3] = &api.NodeStatus{SetAside: folder}
 		next := new(placement.Planner).Decide(r.layout, r.statuses, time.Second).Layout

@@ -1,5 +1,11 @@
 package state
 
+import (
+	"slices"
+
+	"keelson.dev/keelson/internal/core/view/viewpb"
+)
+
 // InTail tells whether what was logged at a time, while LastLoss was epoch, may have been replaced by a later leader
 // whose entries a recovery or a vouch has lost. The views act on that from format 14 on.
 func (tx *Tx) InTail(epoch uint64, ms int64) bool {
@@ -8,6 +14,14 @@ func (tx *Tx) InTail(epoch uint64, ms int64) bool {
 	}
 	tail := tx.TailOf(epoch)
 	return tail != nil && ms >= tail.FromMs && ms <= tx.head.LastLossMs && tx.HasFormat(14)
+}
+
+// InRecentTail is InTail for the last loss, and for any earlier one since the period of keys began whose requests may be sent again.
+func (tx *Tx) InRecentTail(ms int64) bool {
+	last, lost := tx.EpochOf(tx.head.LastLoss), tx.head.LostPeriod
+	return slices.ContainsFunc(tx.head.Tails, func(tail *viewpb.Tail) bool {
+		return (tail.Epoch == last || lost != nil && tail.FromMs >= lost.FromMs) && tx.InTail(tail.Epoch, ms)
+	})
 }
 
 // EpochOf is the LastLoss under which Next has given a number.

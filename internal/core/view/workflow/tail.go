@@ -32,7 +32,7 @@ func (r *run) beganInTail() bool { return r.started() && r.tx.InTail(r.LossSeen,
 // mayHaveHadRival is false for a run that had its id in the lost history too.
 func (r *run) mayHaveHadRival() bool {
 	tx := r.tx
-	return r.CreatedAtMs >= tx.LastLossMs() || r.beganInTail() || tx.InTail(tx.EpochOf(tx.LastLoss()), r.CreatedAtMs)
+	return r.CreatedAtMs >= tx.LastLossMs() || r.beganInTail() || tx.InRecentTail(r.CreatedAtMs)
 }
 
 // noteStepsInTail comes before anything that MayHaveDiverged decides. An event does not tell a sleep from another time-out.

@@ -2,7 +2,6 @@ package workflow_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -123,9 +122,6 @@ func TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs(t *testing.T) {
 		for _, rival := range []string{"none", "before the claim", "after the pause"} {
 			t.Run(name+", rival "+rival, func(t *testing.T) {
 				eachTail(t, func(c *cluster, outlive func(func()), inDoubt bool) {
-					if rival == "after the pause" && strings.Contains(c.t.Name(), "two_recoveries") {
-						return // Once a run has been paused, only the rivals of the last loss count.
-					}
 					sendAgain := func(when string) {
 						if rival == when {
 							c.ok(c.try(&api.Command{IdempotencyKey: "lost", Effects: effects(signal)}))
