@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// suspectTime is how long a node that has not answered, or only slowly, is asked last.
-const suspectTime = time.Minute
+const (
+	// suspectTime is how long a node that has not answered, or only slowly, is asked last.
+	suspectTime = time.Minute
+	// cheapFailure is one that every read can afford.
+	cheapFailure = 50 * time.Millisecond
+)
 
 // sources remembers which nodes have been silent or slow, so that a frozen one delays one read and not each.
 type sources struct {
@@ -16,7 +20,7 @@ type sources struct {
 
 // noteFailure suspects no node that has failed at once, as one does while it restarts. It costs nothing to ask that again.
 func (s *sources) noteFailure(addr string, took time.Duration) {
-	if took < logTurn/2 {
+	if took < cheapFailure {
 		return
 	}
 	s.mu.Lock()

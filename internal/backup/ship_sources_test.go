@@ -19,7 +19,7 @@ func TestOnlyANodeWhoseFailureHasCostTimeIsAskedLast(t *testing.T) {
 		want("at first", 1, "[b c a] 3")
 		s.noteFailure("a", time.Millisecond)
 		want("after a quick failure", 0, "[a b c] 3")
-		s.noteFailure("a", logTurn)
+		s.noteFailure("a", time.Second)
 		want("beside a suspect", 0, "[b c a] 2")
 		time.Sleep(suspectTime)
 		want("a while later", 0, "[a b c] 3")

@@ -18,3 +18,6 @@ A fix would have to weigh how far the mark is behind, and not single reads.
 
 **UH2 is fixed.** The same test restarted the two quick nodes in turn. They stayed suspects for a minute, so a very slow one had all the time that it needed. A node that fails at once is no longer suspected.
 `TestOnlyANodeWhoseFailureHasCostTimeIsAskedLast` shows that.
+At first "at once" meant 1.5 s. A test of that (UM5) had a node's connections fail after a second, and the archive fell a minute behind. It now means 50 ms.
+
+**UM3 is open.** If the two quick nodes freeze for 12 s each, they are suspects, and the very slow one again has all the time that it needs.

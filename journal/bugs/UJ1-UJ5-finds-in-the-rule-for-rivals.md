@@ -5,6 +5,7 @@ An independent test of [that rule](UE1-UE2-UE3-UE5-rival-starts-were-noted-start
 | id | how it showed | cause | state |
 |---|---|---|---|
 | UJ1 | After a restore, each run of an id that a released run reuses was paused, for up to a year. | A row that marks rivals outlives the keys' retention, for delayed jobs, and such runs heeded it too. | Fixed: they heed it only within the retention. `TestAnIDThatAReleasedRunReusesIsFreeOfRivalsAfterTheRetention` shows that. |
+| UM4 | UJ1's fix let two jobs of released runs change their order unnoticed, if they were taken after the retention. | The job was pushed within it. | Fixed: a job's run heeds the row at any time. So UJ1's needless pause remains for an id that jobs reuse. `TestTheJobsOfAReleasedRunAreRivalsHoweverLateTheyAreTaken` shows the fix. |
 | UJ2 | A released run's second signal with a start pauses the run that its first has started. | Two origins count as rivals even if they are steps of one run, in a fixed order. | Open, and new with the rule. An origin is a hash, and does not tell its run. To count no rivals after the release would end it, but would let more second charges through. |
 | UJ4 | After a vouch and its release, a few runs that new runs start in another partition are paused. A second release frees them. | Home learns of a site's vouch only when its first step there is skipped, and takes that for a later loss. | Open. The last release has it too. No fix was tried. |
 | UJ5 | A start without a key times out, and is called again. If a recovery keeps the first call and loses the second, the release lets the run charge under a second key. | Nothing that is kept knows of the second call. | Open, and a wrong answer. The only cure is to pause every run that unconfirmed entries have started, as "may be new". The first fix of UA1 did that, and a recovery's ordinary runs then needed a resume each. |

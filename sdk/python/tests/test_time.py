@@ -144,9 +144,10 @@ async def test_a_call_is_stopped_while_its_news_is_old_and_that_costs_no_attempt
 
 async def test_a_ping_gives_back_the_last_echo(client, pings):
     async def call(_):
-        return str(block_for(pings, 2)["heard_us"])
+        ping = block_for(pings, 2)
+        return str(0 < ping["heard_us"] <= ping["clock_us"])
 
-    assert 0 < int(await execute(client, lambda run: run.call("look", call))) <= pings[-1]["clock_us"]
+    assert await execute(client, lambda run: run.call("look", call)) == "True"
 
 
 async def test_a_worker_whose_ticks_are_late_leaves_a_silent_node_by_the_clock():

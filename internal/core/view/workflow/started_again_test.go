@@ -506,3 +506,18 @@ func TestAnIDThatAReleasedRunReusesIsFreeOfRivalsAfterTheRetention(t *testing.T)
 		c.pass(second)
 	}
 }
+
+func TestTheJobsOfAReleasedRunAreRivalsHoweverLateTheyAreTaken(t *testing.T) {
+	c, w, _ := story(t)
+	c.retain(minute)
+	w.giveUp()
+	c.survivor(home)()
+	c.releaseRuns("")
+	h, id := c.worker(home, longLease).take(), in(home, "charge")
+	for i := range 2 {
+		h.step(fmt.Sprint(i), commit("push", &api.Push{Queue: jobs, RunId: id}))
+	}
+	c.pass(2 * minute)
+	c.takeAt(id).step("0", opening("charge"))
+	c.wantNewKey(id, true)
+}
