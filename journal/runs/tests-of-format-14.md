@@ -68,11 +68,11 @@ US24 says "not checked", since version 0 is now blocked. The test that replaces 
 ## After the work on disks, memory, credentials and hangs
 
 Three independent tests ran for an hour on the code before this work, and made ten finds (TU, TV, TW). Six more had about half an hour each on the fixes, and made 35 (TX, TY, TZ, TMM, TNN, TOO).
-A seventh, on the last fixes and repairs, made three more (TLL). The repairs after that have had no independent test. Each of the six also read the changed tests of its part.
+A seventh, on the last fixes and repairs, made three more (TLL). The repairs after that were tested [before the release](checks-at-the-release-of-format-14.md). Each of the six also read the changed tests of its part.
 
 ### Changed tests that their second readers found weaker
 
-A third reader then restored what the product allows. Nobody else has read those changes.
+A third reader then restored what the product allows. A fourth read them, and found no assertion lost.
 
 | test | how it was weaker | now |
 |---|---|---|
