@@ -982,3 +982,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [UK1, UK2](UK1-UK2-a-kept-side-left-with-its-node.md) | A side of a tie that was set aside could still be lost. |
 | [UI3](UI3-a-lowered-go-set-is-no-repeat.md) | In Go, a keyed put whose type lowers a set is no repeat of itself, by chance. |
 | [UM1, UM2](UM1-UM2-remainders-of-kept-sides.md) | Remainders of a side that is set aside. |
+| [UL2](UL2-the-sdks-disagree-on-a-nested-losers-refund.md) | The SDKs disagree on a nested loser's failed refund. |
+| [UN2](UN2-a-closing-store-can-panic-its-node.md) | A store that closes before a rewrite panics its node. |

@@ -28,4 +28,7 @@ What those began is paused. A run in doubt reads its history before a call, unti
 **UL1.** After two losses, a run from the first one's tail met no rival that was sent once it had been paused, and the release let it charge twice. The last independent record showed that on real processes.
 Any tail since the lost period of keys began now counts, and the first test below no longer skips that case. Two losses on either side of a period's end keep the earlier period, so they count too.
 
+**UN1.** That fix asked when the tail began, which on a partition that has been quiet since midnight is in an earlier period. The next record found it. It now asks when the run was started.
+So after a second loss, however much later, a rival pauses any run of that day. `TestARivalCountsAfterTwoLossesThoughTheTailBeganInAnEarlierPeriod` shows it.
+
 **Tests.** `TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs`, `TestWhatUnconfirmedEntriesStartMayHaveNewKeys`, `TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise`. The views' other stories now mark their entries as confirmed.

@@ -16,11 +16,11 @@ func (tx *Tx) InTail(epoch uint64, ms int64) bool {
 	return tail != nil && ms >= tail.FromMs && ms <= tx.head.LastLossMs && tx.HasFormat(14)
 }
 
-// InRecentTail is InTail for the last loss, and for any earlier one since the period of keys began whose requests may be sent again.
+// InRecentTail is InTail for the last loss, and for any earlier one if the time lies in or after the period of keys that was lost.
 func (tx *Tx) InRecentTail(ms int64) bool {
 	last, lost := tx.EpochOf(tx.head.LastLoss), tx.head.LostPeriod
 	return slices.ContainsFunc(tx.head.Tails, func(tail *viewpb.Tail) bool {
-		return (tail.Epoch == last || lost != nil && tail.FromMs >= lost.FromMs) && tx.InTail(tail.Epoch, ms)
+		return (tail.Epoch == last || lost != nil && ms >= lost.FromMs) && tx.InTail(tail.Epoch, ms)
 	})
 }
 

@@ -148,3 +148,25 @@ func TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs(t *testing.T) {
 		}
 	}
 }
+
+func TestARivalCountsAfterTwoLossesThoughTheTailBeganInAnEarlierPeriod(t *testing.T) {
+	c, start := newCluster(t), &api.Start{RunId: in(home, "new"), Workflow: flow}
+	c.retain(day)
+	c.pass(second)
+	c.partitions[home].cutOff = true
+	c.advance(day)
+	c.ok(c.try(&api.Command{IdempotencyKey: "kept", Effects: effects(start)}))
+	lose := c.survivor(home)
+	c.partitions[home].cutOff = false
+	c.advance(second)
+	lose()
+	h := c.takeAt(start.RunId)
+	h.step("0", opening("charge"))
+	c.ok(h.handBack())
+	c.survivor(home)()
+	c.ok(c.try(&api.Command{IdempotencyKey: "lost", Effects: effects(start)}))
+	c.releaseRuns("")
+	c.releaseListed(start.RunId)
+	want(t, "the call may begin", c.takeAt(start.RunId).step("0", opening("charge")).RetryNow, false)
+	c.wantNewKey(start.RunId, true)
+}
