@@ -21,3 +21,4 @@ A fix would have to weigh how far the mark is behind, and not single reads.
 At first "at once" meant 1.5 s. A test of that (UM5) had a node's connections fail after a second, and the archive fell a minute behind. It now means 50 ms.
 
 **UM3 is open.** If the two quick nodes freeze for 12 s each, they are suspects, and the very slow one again has all the time that it needs.
+So is **UO2**: UH2 comes back if a refusal takes over 50 ms to reach the shipper. No bound on one failure's time suits both that and UM5.

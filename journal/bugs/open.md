@@ -15,9 +15,9 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - KN32U: So does one that format 13 has founded with 512, which is now refused
 - TNN2\*: [Thousands of watches gain slowly](TNN2-watches-fell-behind-after-a-break.md) after a break of minutes
 - TE3\*, TN2, TJ6 and SD17 are in the known issues.
-- UB2: [A node with a slowish link](UB2-a-node-at-4-mbit-held-up-the-archive.md) holds up the archive. Two fixes were taken back. UM3 is in that file
+- UB2: [A node with a slowish link](UB2-a-node-at-4-mbit-held-up-the-archive.md) holds up the archive. Two fixes were taken back. UM3 and UO2 are in that file
 - UH3: [Parents without room](UH3-parents-without-room-fill-their-workers.md) fill their workers for seconds
-- UJ2, UJ4 and UJ5: [remainders of runs after a loss](UJ1-UJ5-finds-in-the-rule-for-rivals.md). UJ5 answers wrongly
+- UJ1, UJ2, UJ4 and UJ5: [remainders of runs after a loss](UJ1-UJ5-finds-in-the-rule-for-rivals.md). UJ5 answers wrongly
 - UG5 and UI3: needless refusals of sets, [in Python](UG5-a-default-upset-the-pairing-of-a-set.md) and [in Go](UI3-a-lowered-go-set-is-no-repeat.md)
 - UM1 and UM2: [remainders of a side that is set aside](UM1-UM2-remainders-of-kept-sides.md). UM1 can hide a wrong state
 - UL2: [The SDKs disagree](UL2-the-sdks-disagree-on-a-nested-losers-refund.md) on a nested loser's failed refund

@@ -59,7 +59,9 @@ func (w *trial) drain() {
 	}
 	schemas := view.Schemas()
 	isLasting := func(table state.Table) bool { return slices.Contains(lasting, schemas[table].Name) }
-	w.checkLeft(func(table state.Table) bool { return isLasting(table) || table == queue.LapsedLeases || contested(table) })
+	w.checkLeft(func(table state.Table) bool {
+		return isLasting(table) || table == queue.LapsedLeases || contested(table)
+	})
 	w.pass(queue.LapseRetention.Milliseconds())
 	w.settle()
 	w.checkLeft(func(table state.Table) bool { return isLasting(table) || contested(table) })

@@ -3,6 +3,7 @@
 package workflow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -29,4 +30,24 @@ func TestAReleasedRunWaitsForAnOlderJobThatNamesItsID(t *testing.T) {
 	c.ok(c.try(&api.Command{IdempotencyKey: "a", Effects: effects(startOf(id))}))
 	c.releaseRuns("")
 	want(t, "the call is made", c.takeAt(id).step("0", opening("charge")).RetryNow, false)
+}
+
+func TestAnIDThatAReleasedRunReusesIsFreeOfRivalsAfterTheRetention(t *testing.T) {
+	c, w, _ := story(t)
+	c.retain(minute)
+	w.giveUp()
+	c.survivor(home)()
+	c.releaseRuns("")
+	h, id := c.worker(home, longLease).take(), in(home, "charge")
+	for i, paused := range []bool{false, true, false} {
+		if i == 2 {
+			c.pass(2 * minute)
+		}
+		h.step(fmt.Sprint(i), commit("start", &api.Start{RunId: id, Workflow: flow, IfEnded: api.IdPolicy_ID_POLICY_REPLACE}))
+		c.takeAt(id).step("0", opening("charge"))
+		c.wantNewKey(id, paused)
+		c.control(id, terminate)
+		c.settle()
+		c.pass(second)
+	}
 }

@@ -94,10 +94,9 @@ func noteRefusedStarts(tx *state.Tx) {
 	}
 }
 
-// awaitRivals is for a run that has just started under a given id. As in mayHaveBeenLost, a released run's starts count only for a time.
-// A job may have been pushed within that, however late it is taken.
-func (r *run) awaitRivals(isFromJob bool) {
-	if r.tx.HasFormat(14) && (r.StartedAgain || r.OutlivedLoss && (isFromJob || r.tx.MaySendAgain())) {
+// awaitRivals is for a run that has just started under a given id.
+func (r *run) awaitRivals() {
+	if r.tx.HasFormat(14) && (r.StartedAgain || r.OutlivedLoss) {
 		first, found := r.tx.Get(repeatedStartRow(r.tx, r.id))
 		r.MayHaveDiverged, r.KeysMayBeNew = r.StartedAgain, r.KeysMayBeNew || found && string(first) != r.uid()
 	}

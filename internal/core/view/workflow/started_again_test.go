@@ -487,26 +487,6 @@ func TestAKeyedRepeatIsNoRivalOfARunFromBeforeTheLoss(t *testing.T) {
 	want(t, "the call is made", h.step("1", opening("charge")).RetryNow, true)
 }
 
-func TestAnIDThatAReleasedRunReusesIsFreeOfRivalsAfterTheRetention(t *testing.T) {
-	c, w, _ := story(t)
-	c.retain(minute)
-	w.giveUp()
-	c.survivor(home)()
-	c.releaseRuns("")
-	h, id := c.worker(home, longLease).take(), in(home, "charge")
-	for i, paused := range []bool{false, true, false} {
-		if i == 2 {
-			c.pass(2 * minute)
-		}
-		h.step(fmt.Sprint(i), commit("start", &api.Start{RunId: id, Workflow: flow, IfEnded: api.IdPolicy_ID_POLICY_REPLACE}))
-		c.takeAt(id).step("0", opening("charge"))
-		c.wantNewKey(id, paused)
-		c.control(id, terminate)
-		c.settle()
-		c.pass(second)
-	}
-}
-
 func TestTheJobsOfAReleasedRunAreRivalsHoweverLateTheyAreTaken(t *testing.T) {
 	c, w, _ := story(t)
 	c.retain(minute)
