@@ -31,4 +31,7 @@ Any tail since the lost period of keys began now counts, and the first test belo
 **UN1.** That fix asked when the tail began, which on a partition that has been quiet since midnight is in an earlier period. The next record found it. It now asks when the run was started.
 So after a second loss, however much later, a rival pauses any run of that day. `TestARivalCountsAfterTwoLossesThoughTheTailBeganInAnEarlierPeriod` shows it.
 
+**UP1 and UP2 are open**, and `make open-checks` shows them. The record after that found both. If the unconfirmed entries span the end of a period, a start without a key from just before it still meets no rival after two losses, and charges twice.
+And a run that was confirmed between two losses counts as in the first one's tail, so a rival pauses it needlessly. Both come from judging by times. Each tail would need its own end, and a mark of whether its requests may still be sent again.
+
 **Tests.** `TestARunThatUnconfirmedEntriesNameIsInDoubtAsARepeatIs`, `TestWhatUnconfirmedEntriesStartMayHaveNewKeys`, `TestAStepThatUnconfirmedEntriesRecordMayHaveEndedOtherwise`. The views' other stories now mark their entries as confirmed.

@@ -22,6 +22,7 @@ Each line says what is still wrong. An id with a star is fixed in part, and [its
 - UM1 and UM2: [remainders of a side that is set aside](UM1-UM2-remainders-of-kept-sides.md). UM1 can hide a wrong state
 - UL2: [The SDKs disagree](UL2-the-sdks-disagree-on-a-nested-losers-refund.md) on a nested loser's failed refund
 - UN2: [A store that closes before a rewrite](UN2-a-closing-store-can-panic-its-node.md) panics its node
+- UP1 and UP2: [remainders of two losses in a row](UA1-UA2-unconfirmed-entries-escaped-the-doubt.md). UP1 answers wrongly
 - UC4: [Copies of the TypeScript SDK from two releases](UC4-typescript-copies-of-two-releases.md) cannot share a client
 - TOO3: [A copied archive shares its hold](TOO3-a-copied-archive-shares-its-hold.md) with the original
 - TY16 [answers wrongly after a loss](TY16-a-repeat-over-http-passes-for-new.md), behind a proxy
