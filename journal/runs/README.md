@@ -59,3 +59,6 @@
 | [tests-read-again](tests-read-again.md) | Changed tests that nobody else had read, and tests that were missing or failed now and then. |
 | [checks-that-no-longer-run](checks-that-no-longer-run.md) | The tests for the fifteen older checks. |
 | [older-leads](older-leads.md) | The state of five older leads. |
+| [checks-at-the-release-of-format-14](checks-at-the-release-of-format-14.md) | The checks at the release of format 14. |
+| [promises-after-the-fixes-of-format-14](promises-after-the-fixes-of-format-14.md) | The record against the promises, at `f6d546be` (format 14). |
+| [promises-at-the-release-of-format-14](promises-at-the-release-of-format-14.md) | The last records against the promises of format 14. |

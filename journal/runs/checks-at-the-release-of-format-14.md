@@ -18,13 +18,15 @@ Models that wrote none of the code made 55 finds. Each has a file in [the bugs](
 
 Most of the later finds came from the fixes. Five were taken back, each a guess or a bound that no rule stood behind: which lists are sets (UG1 to UG7), the quickest source (UH1),
 tidying without a second reading (UI2), a bolder pairing of sets (UG5), and the end of a reused id's pauses (UM4, UO1).
-Each of those tests found something new, so the finds have not run dry. Runs after a loss are the weakest part.
+Each of those tests found something new, and only a last record of eight rounds did not. So the finds have not run dry. Runs after a loss are the weakest part.
 
 The record at `5e3fecac` had 52 rounds, 1,436 faults and 1,726,227 requests that succeeded. It found UA1. [That at `f6d546be`](promises-after-the-fixes-of-format-14.md) had 29.
 
 ## Seeds and checks
 
-SEEDS
+At `280624d1`, 1,200 seeds that had never been played passed: 400 each from 27021000 and 27022000, 200 from 1327011400, and 100 each from 1027011400 and 1227011400. The last three raise formats 13, 5 and 12.
+That is 800 short of the 2,000 that were wanted. Those, and 5,000 new trials of families, had not ended when this was written. The mutants were all caught at `0108cda8`.
+Three small changes of runs after a loss and one of the shipper came after `280624d1`, and two of those were taken back.
 
 | check, at `280624d1` | result |
 |---|---|
@@ -35,7 +37,7 @@ SEEDS
 
 ## The saved data
 
-`make save-format` ran at `47bb920b`. Its script now also has a claim's warmth, given names, reported compensations, and a terminate between steps. It has no loss and no full disk, so only the views' own tests pin what format 14 does there.
+`make save-format` ran at `47bb920b`, and the released views replay it alike. Its script now also has a claim's warmth, given names, reported compensations, and a terminate between steps. It has no loss and no full disk, so only the views' own tests pin what format 14 does there.
 
 ## Tests that changed
 
