@@ -26,7 +26,7 @@ The record at `5e3fecac` had 52 rounds, 1,436 faults and 1,726,227 requests that
 
 At `280624d1`, 1,200 seeds that had never been played passed: 400 each from 27021000 and 27022000, 200 from 1327011400, and 100 each from 1027011400 and 1227011400. The last three raise formats 13, 5 and 12.
 That is 800 short of the 2,000 that were wanted. Those, and 5,000 new trials of families, had not ended when this was written. The mutants were all caught at `0108cda8`.
-Three small changes of runs after a loss and one of the shipper came after `280624d1`, and two of those were taken back.
+After `280624d1` the product got only the fixes of UN1 and UM5, and lost that of UJ1.
 
 | check, at `280624d1` | result |
 |---|---|

@@ -17,7 +17,7 @@ If so, that is the saving which [a follower that always executes](../design/rows
 
 The machines were as above. The old side is `f3fb8e5f` with this release's harness, and the two ran in turn. Every run that ended passed its audit. The figures are of the last phase.
 
-`bin/tidewell bench workloads/sprint.json`, with 15 nodes in 5 partitions. The first three pairs lost too much to their host, so they were repeated. Two small fixes of runs after a loss and of the shipper came after `280624d1`.
+`bin/tidewell bench workloads/sprint.json`, with 15 nodes in 5 partitions. The first three pairs lost too much to their host, so they were repeated. Only small changes of runs after a loss and of the shipper came after `280624d1`.
 
 | | stolen, % | p50, ms | p99, ms | CPU for a step: nodes, µs | workers, µs |
 |---|---|---|---|---|---|
